@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.conventions import Convention, site_mark
+from fedeffect.estimation.messages.cohort.encoding import Category, Number
 from fedeffect.estimation.messages.cohort.profile_summary import read_profile
 from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.estimation.messages.nuisance.regressions import problem
@@ -26,7 +27,9 @@ from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
+from fedeffect.study.roles import formulas
 
 
 class _Standing(msgspec.Struct, frozen=True):
@@ -36,6 +39,7 @@ class _Standing(msgspec.Struct, frozen=True):
     columns: AgreedColumns | None
     unheard: tuple[Unheard, ...]
     conversions: tuple[Conversion, ...]
+    subgroup_columns: tuple[Number | Category, ...] = ()
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -46,10 +50,20 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
-    standing = _Standing(conventions, columns, unheard, converted)
+    standing = _Standing(conventions, columns, unheard, converted, _subgroup_columns(question, chosen))
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
+
+
+def _subgroup_columns(question: Question, registered: RegisteredSites) -> tuple[Number | Category, ...]:
+    """Those that are stored, and that the encoding does not describe."""
+    names = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
+    found = map(registered.agreed, sorted(names - {*question.covariates, *formulas(question)}))
+    columns = (each.column for each in found if each) if registered.sites else ()
+    return tuple(
+        column for column in columns if (column.levels if isinstance(column, Category) else column.typical)
+    )
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
@@ -87,6 +101,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )
     header = replace(header, unplanned=tuple(sorted(site_mark(each.site) for each in standing.unheard)))
+    header = replace(header, subgroup_columns=standing.subgroup_columns)
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return header, sizes

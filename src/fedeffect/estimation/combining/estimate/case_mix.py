@@ -43,7 +43,9 @@ def _distances(encoding: Encoding, sites: Sequence[SiteSums], shares: Floats) ->
         for at, site in enumerate(sites):
             if site.baseline is not None and site.baseline.comparable[index]:
                 known[at, part] = 1.0
-                means[at, part] = unit * matvec(site.baseline.means[0, :, part].T, floats(site.arm_rows) / site.rows)
+                means[at, part] = unit * matvec(
+                    site.baseline.means[0, :, part].T, floats(site.arm_rows) / site.rows
+                )
     centre = matvec(means.T, shares) / np.maximum(matvec(known.T, shares), 1e-100)
     apart = known * (matvec(known.T, shares) > 0) * (means - centre)
     return np.sqrt(total(apart * apart))

@@ -28,7 +28,12 @@ from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.estimation.combining.transfer.posterior import Borrowing, borrow
-from fedeffect.estimation.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE, POSSIBLE_FIGURES, SICKER_PATIENTS
+from fedeffect.estimation.messages.methods import (
+    FACTORED_WEIGHTS,
+    JOINT_DISCORDANCE,
+    POSSIBLE_FIGURES,
+    SICKER_PATIENTS,
+)
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, pooled_figures
 from fedeffect.exact.linalg import dot, matmul

@@ -5,11 +5,12 @@ The constants are judgements. journal/profile-intervals.md has the coverage and 
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
+from fedeffect.estimation.combining.estimate.hidden_levels import hidden_bias
 from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.combining.estimate.types import Heterogeneity, Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
@@ -22,7 +23,7 @@ from fedeffect.estimation.combining.transfer.curve import (
     variation,
 )
 from fedeffect.estimation.combining.transfer.regression import regression_effect
-from fedeffect.estimation.messages.methods import EVERYONES_CURVES, OFF_BASIS
+from fedeffect.estimation.messages.methods import EVERYONES_CURVES, OFF_BASIS, SEEN_POINTS
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
@@ -48,9 +49,17 @@ class Profiles:
     @classmethod
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
         """None if no agreeing site was large enough to describe how the effect varies with the modifiers."""
-        agreeing, everyone = pool(network, 1.0 * ~network.discordant), pool(network, np.ones(len(network.sums)))
+        agreeing, everyone = (
+            pool(network, 1.0 * ~network.discordant),
+            pool(network, np.ones(len(network.sums))),
+        )
         if agreeing is None or everyone is None:
             return None
+        if SEEN_POINTS.applies(network.request.method) and any(
+            s.basis and s.basis.levelled for s in network.sums
+        ):
+            hidden = hidden_bias(network.request.basis, network.agreeing, pooled_curve(agreeing))
+            agreeing = replace(agreeing, bias=np.vstack([agreeing.bias, hidden]))
         mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
         curves = [pooled_curve(agreeing).through(mixes / mixes[0], headline.estimate)]
         if network.discordant.any():

@@ -1,7 +1,7 @@
 """Finds the profiles for which a study has no effect, since it saw no such patients."""
 
-from collections.abc import Iterator
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -12,7 +12,7 @@ from fedeffect.estimation.messages.cohort.encoding import Category, Number
 from fedeffect.estimation.messages.methods import SEEN_POINTS
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.request import ScoreRequest, header_of
 from fedeffect.exact.maths import Floats, normal_quantile, total
 from fedeffect.study.conditions import Mask, conjuncts
 from fedeffect.study.derived import Formulas
@@ -66,7 +66,7 @@ def _margin(network: Contributors) -> int:
 def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
     question = request.question
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
-    for index, column in enumerate(request.encoding.columns):
+    for index, column in enumerate((*request.encoding.columns, *header_of(request.message).subgroup_columns)):
         is_modifier = column.name in question.modifiers
         if not (is_modifier or column.name in in_subgroups) or column.name not in profiles.kinds:
             continue
@@ -152,5 +152,7 @@ def _references(network: Contributors, psi: Floats) -> Findings:
         columns, column = [*basis.levels(source).values(), rest], network.request.encoding.columns[source]
         least = min(_NOISE_ROWS * math.sqrt(len(mixes)), mix[0] / (2 * len(columns) + 2))
         if isinstance(column, Category) and mix[0] - total(mix[columns]) < least:
-            cause = f"Column {column.name!r} is {column.levels[0]!r}, as it was for next to nobody in the study."
+            cause = (
+                f"Column {column.name!r} is {column.levels[0]!r}, as it was for next to nobody in the study."
+            )
             yield total(psi[:, columns]) == 0, cause

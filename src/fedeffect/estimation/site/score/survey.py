@@ -47,7 +47,8 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     limits = for_study(limits, request.question)
     basis, question, plenty = request.basis, request.question, always_enough(limits)
     groups, flags = len(question.subgroups), len(basis.flag_columns)
-    sources = sorted({term.source for term in basis.terms if term.kind in ("level", "blank")})
+    sources = sorted({term.source for term in basis.terms if term.kind in ("level", "blank", "rest")})
+    rests = [basis.flag_columns.index(column) for column in basis.rests.values()]  # they are often empty
 
     def count(start: int, stop: int) -> tuple[Counts, Counts]:
         """By arm, flag and side: the patients with an outcome, and then the rows. Then, for each subgroup,
@@ -73,7 +74,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         workspace = replace(workspace, threads=1)
     for counts, more in blocks.each_block(count, spans, workspace):
         tally, outside = tally + counts, outside + more
-        if not question.negative_controls and (tally[0] >= 2 * plenty).all():
+        if not question.negative_controls and (np.delete(tally[0], rests, 1) >= 2 * plenty).all():
             break
     (patients, rows), about = tally, (counted_by(question), question.derived or {})
     texts = [question.subgroups[name] for name in sorted(question.subgroups)]
@@ -88,6 +89,12 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     varies, sides = np.zeros(flags, bool), patients[:, :flags].sum(0)
     varies[:groups], levelled = subgroups & ~whole, {}
     for at, (column, name) in enumerate(zip(basis.flag_columns, names, strict=True)):
+        if at in rests:
+            levels = basis.levels(basis.terms[column - 1].source).values()
+            joined = [basis.flag_columns.index(level) for level in levels if levelled.get(level) == 0]
+            sides[at] += sides[joined, 0].sum() * np.array([1, -1])
+            rows[:, at] += rows[:, joined, :1].sum(1) * np.array([1, -1])
+            name += repr([basis.names[level] for level in levels if levelled.get(level) != 0])
         enough = are_enough(sides[at], limits, "flag", name, about)
         varies[at] |= at >= groups and enough.all()
         if not varies[at]:

@@ -1,0 +1,59 @@
+"""Effects that are alike as ratios, among patients whose risks differ."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.wards import BINARY, covers, entry, joined, run
+
+
+def hospital(at, rows, *, sicker=0.0, miscounted=0.0):
+    """One odds ratio. `miscounted` raises the risk with no change in the patients."""
+    random = np.random.default_rng([3, at])
+    score = random.normal(sicker, 1, rows)
+    treated, logit = random.random(rows) < expit(0.3 * score), 0.9 * score - 3.3 + miscounted
+    columns = {"score": score, "treated": 1.0 * treated, "effect": expit(logit - 0.5) - expit(logit)}
+    return columns | {"died": 1.0 * (random.random(rows) < expit(logit - 0.5 * treated))}
+
+
+def with_first(**changes):
+    sites = {f"site_{at}": hospital(at, 15_000) for at in range(1, 10)}
+    return {"site_0": hospital(0, 60_000, **changes)} | sites
+
+
+def test_a_site_with_sicker_patients_is_not_discordant():
+    sites = with_first(sicker=2.4)
+    estimate = run(sites, **BINARY, covariates=["score"]).estimate
+    assert entry(estimate, "site_0").status == "included"
+    assert estimate.effect.estimate == pytest.approx(joined(sites)["effect"].mean(), abs=0.005)
+
+
+def test_a_higher_risk_among_like_patients_is_no_excuse():
+    estimate = run(with_first(miscounted=2.2), **BINARY, covariates=["score"]).estimate
+    assert entry(estimate, "site_0").status == "discordant"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the basis has no product of two flags")
+def test_a_site_with_more_patients_who_have_both_flags_is_not_discordant():
+    def site(at, rows, share):
+        random = np.random.default_rng([4, at])
+        first, second, treated = 1.0 * (random.random((3, rows)) < [[share], [share], [0.5]])
+        days = first * second * treated + random.normal(size=rows)
+        return {"first": first, "second": second, "treated": treated, "days": days}
+
+    sites = {f"site_{at}": site(at, 8000, 0.2 if at else 0.8) for at in range(10)}
+    estimate = run(sites, covariates=["first", "second"], modifiers=["first", "second"]).estimate
+    assert entry(estimate, "site_0").status == "included"
+
+
+def test_calibration_is_right_when_the_controls_have_the_outcomes_bias():
+    random, rows = np.random.default_rng(0), 200_000
+    age, frail = random.normal(size=rows), random.random(rows) < 0.5
+    treated = random.random(rows) < expit(0.5 * age + 2 * frail - 1)
+    controls = {f"control_{at}": 1.0 * (random.random(rows) < 0.1 * (1 + 2 * frail)) for at in range(6)}
+    died = random.random(rows) < 0.15 * (1 + 2 * frail) * (1 - 0.4 * treated)
+    site = {"age": age, "treated": 1.0 * treated, "died": 1.0 * died} | controls
+    estimate = run({"site_0": site}, **BINARY, covariates=["age"], negative_controls=[*controls]).estimate
+    calibrated = estimate.sensitivity.calibrated
+    assert covers(calibrated, -0.12) and covers(estimate.effect, -0.12)
+    assert calibrated.high - calibrated.low < 0.02

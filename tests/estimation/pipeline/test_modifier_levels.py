@@ -1,0 +1,118 @@
+"""Each point of a modifier's curve, and each profile, is for the patients whom it names."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.wards import run
+
+
+def network(sizes, draw, effect):
+    """`draw` gives a site's further columns, and `effect` each patient's from them."""
+
+    def hospital(at, rows):
+        random = np.random.default_rng([7, at])
+        age, error = random.normal(size=(2, rows))
+        columns = {"age": age} | draw(random, rows, at)
+        treated = 1.0 * (random.random(rows) < expit(0.5 * age))
+        return columns | {"treated": treated, "days": age + effect(columns) * treated + error}
+
+    return {f"site_{at}": hospital(at, rows) for at, rows in enumerate(sizes)}
+
+
+def kinds(*shares):
+    names = np.array([f"k{at:02}" for at in range(len(shares))], object)
+    return lambda random, rows, at: {"kind": random.choice(names, rows, p=np.array(shares) / sum(shares))}
+
+
+def by_kind(sites, **changes):
+    return run(sites, **{"covariates": ["age", "kind"], "modifiers": ["kind"]} | changes)
+
+
+def curve(finished, name="kind"):
+    return {point.value: point.effect for point in finished.estimate.modifiers[name]}
+
+
+def predicted(finished, **columns):
+    values = {k: np.array(v, object if isinstance(v[0], str) else float) for k, v in columns.items()}
+    return finished.predict(MemoryTable.of(values))
+
+
+def is_near(found, truth, width):
+    """Within three standard errors, in an interval that is no wider than `width`."""
+    return abs(found.estimate - truth) < 0.75 * (found.high - found.low) < 0.75 * width
+
+
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+def test_levels_beyond_the_twelfth_do_not_count_as_the_commonest(modifiers):
+    sites = network([40_000], kinds(3, *[1] * 19), lambda c: 1.0 * (c["kind"] != "k00"))
+    finished = by_kind(sites, modifiers=modifiers)
+    assert is_near(curve(finished)["k00"], 0, 0.3)
+    assert is_near(predicted(finished, kind=["k00"], age=[0])[0], 0, 0.4)
+
+
+def test_levels_that_small_sites_withhold_do_not_count_as_the_commonest():
+    sites = network([3000] + [250] * 20, kinds(70, *[3] * 10), lambda c: 1.0 * (c["kind"] != "k00"))
+    assert is_near(curve(by_kind(sites))["k00"], 0, 0.3)
+
+
+def test_the_few_whom_each_small_site_hides_are_allowed_for():
+    def flag(random, rows, at):
+        return {"kind": 1.0 * (random.random(rows) < 0.03)}
+
+    found = curve(by_kind(network([3000] + [250] * 40, flag, lambda c: 6 * c["kind"])))["0"]
+    assert found.low < 0 < found.high < found.low + 0.6
+
+
+def test_a_site_that_does_not_record_a_flag_is_not_counted_as_without_it():
+    sites = network(
+        [8000] * 4, lambda r, rows, at: {"kind": 1.0 * (r.random(rows) < 0.4)}, lambda c: c["kind"]
+    )
+    sites["site_0"]["kind"] *= 0
+    finished = by_kind(sites)
+    assert is_near(curve(finished)["0"], 0, 0.15) and is_near(predicted(finished, kind=[0])[0], 0, 0.15)
+
+
+@pytest.mark.parametrize("gone", ["k00", "k02"])
+def test_a_level_that_the_cohort_lacks_has_no_effect(gone):
+    sites = network([6000] * 3, kinds(3, 2.5, 2.4, 2), lambda c: 2.0 * (c["kind"] == gone))
+    for site in sites.values():
+        site["elsewhere"] = 1.0 * (site["kind"] == gone)
+    finished = by_kind(sites, cohort="elsewhere = 0")
+    assert curve(finished).keys() == {"k00", "k01", "k02", "k03"} - {gone}
+    absent, present = predicted(finished, kind=[gone, "k01"])
+    assert absent is None and is_near(present, 0, 0.3)
+
+
+@pytest.mark.parametrize("rows", [3000, 25_000])
+def test_a_number_with_few_values_need_not_act_in_a_line(rows):
+    sites = network(
+        [rows] * 2, lambda r, n, at: {"kind": 1.0 * r.integers(1, 5, n)}, lambda c: np.isin(c["kind"], (2, 3))
+    )
+    finished = by_kind(sites)
+    assert finished.estimate.heterogeneity.p_value < 1e-9
+    assert [each.estimate for each in curve(finished).values()] == pytest.approx([0, 1, 1, 0], abs=0.2)
+
+
+def test_a_curve_over_a_few_weeks_has_its_points_within_them():
+    sites = network([3000] * 2, lambda r, n, at: {"kind": 18_331.0 + r.integers(0, 50, n)}, lambda c: 1.0)
+    days = [*curve(by_kind(sites))]
+    assert len(days) >= 7 and min(days) >= 18_331 and max(days) <= 18_380
+
+
+def test_a_profile_needs_a_known_value_in_a_subgroups_column():
+    sites = network([3000] * 2, kinds(1, 1), lambda c: 1.0 * (c["kind"] == "k01"))
+    finished = run(sites, covariates=["age"], modifiers=["age"], subgroups={"one": "kind = 'k01'"})
+    inside, outside, *unseen = predicted(finished, age=[0] * 4, kind=["k01", "k00", "K.01", None])
+    assert is_near(inside, 1, 0.5) and is_near(outside, 0, 0.5) and unseen == [None, None]
+
+
+def test_a_curve_is_for_the_small_sites_patients_too():
+    def flag(random, rows, at):
+        return {"kind": 1.0 * (random.random(rows) < (0.1 if at else 0.9))}
+
+    sites = network([100_000] + [3000] * 30, flag, lambda c: c["kind"])
+    finished = by_kind(sites, modifiers=["age", "kind"])
+    middle = sorted(each.estimate for each in curve(finished, "age").values())[4]
+    assert middle == pytest.approx(finished.estimate.effect.estimate, abs=0.02)
