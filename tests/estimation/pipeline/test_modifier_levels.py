@@ -36,7 +36,9 @@ def curve(finished, name="kind"):
 
 def predicted(finished, **columns):
     values = {k: np.array(v, object if isinstance(v[0], str) else float) for k, v in columns.items()}
-    return finished.predict(MemoryTable.of(values))
+    table = MemoryTable.of(values | {"place": np.arange(len(values["kind"]))})
+    found = finished.predict(table)
+    return [found[at] for at in np.argsort(table.read("place", 0, table.rows))]
 
 
 def is_near(found, truth, width):

@@ -113,7 +113,7 @@ class PooledFourierSums:
     def _small(self, profiles: Profiles) -> tuple[Curve, Floats] | None:
         """The curve over the small basis, and its Gram matrix, with the sites weighted as they are here."""
         sums = pool(profiles.network, self.weights)
-        return sums and (replace(pooled_curve(sums), omitted=0.0), sums.gram)
+        return None if sums is None else (replace(pooled_curve(sums), omitted=0.0), sums.gram)
 
 
 def modifier_columns(profiles: Profiles) -> list[int]:

@@ -26,7 +26,7 @@ from fedeffect.estimation.combining.transfer.regression import regression_effect
 from fedeffect.estimation.messages.methods import EVERYONES_CURVES, OFF_BASIS, SEEN_POINTS
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
-from fedeffect.exact.maths import Z_95, Floats, chi2_tail, normal_quantile, total
+from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
 
 _LEAST_Z, _CHANCE = 1.5, 0.25
 """A grid's variance off the basis starts to count at this z score, or at the one that keeps the chance of a
@@ -50,7 +50,7 @@ class Profiles:
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
         """None if no agreeing site was large enough to describe how the effect varies with the modifiers."""
         agreeing, everyone = (
-            pool(network, 1.0 * ~network.discordant),
+            pool(network, floats(~network.discordant)),
             pool(network, np.ones(len(network.sums))),
         )
         if agreeing is None or everyone is None:

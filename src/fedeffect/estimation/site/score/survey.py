@@ -87,7 +87,7 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
             subgroups[at] = whole[at] or are_enough(patients[:, at], limits, "subgroup", text, about).all()
             close[at] = ~are_enough(patients[:, at], limits, "close", text, about, least=plenty + 1)
     varies, sides = np.zeros(flags, bool), patients[:, :flags].sum(0)
-    varies[:groups], levelled = subgroups & ~whole, {}
+    varies[:groups], levelled = subgroups & ~whole, dict[int, float]()
     for at, (column, name) in enumerate(zip(basis.flag_columns, names, strict=True)):
         if at in rests:
             levels = basis.levels(basis.terms[column - 1].source).values()
