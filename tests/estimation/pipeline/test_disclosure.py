@@ -65,7 +65,8 @@ def test_a_level_that_few_patients_have_is_in_no_sum():
     sites = wards(2000, 2000)
     sites["site_0"]["payer"][:] = np.where(np.arange(2000) < 4, "c", np.where(np.arange(2000) % 2, "a", "b"))
     finished = run(sites, covariates=["payer"], modifiers=["payer"])
-    assert (levelled(finished), levelled(finished, "site_1")) == ({"payer = c"}, set())
+    rest = "payer is any other level"
+    assert (levelled(finished), levelled(finished, "site_1")) == ({"payer = c", rest}, {rest})
     assert np.linalg.matrix_rank(sums_of(finished).basis.gram) == 2
 
 
