@@ -67,7 +67,6 @@ def test_the_few_whom_each_small_site_hides_are_allowed_for():
     assert found.low < 0 < found.high < found.low + 0.6
 
 
-@pytest.mark.xfail(strict=True, reason="the site codes it as 0")
 def test_a_site_that_does_not_record_a_flag_is_not_counted_as_without_it():
     sites = network(
         [8000] * 4, lambda r, rows, at: {"kind": 1.0 * (r.random(rows) < 0.4)}, lambda c: c["kind"]

@@ -11,6 +11,7 @@ from statistics import median_low
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.description import (
     FEW_VALUES,
@@ -84,6 +85,8 @@ class AgreedColumn:
             filled = [
                 share * (not recorded.is_doubted(site)) for share, site in zip(filled, sites, strict=True)
             ]
+            if isinstance(column, Category):  # a site that does not record it codes it as blank
+                column = replace(column, blanks=True)
         return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
 
 

@@ -49,7 +49,7 @@ class Encoder:
     """
 
     encoding: Encoding
-    own: dict[int, Number | None]  # the numbers that are on another scale here. None blanks one
+    own: dict[int, Number | None]  # the numbers that are on another scale here. None blanks a column
     odd: tuple[int, ...]  # columns coded unlike the network's
     fence: Fence  # of a continuous outcome
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
@@ -81,6 +81,8 @@ class Encoder:
             leaks.check(column.name, values)
             strange = column.name in vetted.miscoded
             if isinstance(column, Category):
+                if column.blanks and column.name in vetted.unrecorded:
+                    own[index] = None
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
                 strange |= column.name in question.modifiers and _has_odd_levels(
                     column, values, limits, about
@@ -116,7 +118,11 @@ class Encoder:
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]
         if isinstance(column, Category):
-            return column.encode(values)
+            return (
+                np.full(len(values), column.size - 1, np.int16)
+                if index in self.own
+                else column.encode(values)
+            )
         assert isinstance(column, Number) and not isinstance(values, Labels)
         own = self.own.get(index, column)
         return own.encode(values) if own else np.full(len(values), BLANK, np.int16)
