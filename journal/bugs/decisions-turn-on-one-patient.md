@@ -18,7 +18,8 @@ Allowing ten impure patients in the check for a leaked outcome would refuse stro
 Charging such a count to the whole cohort and treatment held the worst series of 30 after 19 to 25 variants. Charging only its own patients, by the study's `noise`, holds none.
 Comparing every array of 60 summaries, with and without one event, found one more exact bit: the residual test was 0 for no event. It is fixed. The same comparison found none for five other aimed studies.
 
-**The cost.** An arm or a side of 11 to 20 patients is sometimes left out: one of the stroke trial's 32 countries, in 5 of 12 draws. An empty subgroup lists its site as omitted. A fault that touches under 11 to 21 patients is no longer refused;
+**The cost.** An arm or a side of 11 to 20 patients is sometimes left out: one of the stroke trial's 32 countries, in 5 of 12 draws. That can fail a tiny study's coverage rule: one of 342 patients at four sites, in the promise check, loses a site with arms of 11 and 13.
+An empty subgroup lists its site as omitted. A fault that touches under 11 to 21 patients is no longer refused;
 codes for unknown in a continuous outcome are then read as blank. The trial's 23 analyses keep all 17 sites, and are 1.06 times as wide as without noise at the median (subgroups 1.22), as before (1.06 and 1.24).
 The key includes the table's hash, so changing an outcome redraws a threshold. That is independent of the outcomes' values, and selects nothing.
 

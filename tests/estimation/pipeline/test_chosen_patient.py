@@ -41,7 +41,7 @@ def verdicts(secret, limits=None, **changes):
         each.tolist()
         for each in (
             *(found[name] for name in VERDICTS),
-            found["bias"] != 0,
+            found["bias"][-1] != 0,
             there[0] * (found["balance"] < -32000),
             *there[1:],
         )

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.decisions import raised
+from fedeffect.estimation.disclosure.decisions import margins
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.messages.protocol import BadSummary, Limits
@@ -181,11 +181,12 @@ class Gate:
                 return Envelope("summary", api.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
-                # These rows count against the share of patients covered, so noise and rounding only add.
+                # These rows count against the share of patients covered, so noise or rounding only adds.
                 if rows and outgoing.decided and outgoing.question:
                     about = "refusal", selection_of(outgoing.question)
-                    (rows,) = raised(np.array([rows]), outgoing.decided[1], *about).tolist()
-                rows = None if rows is None else -_coarse(-rows, policy.release)
+                    rows += int(margins(1, outgoing.decided[1], rows, *about)[0])
+                elif rows:
+                    rows = -_coarse(-rows, policy.release)
                 refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
                 body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
                 return Envelope("refusal", api.REFUSE, body, reason, task, _source(outgoing))
