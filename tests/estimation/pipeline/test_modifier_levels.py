@@ -118,3 +118,11 @@ def test_a_curve_is_for_the_small_sites_patients_too():
     finished = by_kind(sites, modifiers=["age", "kind"])
     middle = sorted(each.estimate for each in curve(finished, "age").values())[4]
     assert middle == pytest.approx(finished.estimate.effect.estimate, abs=0.02)
+
+
+def test_a_small_studys_profiles_at_a_site_average_to_that_sites_effect():
+    sites = network([400] * 3, lambda r, n, at: {"site": np.full(n, at)}, lambda c: 1.0 + (c["site"] == 0))
+    finished = run(sites, covariates=["age"], modifiers=["age"])
+    found = finished.predict(MemoryTable.of({"age": sites["site_0"]["age"]}), "site_0")
+    mean = np.mean([each.estimate for each in found if each])
+    assert mean == pytest.approx(finished.estimate.sites[0].effect.estimate, abs=0.05)

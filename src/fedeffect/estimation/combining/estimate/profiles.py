@@ -82,7 +82,11 @@ class Profiles:
         ]
         found = list(map(spanning, shown[0], shown[-1]))
         if self.regression is not None:
-            found = list(map(_pointing, found, matvec(rows, self.regression).tolist()))
+            points = matvec(rows, self.regression)
+            own = None if site is None else self.network.sums[site].basis
+            if own is not None and EVERYONES_CURVES.applies(self.network.request.method):
+                points += self.network.borrowing.effect[site] - dot(own.mix, self.regression) / own.mix[0]
+            found = list(map(_pointing, found, points.tolist()))
         return list(map(self.network.possible, found))
 
     def patient_spread(self) -> float:

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.estimation.messages.cohort.encoding import Category, Number
 from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_UNIT
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.basis import LARGEST, UNIT
@@ -45,13 +46,22 @@ def measure(
     for members in (half, ~half):
         residual[members] = _residuals(psi.compress(members, 1), effect[members])
     numbers = {term.source for term in basis.terms if term.kind == "number"}
-    withheld = [basis.terms[column - 1] for column in levelled]
-    hidden = {term.source for term in withheld if term.kind in ("level", "blank")}
+    hidden = set()
+    for term in (basis.terms[column - 1] for column in levelled):
+        if term.kind == "level" and _is_blank(request.encoding.columns[term.source], term.level):
+            # It may be another site that has the blanks. Any here share the first level's cells.
+            codes[term.source] = codes[term.source] * (codes[term.source] != term.level)
+        elif term.kind in ("level", "blank"):
+            hidden.add(term.source)
     found = [
         _agreement(_cells(grid, codes, numbers), half, residual) if hidden.isdisjoint(grid) else (0.0, 0.0)
         for grid in asked
     ]
     return np.clip(found, -1e100, 1e100)
+
+
+def _is_blank(column: Number | Category, level: int) -> bool:
+    return isinstance(column, Category) and column.blanks and level == len(column.labels) - 1
 
 
 def _residuals(psi: Shorts, effect: Floats) -> Floats:

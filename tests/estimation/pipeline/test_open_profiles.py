@@ -1,0 +1,53 @@
+"""Intervals for profiles and for sites that are known to cover too seldom. docs/transfer.md lists them."""
+
+import numpy as np
+
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.test_modifier_levels import network
+from tests.estimation.pipeline.test_open_biases import known
+from tests.estimation.pipeline.wards import covers, entry, run
+
+
+def placed(random, rows, at):
+    return {"site": np.full(rows, at)}
+
+
+@known("no grid reads three modifiers")
+def test_a_ripple_in_three_modifiers_is_covered():
+    def ripple(columns):
+        return np.sin(3 * columns["age"]) * np.sin(3 * columns["y"]) * np.sin(3 * columns["z"])
+
+    sites = network([6000] * 2, lambda r, n, at: dict(zip("yz", r.normal(size=(2, n)), strict=True)), ripple)
+    names = ["age", "y", "z"]
+    profiles = MemoryTable.of(
+        dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (3, 200)), strict=True))
+    )
+    found = run(sites, covariates=names, modifiers=names).predict(profiles)
+    truths = ripple({name: profiles.read(name, 0, 200) for name in names})
+    assert np.mean(list(map(covers, found, truths))) > 0.9
+
+
+@known("one small site cannot show that it differs by a standard error or two")
+def test_a_lone_odd_site_is_covered_by_its_borrowed_interval():
+    def is_covered(odd):
+        sites = network([400] * 4 + [4000] * 8, placed, lambda c: 0.15 * (c["site"] == odd))
+        return covers(entry(run(sites, covariates=["age"]).estimate, f"site_{odd}").borrowed, 0.15)
+
+    assert sum(map(is_covered, range(4))) >= 3
+
+
+@known("nothing shows the effect at a site that is unlike all that answered")
+def test_the_whole_networks_range_covers_an_unlike_absent_site():
+    sites = network([2000] * 4, placed, lambda c: 0.0)
+    found = run(sites, {"absent": {"unlike": 2000}}, covariates=["age"]).estimate.whole_network
+    assert covers(found, 0.2 * 2.0)
+
+
+@known("if every site withholds a level, nothing shows how its patients differ")
+def test_a_level_that_every_site_hides_is_kept_out_of_the_reference():
+    def flag(random, rows, at):
+        return {"kind": 1.0 * (np.arange(rows) < 8)}
+
+    sites = network([200] * 30, flag, lambda c: 6 * c["kind"])
+    points = run(sites, covariates=["age", "kind"], modifiers=["kind"]).estimate.modifiers["kind"]
+    assert all(covers(point.effect, 0) for point in points if point.value in (0, "0"))
