@@ -27,7 +27,7 @@ unpack_etcd() (
 
 install_etcd() {
   local conda
-  if conda=$(type -P micromamba mamba conda | head -n 1) && [ -n "$conda" ]; then
+  if conda=$(type -P micromamba || type -P mamba || type -P conda); then
     "$conda" create -q -y -p "$root/.tools" --override-channels -c conda-forge etcd
     ln -sf "$root/.tools/bin/etcd" "$venv/bin/etcd"
   elif command -v apt-get >/dev/null; then

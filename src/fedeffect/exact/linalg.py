@@ -10,6 +10,7 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedeffect import checkpoints
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats, floats, log, total
 
@@ -90,6 +91,7 @@ def cholesky(a: ArrayLike) -> Floats:
     """The lower-triangular L with L L' = a. Only the lower triangle of `a` counts."""
     square = floats(a)
     size, stack = square.shape[-1], square.shape[:-2]
+    checkpoints.claim(square.nbytes)
     if native.kernels:
         upper = np.empty(square.shape)
         if (sound := native.kernels.cholesky(_layers(square, stack), _layers(upper, stack))) < size:

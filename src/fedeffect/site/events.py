@@ -6,6 +6,7 @@ from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
+from fedeffect.identity.addresses import HomeError
 from fedeffect.sources.source import TableError
 
 _log = logging.getLogger(__name__)
@@ -27,7 +28,10 @@ class Events:
 
     def serve_metrics(self, port: int) -> None:
         ProcessCollector(registry=self._registry)
-        start_http_server(port, "127.0.0.1", self._registry)
+        try:
+            start_http_server(port, "127.0.0.1", self._registry)
+        except OSError as error:
+            raise HomeError(f"cannot listen on `metrics_port` {port}: {error.strerror}") from error
 
     def log(self, event: str, **fields: object) -> None:
         self._count.labels(event).inc()

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect import checkpoints
 from fedeffect.study import codes
 from fedeffect.study.dates import TEMPORAL, Temporal, kind_of
 from fedeffect.study.model import StudyError
@@ -88,6 +89,7 @@ class Test(Condition):
         yield self, sign
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
+        checkpoints.check()
         values = columns[self.column]
         known = ~np.asarray(is_blank(values))
         if self.operator == "blank":

@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from fedeffect.site.tasks.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Job, Scheduler
@@ -147,3 +148,29 @@ def test_spare_work_takes_no_lane_and_pauses_until_it_is_needed_or_overdue():
     in_hand[1].moved_at = SPARE_WAIT_S
     assert scheduler.take(SPARE_WAIT_S, in_hand) is None
     assert not first.must_pause(in_hand, SPARE_WAIT_S)
+
+
+def run_for(scheduler, in_hand, start, stop, threads):
+    """Each analyst's seconds of computing. No task ends."""
+    spent = {}
+    for now in range(start, stop):
+        while job := scheduler.take(now, in_hand, threads):
+            in_hand.append(job)
+        for job in in_hand:
+            job.stopwatch.tick(now + 1, counts=not job.yields)
+            spent[job.task.owner] = spent.get(job.task.owner, 0) + (not job.yields)
+    return spent
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_long_tasks_share_the_threads_with_another_analyst_and_then_take_them_back(threads):
+    scheduler, in_hand, long = Scheduler(), [], [task(f"a{i}") for i in range(5)]
+    scheduler.update(long, 0)
+    assert run_for(scheduler, in_hand, 0, 10, threads) == {"ann": 10 * threads}
+    scheduler.update([*long, task("b", "bob")], 10)
+    assert run_for(scheduler, in_hand, 10, 11, threads)["bob"] == 1
+    spent = run_for(scheduler, in_hand, 11, 211, threads)
+    assert spent["ann"] + spent["bob"] == 200 * threads
+    assert abs(spent["ann"] - spent["bob"]) <= 20
+    scheduler.update(long, 211)
+    assert run_for(scheduler, in_hand[:-1], 211, 212, threads) == {"ann": threads}

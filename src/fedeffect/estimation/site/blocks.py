@@ -5,6 +5,8 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from contextvars import copy_context
+from functools import partial
 from typing import Any, TypeVar
 
 from fedeffect.estimation.site.workspace import Workspace
@@ -44,7 +46,7 @@ def each_block(
                 yield from (running.popleft().result() for _ in range(len(running)))
                 yield work(*span)
                 continue
-            running.append(pool.submit(work, *span))
+            running.append(pool.submit(copy_context().run, partial(work, *span)))
             if len(running) > workspace.threads:
                 yield running.popleft().result()
         while running:

@@ -7,7 +7,7 @@ rebuilds it from the network's list of the studies that it answered.
 
 import time
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
 
 import msgspec
@@ -111,11 +111,16 @@ class Budget:
         policy: Policy,
         checkpoint: Callable[[], None],
         dry_run: bool = False,
+        aside: Callable[[], AbstractContextManager[None]] = nullcontext,
     ) -> bool:
         """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
-        at the most that the policy allows."""
+        at the most that the policy allows.
+
+        The table is read within `aside`. An answer that will be charged must be reserved first, so that any
+        check that begins meanwhile counts it.
+        """
         return self._would_pass(
-            key, analyst, question, _most(question, policy, dry_run), table, policy, checkpoint
+            key, analyst, question, _most(question, policy, dry_run), table, policy, checkpoint, aside
         )
 
     def refusal_would_overspend(
@@ -138,6 +143,7 @@ class Budget:
         table: Table,
         policy: Policy,
         checkpoint: Callable[[], None],
+        aside: Callable[[], AbstractContextManager[None]] = nullcontext,
     ) -> bool:
         budget = policy.approval.budget
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
@@ -163,7 +169,8 @@ class Budget:
             since = sum(spent * part for _, entry, spent, part in past if entry not in seen)
             if past and found + cost * share + since > budget:
                 studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
-                found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
+                with aside():
+                    found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
                 self._looks[analyst, column] = {entry for _, entry, _, _ in past}, found
                 if found > budget:
                     return True

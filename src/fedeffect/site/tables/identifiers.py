@@ -20,6 +20,9 @@ people."""
 
 _MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
+_MOST_ROWS, _STANDS_OUT = 10_000, 10
+"""By judgement, no patient has more rows than this, unless so many others have at least a tenth as many."""
+
 _REMEDY = (
     f'Under [columns], set {IDENTIFIER} = "{{}}" if it identifies patients, or else give it another name.'
 )
@@ -57,6 +60,16 @@ class Candidate:
         repeats = int(np.count_nonzero(hashes[1:] == hashes[:-1]))
         return len(hashes) - repeats, repeats
 
+    def has_placeholder(self) -> bool:
+        hashes = self.scratch.load(StoredColumn(self.file, "uint64"), 0, self.filled)
+        hashes.sort()
+        if not len(crowded := hashes[_MOST_ROWS:][hashes[_MOST_ROWS:] == hashes[:-_MOST_ROWS]]):
+            return False
+        others = hashes[hashes != crowded[0]]
+        tenth = (len(hashes) - len(others)) // _STANDS_OUT
+        rivals = others[tenth:][others[tenth:] == others[:-tenth]]
+        return len(np.unique(rivals)) < _STANDS_OUT
+
 
 def choose(candidates: Iterable[Candidate]) -> Candidate | None:
     """The identifier column, or None if there is none. Raises if rows repeat patients ambiguously."""
@@ -65,6 +78,11 @@ def choose(candidates: Iterable[Candidate]) -> Candidate | None:
         raise TableError(
             f"{chosen.name} holds long numbers that have lost their last digits, as 1.23457E+12 has, so "
             "different patients share one. Export it again as text."
+        )
+    if chosen and chosen.has_placeholder():
+        raise TableError(
+            f"One value of {chosen.name} has over {_MOST_ROWS:,} rows, far more than most, so it seems to "
+            "stand for unknown patients. Give each of those rows its own value, or remove them."
         )
     return chosen
 

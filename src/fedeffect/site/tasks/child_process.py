@@ -19,6 +19,7 @@ from typing import Any
 
 import threadpoolctl
 
+from fedeffect import checkpoints
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site import answers
@@ -42,7 +43,12 @@ Refused = tuple[str, int | None]
 class _Shared(ctypes.Structure):
     """What the node and its child process tell each other while a task runs."""
 
-    _fields_ = (("pid", ctypes.c_int), ("stop", ctypes.c_bool), ("crowded", ctypes.c_bool))
+    _fields_ = (
+        ("pid", ctypes.c_int),
+        ("stop", ctypes.c_bool),
+        ("crowded", ctypes.c_bool),
+        ("room_bytes", ctypes.c_double),
+    )
 
 
 class Offloader:
@@ -96,13 +102,13 @@ class Offloader:
             self._shared = context.RawValue(_Shared)
             self._pool = ProcessPoolExecutor(1, context, _begin, (self._shared, RELEASE))
         shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.table_cache)
-        shared.stop, shared.crowded = False, True
+        shared.stop, shared.crowded, shared.room_bytes = False, True, checkpoints.room_bytes()
         reply = self._pool.submit(_reply, task, *lent)
         try:
             while not wait([reply], _LOOK_EVERY_S).done:
                 memory.children.update([shared.pid] if shared.pid else [])
                 workspace.checkpoint()
-                shared.crowded = workspace.crowded()
+                shared.crowded, shared.room_bytes = workspace.crowded(), checkpoints.room_bytes()
         except BaseException:
             shared.stop = True
             if not wait([reply], 1.0).done:
@@ -152,7 +158,8 @@ def _reply(
         folder, threads, _checkpoint, table_cache, _memo(table_cache), lambda: _shared.crowded
     )
     try:
-        return answers.answer(Message.decode(request), site, table, limits, workspace)
+        with checkpoints.watched(_checkpoint, lambda: _shared.room_bytes):
+            return answers.answer(Message.decode(request), site, table, limits, workspace)
     except NotEstimable as refusal:
         return str(refusal), refusal.cohort_rows
     except Exception:

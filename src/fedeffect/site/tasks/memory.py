@@ -5,6 +5,9 @@ import gc
 import io
 import mmap
 import os
+import re
+from contextlib import suppress
+from pathlib import Path
 
 MB = 1 << 20
 
@@ -28,6 +31,14 @@ def _private_pages(process: int) -> int:
     except (FileNotFoundError, ProcessLookupError):
         return 0
     return resident - shared
+
+
+def system_kills() -> int:
+    """How many processes Linux has killed for their memory since it started, under any cap."""
+    with suppress(OSError):
+        if found := re.search(rb"^oom_kill (\d+)", Path("/proc/vmstat").read_bytes(), re.MULTILINE):
+            return int(found[1])
+    return 0
 
 
 def keep_between_blocks() -> None:

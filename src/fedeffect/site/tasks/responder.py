@@ -13,6 +13,7 @@ from functools import lru_cache, partial
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedeffect import checkpoints
 from fedeffect.checked import Damaged
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import essence, header_of, question_of
@@ -36,7 +37,7 @@ from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
-from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, threads
+from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, room_bytes, threads
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
 from fedeffect.sources.files import signature
 from fedeffect.sources.source import TableError
@@ -179,7 +180,8 @@ class Responder:
             extract = extract_of(snapshot, secret)
             self._studied = self._studied if task.pin else snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
-            answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)
+            with checkpoints.watched(workspace.checkpoint, partial(room_bytes, policy.resources)):
+                answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)
             return dataclasses.replace(answer, extract=extract)
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
@@ -306,7 +308,7 @@ class Responder:
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
             # Profile's counts are not charged, so a study that would be held later is held before them.
             if header.step in ("profile", "score") and self._budget.would_overspend(
-                *asked, snapshot, policy, workspace.checkpoint, header.dry_run
+                *asked, snapshot, policy, workspace.checkpoint, header.dry_run, aside
             ):
                 self._await_approval(task, study)
             stack.enter_context(aside())

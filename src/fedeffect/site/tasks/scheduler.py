@@ -12,6 +12,8 @@ within each need the rounds that shape the models, which are short and hold up e
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
 A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
 
+A long task is charged as it goes, and pauses for an analyst who has no thread and has had less time.
+
 journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
 
@@ -29,6 +31,8 @@ MOST_IN_HAND = TASK_THREADS + 2
 """The most tasks that have begun and not ended, paused ones included."""
 LAG_S = 3.0
 """How far need may put one analyst's time ahead of another's: about one large task."""
+LONG_S = 3.0
+"""A task that has computed for less is about to end, as most do, and is not paused for another analyst."""
 SPARE_WAIT_S = 300.0
 """If no spare task has finished for this long, one takes its turn with the others."""
 STALLED_S = 0.5
@@ -65,6 +69,9 @@ class Job:
     """The computing thread reads this between blocks of rows."""
     request: bytes | None = None
     overdue: bool = False
+    yields: bool = False
+    """It has given its thread to another analyst, until it is its own analyst's turn again."""
+    charged_s: float = 0.0
     paused: bool = False
     fetching: bool = False
     """Its request is on its way. That time is the coordinator's, so the task is reported as queued."""
@@ -90,16 +97,16 @@ class Job:
         return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
 
     def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
-        """Whether this spare task should pause. Not for a stalled one, which may need a lock that
+        """Whether it should pause for those ahead. Not for a stalled one, which may need a lock that
         this holds."""
         ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
         moves = [max(job.began_at, job.moved_at) for job in ahead if not job.paused]
-        return self.is_spare and bool(moves) and now < min(moves) + STALLED_S
+        return (self.is_spare or self.yields) and bool(moves) and now < min(moves) + STALLED_S
 
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
-    """The tasks in the order that they began, with spare ones last."""
-    return sorted(in_hand, key=lambda job: job.is_spare)
+    """The tasks in the order that they began, then those that yield, and spare ones last."""
+    return sorted(in_hand, key=lambda job: (job.is_spare, job.yields))
 
 
 class _Lead(NamedTuple):
@@ -141,11 +148,22 @@ class Scheduler:
             if not job.request and (request := requests.get(job.task.request)) and len(request) <= room:
                 job.request, room = request, room - len(request)
 
-    def take(self, now: float, beside: Sequence[Job] = (), task_threads: int = TASK_THREADS) -> Job | None:
-        """The next task, if it may start `beside` those in hand."""
+    def take(
+        self,
+        now: float,
+        beside: Sequence[Job] = (),
+        task_threads: int = TASK_THREADS,
+        *,
+        has_room: bool = True,
+    ) -> Job | None:
+        """The next task, if it may start `beside` those in hand. `has_room`: if memory allows one more."""
         self._hasten_spare(now)
-        working, ready = [job for job in beside if not job.is_spare], self._ready(now, beside)
+        ready = self._ready(now, beside)
         ready = [job for job in ready if not job.is_spare] or ([] if beside else ready)
+        may_add = has_room and len(beside) < MOST_IN_HAND and not any(job.alone for job in beside)
+        if newcomer := self._share_threads(now, beside, ready if may_add else [], task_threads):
+            return self._begin(newcomer, self._tag(newcomer), now)
+        working = [job for job in beside if not (job.is_spare or job.yields)]
         if not ready or len(working) >= task_threads or len(beside) >= MOST_IN_HAND:
             return None
         least = min(map(self._tag, ready))
@@ -154,12 +172,51 @@ class Scheduler:
         would_slow = job.task.final and not job.is_blocking and any(each.is_blocking for each in working)
         if would_slow or (beside and any(each.alone for each in (job, *beside))):
             return None
+        return self._begin(job, least, now)
+
+    def _begin(self, job: Job, least: float, now: float) -> Job:
         if not job.is_spare:
             self._begin_turn(job, least, now)
         job.state, job.began_at, job.stopwatch = "computing", now, Stopwatch(now)
+        job.yields, job.charged_s = False, 0.0
         return job
 
+    def _share_threads(self, now: float, beside: Sequence[Job], ready: list[Job], threads: int) -> Job | None:
+        """Moves the threads among the tasks in hand. Returns any ready task that is to have one of them."""
+        in_hand = [job for job in beside if not job.is_spare]
+        long = [job for job in in_hand if job.stopwatch.seconds(now) >= LONG_S]
+        for job in long:
+            self._add(job, (seconds := job.stopwatch.seconds(now)) - job.charged_s)
+            job.charged_s = seconds
+        if not long:
+            return None
+
+        def tag(job: Job) -> float:
+            return self._tags.get(job.task.owner, self._turn) if job in in_hand else self._tag(job)
+
+        working, waiting = [job for job in in_hand if not job.yields], [job for job in in_hand if job.yields]
+        present = {job.task.owner for job in in_hand}
+        waiting += [job for job in ready if job.task.owner not in present and not job.alone]
+        if len(working) >= threads:
+            served = {job.task.owner for job in working}
+            waiting = [job for job in waiting if job.task.owner not in served]
+        if (first := min(waiting, key=tag, default=None)) is None:
+            return None
+        if len(working) >= threads:
+            last = max((job for job in reversed(working) if job in long), key=tag, default=None)
+            if last is None or tag(last) < tag(first) + LAG_S:
+                return None
+            last.yields = True
+        elif not any(job.yields for job in in_hand):
+            return None
+        first.yields = False
+        return None if first in in_hand else first
+
     def charge(self, job: Job, seconds: float) -> None:
+        """At the end of a try, with all of its seconds."""
+        self._add(job, seconds - job.charged_s)
+
+    def _add(self, job: Job, seconds: float) -> None:
         if not job.is_spare:
             self._tags[job.task.owner] = self._tags.get(job.task.owner, self._turn) + seconds
 

@@ -20,6 +20,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate, ProposedRefusal, ProposedSummary
 from fedeffect.site.release.link import Link, Recalled
 from fedeffect.site.tasks import memory
+from fedeffect.site.tasks.kills import MOST_KILLS, Kills
 from fedeffect.site.tasks.responder import Held, Responder
 from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, State, by_precedence
 from fedeffect.site.tasks.stopwatch import TICK_S
@@ -60,6 +61,9 @@ class Worker:
     in_hand: list[Job] = field(default_factory=list)
     """In the order that they began."""
 
+    def __post_init__(self) -> None:
+        self._kills = Kills(self.home.data / "in-hand.json")
+
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""
         try:
@@ -79,22 +83,20 @@ class Worker:
         return await self._task_threads.run(work)
 
     async def _next_job(self) -> Job:
-        while not (
-            await self.caught_up.wait()
-            and self.scheduler.jobs
-            and (job := self.scheduler.take(time.monotonic(), self.in_hand, self._task_threads_open()))
-        ):
+        while not (await self.caught_up.wait() and self.scheduler.jobs and (job := self._take())):
             self.stirred.clear()
+            is_waiting = self.scheduler.in_state("queued") or any(each.yields for each in self.in_hand)
             with suppress(TimeoutError):
-                async with asyncio.timeout(FIRST_RETRY_S if self.scheduler.in_state("queued") else None):
+                async with asyncio.timeout(FIRST_RETRY_S if is_waiting else None):
                     await self.stirred.wait()
         return job
 
-    def _task_threads_open(self) -> int:
+    def _take(self) -> Job | None:
+        task_threads, has_room = 1, False
         with suppress(*TROUBLE):
             if self.in_hand and memory_share(resources := self.home.policy().resources) < ROOM_FOR_TWO:
-                return min(TASK_THREADS, threads(resources))
-        return 1
+                task_threads, has_room = min(TASK_THREADS, threads(resources)), True
+        return self.scheduler.take(time.monotonic(), self.in_hand, task_threads, has_room=has_room)
 
     async def _do(self, job: Job) -> None:
         try:
@@ -177,7 +179,9 @@ class Worker:
                 yield
 
         try:
-            with self.responder.repairing():
+            if (kills := self._kills.of(task)) >= MOST_KILLS or (kills and not job.frugal):
+                raise MemoryError
+            with self.responder.repairing(), self._kills.during(task):
                 self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
                 return self.responder.respond(task, request, policy, watch.wanted, aside, watch.crowded)
         except MemoryError:
@@ -263,7 +267,7 @@ class _Watch:
         return wanted
 
     def crowded(self) -> bool:
-        return sum(not job.is_spare for job in self._in_hand()) > 1
+        return sum(not (job.is_spare or job.yields) for job in self._in_hand()) > 1
 
     def _is_wanted(self) -> bool:
         """Short of memory, the lesser of two tasks gives way; only a task on its own is ever declined."""

@@ -18,11 +18,12 @@ from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import sha256
 from fedeffect.site.access.policy import Resources
-from fedeffect.site.tasks.memory import MB, private_bytes
+from fedeffect.site.tasks.memory import MB, give_back, private_bytes
 
 RELEASE = metadata.version("fedeffect")
 
 _TABLE_CACHE = "common"
+_FILLING = 0.5  # above this share of the memory limit, freed memory is given back before the room is judged
 _LOOK_EVERY_S = 0.005
 """The least time between a task's checks, by judgement. Each reads files, which takes longer than a small
 block of rows does."""
@@ -39,6 +40,12 @@ def threads(resources: Resources) -> int:
 
 def memory_share(resources: Resources) -> float:
     return private_bytes() / (resources.memory_mb * MB)
+
+
+def room_bytes(resources: Resources) -> float:
+    if memory_share(resources) > _FILLING:
+        give_back()
+    return (1 - memory_share(resources)) * resources.memory_mb * MB
 
 
 class Workspaces:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect import checkpoints
 from fedeffect.estimation.messages.nuisance.linear import Index
 from fedeffect.exact import linalg
 from fedeffect.exact.linalg import dot, matvec
@@ -52,6 +53,7 @@ class Posterior:
         The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
         With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
         """
+        checkpoints.claim(self.factor.nbytes)
         factor, penalty, padded = self.factor.copy("K"), self.dispersion / self.variance, np.append(centre, 0)
         solved = linalg.solve_lower(factor, (penalty * padded)[:, None])[:-1, 0]
         factor[-1, :-1] = matvec(factor.T, padded)[:-1] - solved
@@ -100,6 +102,7 @@ class Quadratic:
 
 def factorise(curvature: Floats, penalty: Floats) -> Floats:
     """The Cholesky factor of curvature + penalty, with a jitter that outweighs any rounding."""
+    checkpoints.claim(curvature.nbytes)
     matrix = curvature.copy()
     matrix[np.diag_indices_from(matrix)] += penalty + 1e-9 * linalg.diagonal(curvature)
     return linalg.cholesky(matrix)

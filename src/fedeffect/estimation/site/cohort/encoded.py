@@ -183,8 +183,12 @@ class EncodedCohort:
         return runs if len(runs) >= _LEAST_RUNS else [[span] for run in runs for span in run]
 
     def _next_patient(self, row: int) -> int:
-        while self._has_repeats and row < self.rows and not self.block(row, row + 1, ()).first[0]:
-            row += 1
+        length = 1
+        while self._has_repeats and row < self.rows:
+            self.checkpoint()
+            if (first := self.block(row, row + length, ()).first).any():
+                return row + int(first.argmax())
+            row, length = row + len(first), min(8 * length, blocks.block_rows(self._described))
         return row
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:

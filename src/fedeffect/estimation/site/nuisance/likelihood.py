@@ -12,6 +12,7 @@ from operator import itemgetter
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect import checkpoints
 from fedeffect.estimation.messages.nuisance.linear import Features, Index, Linear
 from fedeffect.estimation.messages.nuisance.problem import Model
 from fedeffect.estimation.messages.nuisance.terms import Map
@@ -127,15 +128,17 @@ class Likelihood:
         subsample, wanted = self.first(rows), [m for m, index in enumerate(used) if len(index)]
         grams = subsample.grams(coefficients, [(used[m], itemgetter(m)) for m in wanted])
         matrices, seen = [np.zeros((0, 0))] * len(used), np.maximum(subsample.sample.known, 1)
-        for m, gram in zip(wanted, grams, strict=True):
-            matrices[m] = gram.matrix(max(self.sample.known[m] / seen[m], 1.0), seen[m])
+        for m in wanted:  # each one's sums are let go as soon as they are used
+            matrices[m] = grams.pop(0).matrix(max(self.sample.known[m] / seen[m], 1.0), seen[m])
         return matrices
 
     def grams(
         self, coefficients: Floats, wanted: Sequence[tuple[Index | slice, Callable[[Floats], Floats]]]
     ) -> list["Gram"]:
         """One for each of `wanted`: some features, and a function from the models' weights to a row's."""
-        grams = [Gram(len(np.arange(len(self.fmap))[index])) for index, _ in wanted]
+        sizes = [len(np.arange(len(self.fmap))[index]) for index, _ in wanted]
+        checkpoints.claim(sum(8 * size * size for size in sizes))
+        grams = [*map(Gram, sizes)]
         stream = self.stream(coefficients)
         while held := list(islice(stream, _HELD_BLOCKS)):
             for gram, (index, weight_of) in zip(grams, wanted, strict=True):
@@ -216,6 +219,7 @@ class Gram:
 
     def matrix(self, enlargement: float, rows: int) -> Floats:
         """As for `enlargement` times as many rows as the `rows` added. The constant must come first."""
+        checkpoints.claim(self._sums[0].nbytes)
         matrix: Floats = reduce(np.add, self._sums) * np.float64(enlargement * self._top / FULL_SCALE**2)
         matrix[np.diag_indices_from(matrix)] += 0.5 * (1 - 1 / enlargement) * matrix[0, 0] / rows
         return matrix

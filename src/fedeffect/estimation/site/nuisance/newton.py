@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect import checkpoints
 from fedeffect.estimation.messages.nuisance.linear import Index
 from fedeffect.estimation.messages.nuisance.quadratic import (
     FREE,
@@ -182,6 +183,7 @@ class Descent:
         if len(curvature):
             self._curved_at, self._history = self._at, []
             along = matvec(curvature, self._centre)
+            checkpoints.claim(curvature.nbytes)
             self._joint = np.block([[curvature, along[:, None]], [along, dot(along, self._centre)]])
             self.curvature = self._joint[:-1, :-1]  # so that one copy is held
         quadratic = Quadratic(self._at, self._loss, self._score, self._joint, self._rows)
