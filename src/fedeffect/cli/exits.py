@@ -21,6 +21,8 @@ def explain(error: Exception) -> click.ClickException:
         return Failure(error, NO_MAJORITY)
     if isinstance(error, OSError):
         return Failure(f"{error.filename}: {error.strerror}" if error.filename else error, BAD_INPUT)
+    if isinstance(error, UnicodeEncodeError) and error.encoding == "utf-8":
+        return Failure(f"{error.object[:200]!a} is not UTF-8 text.", BAD_INPUT)
     # Each layer has its own kinds of error, whose messages name a cause. A built-in kind is a bug.
     if type(error).__module__.startswith("fedeffect."):
         return Failure(error, BAD_INPUT)

@@ -96,7 +96,7 @@ def show_study(study: str, home: Path, version: int | None, wait: bool, as_json:
 def list_studies(home: Path, state: State | None, owner: str | None, limit: int, as_json: bool) -> None:
     """List studies, newest first."""
     with Client(home) as client:
-        studies = list(islice(client.studies(owner=owner, state=state), limit))
+        studies = list(islice(client.studies(owner=owner, state=state), min(limit, sys.maxsize)))
     if as_json:
         return options.print_json(studies)
     rows = (

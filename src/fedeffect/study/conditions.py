@@ -8,7 +8,7 @@ import bisect
 import fnmatch
 import operator
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -55,6 +55,15 @@ class Truth(NamedTuple):
 def is_odd(values: NDArray[Any]) -> Mask:
     """Where a flag is neither 0, 1 nor blank."""
     return np.asarray((values != 0) & (values != 1) & ~np.isnan(values))
+
+
+def places_like(pattern: str, levels: Sequence[str]) -> list[int]:
+    """Where an `fnmatch` pattern matches. The levels are sorted, so those that begin as it does adjoin."""
+    checkpoints.check()
+    stem = re.split(r"[*?[]", pattern)[0]
+    start = bisect.bisect_left(levels, stem)
+    stop = bisect.bisect_right(levels, stem, start, key=lambda level: level[: len(stem)])
+    return [at for at in range(start, stop) if fnmatch.fnmatchcase(levels[at], pattern)]
 
 
 class Condition:
@@ -125,12 +134,8 @@ class Test(Condition):
 
     def _resembles(self, values: Values) -> Mask:
         if isinstance(values, Labels):
-            # The levels are sorted, so those that begin as the pattern does lie together.
-            stem, levels = re.split(r"[*?[]", str(self.constants[0]))[0], values.levels
-            start = bisect.bisect_left(levels, stem)
-            stop = bisect.bisect_right(levels, stem, start, key=lambda level: level[: len(stem)])
-            holds = np.zeros(len(levels) + 1, bool)
-            holds[start:stop] = [*map(self.matches, levels[start:stop])]
+            holds = np.zeros(len(values.levels) + 1, bool)
+            holds[places_like(str(self.constants[0]), values.levels)] = True
             return holds[values.codes]
         numbers, places = np.unique(to_precision(values), return_inverse=True)
         return np.array([self.matches(codes.as_text(number)) for number in numbers])[places]

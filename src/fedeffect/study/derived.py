@@ -19,7 +19,7 @@ MAX_WRITTEN_TESTS, MAX_WRITTEN_DEPTH = 20_000, 64  # of a condition, with those 
 Formulas = Mapping[str, Formula]
 """By the column's name. Each comes after those that it reads."""
 
-_NAME = re.compile(r"[a-z_][a-z0-9_]{0,99}")
+_NAME = re.compile(r"[a-z_][a-z0-9_]{0,199}")
 _WORDS = {"and", "or", "not", "in", "is", "null", "like", "between", "true", "false", IDENTIFIER}
 
 

@@ -116,3 +116,24 @@ async def test_one_analysts_long_work_holds_neither_the_loop_nor_another_analyst
     finally:
         over.set()
     assert all(await asyncio.gather(*held))
+
+
+STARTS_IN_A_LOST_FOLDER = """
+import asyncio, os, pathlib, types, fedeffect.coordinator as coordinator
+from fedeffect.coordinator.compute.pool import ProcessPool
+async def work():
+    print(await (pool := ProcessPool(1)).run(abs, -7))
+    pool.close()
+def serve(home, start=os.getcwd()):
+    os.rmdir(start)
+    asyncio.run(work())
+node = types.SimpleNamespace(fork_first_worker=int, serve=serve)
+coordinator.importing = types.SimpleNamespace(load=lambda _: node)
+coordinator.serve(pathlib.Path("home"))
+"""
+
+
+def test_workers_start_though_the_folder_that_the_node_was_started_in_has_gone(tmp_path):
+    (folder := tmp_path / "clone").mkdir()
+    command = [sys.executable, "-c", STARTS_IN_A_LOST_FOLDER]
+    assert subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=120).stdout == "7\n"

@@ -98,3 +98,14 @@ def test_round_identifiers_as_r_writes_them_are_sound(tmp_path):
 @pytest.mark.xfail(strict=True, reason="Nothing tells an identifier of unknown name from a ward or a doctor")
 def test_rows_that_repeat_an_identifier_of_unknown_name_are_one_patients(tmp_path):
     assert patients(table_of(tmp_path, {"fallnummer": PEOPLE})) == 100
+
+
+@pytest.mark.parametrize(("patients_with_many", "is_refused"), [(1, True), (12, False)])
+def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, patients_with_many, is_refused):
+    identifiers = np.r_[np.repeat(np.arange(patients_with_many), 11_000), 100:5100]
+    path = write_parquet(tmp_path / "t.parquet", {"patient_id": identifiers, "age": identifiers % 90})
+    if is_refused:
+        with pytest.raises(TableError, match=r"patient_id .* unknown patients"):
+            snapshot_of(path)
+    else:
+        assert patients(snapshot_of(path)) == 5012

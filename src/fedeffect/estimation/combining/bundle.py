@@ -94,7 +94,7 @@ def read_bundle(path: Path) -> Bundle:
         zipfile.BadZipFile,
         zlib.error,
         EOFError,
-        NotImplementedError,
+        RuntimeError,  # encrypted, compressed in an unknown way, or nested too deeply
         ValueError,
         msgspec.DecodeError,
     ) as error:

@@ -2,14 +2,14 @@
 
 import re
 from collections.abc import Callable, Sequence
-from fnmatch import fnmatchcase
 
 import numpy as np
 
+from fedeffect import checkpoints
 from fedeffect.estimation.disclosure.decisions import always_enough, is_enough, patients_among
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.study import codes
-from fedeffect.study.conditions import COMPARISONS, Test
+from fedeffect.study.conditions import COMPARISONS, Test, places_like
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
 from fedeffect.study.roles import every_test, formulas
@@ -30,7 +30,7 @@ def check(question: Question, table: Table, limits: Limits) -> None:
         _check_points([test for test in every if test.operator[0] not in "<>"], table, limits)
         of_column = [test for test in every if test.operator not in ("=", "in")]
         likes = [test for test in of_column if test.operator == "like"]
-        orders = [test for test in of_column if test not in likes and table.kinds[column] == "number"]
+        orders = [test for test in of_column if test.operator != "like" and table.kinds[column] == "number"]
         if _are_doubtful(_order_differs, orders, table, limits):
             raise NotEstimable(
                 f"Column {column!r} holds numbers here, which do not sort as the quoted text beside them "
@@ -56,19 +56,19 @@ def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
 
     def doubts(_: Test, levels: Sequence[str]) -> list[bool]:
         exact = set(codes.among([text for _, text in spellings], tuple(levels)))
-        found = [level in exact or _matches(level, spellings) for level in levels]
+        found = exact | _matching(levels, spellings)
         if not _have_points(levels):
-            return [
-                not is_found and _matches(level, named[True])
-                for level, is_found in zip(levels, found, strict=True)
-            ]
+            pointless = _matching(levels, named[True])
+            return [level not in found and level in pointless for level in levels]
         # Among numerals with points, 4280 may be a code or an amount of its own.
+        pointless = _matching([level.replace(".", "") for level in levels], named[False])
+        is_none_found = found.isdisjoint(levels)
         return [
-            not is_found
-            and (level[0].isalpha() or not any(found))
+            level not in found
+            and (level[0].isalpha() or is_none_found)
             and _is_code(level, True)
-            and _matches(level.replace(".", ""), named[False])
-            for level, is_found in zip(levels, found, strict=True)
+            and level.replace(".", "") in pointless
+            for level in levels
         ]
 
     about = "points", [*map(spelt, tests)]
@@ -83,10 +83,12 @@ def _is_code(text: str, has_point: bool) -> bool:
     return bool(_CODE.fullmatch(text)) and ("." in text) == has_point
 
 
-def _matches(level: str, spellings: Sequence[tuple[str, str]]) -> bool:
-    return any(
-        fnmatchcase(level, text) if operator == "like" else level == text for operator, text in spellings
-    )
+def _matching(levels: Sequence[str], spellings: Sequence[tuple[str, str]]) -> set[str]:
+    """It may hold texts that are not among the levels."""
+    ordered, found = sorted(levels), set[str]()
+    for operator, text in spellings:
+        found.update((ordered[at] for at in places_like(text, ordered)) if operator == "like" else [text])
+    return found
 
 
 def _are_doubtful(
@@ -125,6 +127,7 @@ def _zeros_matter(test: Test, levels: Sequence[str]) -> list[bool]:
     has_points, doubts = _have_points(levels) or "." in str(test.constants[0]), []
     for level, padded in zip(levels, _padded(levels), strict=True):
         endings = ("", "0") if "." in level else ("", ".0", ".00") if has_points else ("",)
+        checkpoints.check()
         restored = any(test.matches(padded + ending) for ending in endings)
         doubts.append(restored != test.matches(level) and (restored or has_points))
     return doubts
