@@ -12,7 +12,7 @@ within each need the rounds that shape the models, which are short and hold up e
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
 A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
 
-A long task is charged as it goes, and pauses for an analyst who has no thread and has had less time.
+A long task is charged as it goes, and pauses for any analyst who has had less time.
 
 journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
@@ -164,6 +164,8 @@ class Scheduler:
         if newcomer := self._share_threads(now, beside, ready if may_add else [], task_threads):
             return self._begin(newcomer, self._tag(newcomer), now)
         working = [job for job in beside if not (job.is_spare or job.yields)]
+        yielding = {job.task.owner for job in beside if job.yields}
+        ready = [job for job in ready if job.task.owner not in yielding]
         if not ready or len(working) >= task_threads or len(beside) >= MOST_IN_HAND:
             return None
         least = min(map(self._tag, ready))
@@ -194,23 +196,18 @@ class Scheduler:
         def tag(job: Job) -> float:
             return self._tags.get(job.task.owner, self._turn) if job in in_hand else self._tag(job)
 
-        working, waiting = [job for job in in_hand if not job.yields], [job for job in in_hand if job.yields]
         present = {job.task.owner for job in in_hand}
-        waiting += [job for job in ready if job.task.owner not in present and not job.alone]
-        if len(working) >= threads:
-            served = {job.task.owner for job in working}
-            waiting = [job for job in waiting if job.task.owner not in served]
-        if (first := min(waiting, key=tag, default=None)) is None:
+        rivals = [*in_hand, *(job for job in ready if job.task.owner not in present and not job.alone)]
+        least = min(map(tag, rivals))
+        for job in long:  # all of an analyst's pause together, since even one would take most of the GIL
+            job.yields |= tag(job) > least + LAG_S
+        if sum(not job.yields for job in in_hand) >= threads or not any(job.yields for job in in_hand):
             return None
-        if len(working) >= threads:
-            last = max((job for job in reversed(working) if job in long), key=tag, default=None)
-            if last is None or tag(last) < tag(first) + LAG_S:
-                return None
-            last.yields = True
-        elif not any(job.yields for job in in_hand):
-            return None
-        first.yields = False
-        return None if first in in_hand else first
+        first = min((job for job in rivals if job.yields or job not in in_hand), key=tag)
+        if first not in in_hand:
+            return first
+        first.yields = tag(first) > least
+        return None
 
     def charge(self, job: Job, seconds: float) -> None:
         """At the end of a try, with all of its seconds."""
