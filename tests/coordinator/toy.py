@@ -47,7 +47,7 @@ class ToyCompute:
     async def aside(self, analyst, work):
         return work()
 
-    async def first(self, question, registered=None, dry_run=False):
+    async def first(self, question, registered=None, dry_run=False, analyst=""):
         return EncodedStep("profile", canonical_json([question]), b"memo", None, False)
 
     async def next(self, round, summaries):

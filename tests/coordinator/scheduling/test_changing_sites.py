@@ -38,7 +38,7 @@ def planned_from(monkeypatch):
     """The tables' sizes in each plan. Each request names the largest, as a real one holds its units."""
     seen, first = [], ToyCompute.first
 
-    async def noting(self, question, registered=None, dry_run=False):
+    async def noting(self, question, registered=None, dry_run=False, analyst=""):
         step = await first(self, question)
         if registered is None:
             return step

@@ -42,7 +42,11 @@ class Compute(Protocol):
         """Does work whose length an analyst's study decides. It waits for no other analyst's."""
 
     async def first(
-        self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
+        self,
+        question: Question,
+        registered: RegisteredSites | None = None,
+        dry_run: bool = False,
+        analyst: str = "",
     ) -> EncodedStep:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 

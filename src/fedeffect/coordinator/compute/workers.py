@@ -8,6 +8,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, TypeVar
 
 from cachetools import TTLCache
@@ -43,7 +44,7 @@ class Workers:
     """The real `Compute`. Plans and estimates follow from hashes, so a repeated study reuses them."""
 
     def __init__(self, ledger: Ledger, pool: ProcessPool) -> None:
-        self._ledger, self._pool, self._framing = ledger, pool, asyncio.Lock()
+        self._ledger, self._pool = ledger, pool
         self._requests: AsyncCache[tuple[Message, int]] = AsyncCache(
             REQUEST_CACHE_BYTES, lambda pair: pair[1]
         )
@@ -72,11 +73,14 @@ class Workers:
         return await asyncio.shield(result)
 
     async def first(
-        self, question: Question, registered: RegisteredSites | None = None, dry_run: bool = False
+        self,
+        question: Question,
+        registered: RegisteredSites | None = None,
+        dry_run: bool = False,
+        analyst: str = "",
     ) -> EncodedStep:
         """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
-        async with self._framing:  # threads would only share the GIL, and repeat each other's work
-            return await asyncio.to_thread(jobs.first, question, registered, dry_run)
+        return await self.aside(analyst, partial(jobs.first, question, registered, dry_run))
 
     async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep:
         async def plan() -> EncodedStep:

@@ -121,7 +121,7 @@ class Stages:
             registered = RegisteredSites(sites)
         question = active.study.question()
         return await self._compute.first(
-            question, registered.without_word_from(unheard), active.submitted.dry_run
+            question, registered.without_word_from(unheard), active.submitted.dry_run, active.submitted.owner
         )
 
     async def _renewed(self, active: ActiveStudy, round: Round, participants: Participants) -> Round | None:

@@ -211,7 +211,7 @@ class StudyService:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
         columns, question = roster.columns, study.question()
         await self._compute.aside(owner, lambda: check_columns(question, columns.offered_to(study)))
-        await self._compute.first(question)
+        await self._compute.first(question, analyst=owner)
 
     async def _queue(
         self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None

@@ -25,6 +25,8 @@ from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
 from fedeffect.wire import api
 
+Aside = Callable[[], AbstractContextManager[None]]
+
 WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
 
 _NEGLIGIBLE = 0.02
@@ -37,7 +39,7 @@ class Budget:
         self._database = database
         self._looks: dict[tuple[str, str], tuple[set[str], float]] = {}
         """By analyst and column: the entries for which exposure was last computed, and its value then."""
-        self._reserved: list[tuple[str, str, Question, float]] = []
+        self._reserved: list[tuple[str, str, Asked, float]] = []
         """Answers that are being computed: each one's key, analyst, question and greatest cost."""
 
     @contextmanager
@@ -111,13 +113,13 @@ class Budget:
         policy: Policy,
         checkpoint: Callable[[], None],
         dry_run: bool = False,
-        aside: Callable[[], AbstractContextManager[None]] = nullcontext,
+        aside: Aside = nullcontext,
     ) -> bool:
         """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
         at the most that the policy allows.
 
-        The table is read within `aside`. An answer that will be charged must be reserved first, so that any
-        check that begins meanwhile counts it.
+        The long work is done within `aside`. An answer that will be charged must be reserved first, so that
+        any check that begins meanwhile counts it.
         """
         return self._would_pass(
             key, analyst, question, _most(question, policy, dry_run), table, policy, checkpoint, aside
@@ -131,8 +133,14 @@ class Budget:
         table: Table,
         policy: Policy,
         checkpoint: Callable[[], None],
+        aside: Aside = nullcontext,
     ) -> bool:
-        return self._would_pass(key, analyst, *_of_a_refusal(question, policy), table, policy, checkpoint)
+        counts, cost = _of_a_refusal(question, policy)
+        self._reserved.append(entry := (key, analyst, counts, cost))
+        try:
+            return self._would_pass(key, analyst, counts, cost, table, policy, checkpoint, aside)
+        finally:
+            self._reserved.remove(entry)
 
     def _would_pass(
         self,
@@ -143,7 +151,7 @@ class Budget:
         table: Table,
         policy: Policy,
         checkpoint: Callable[[], None],
-        aside: Callable[[], AbstractContextManager[None]] = nullcontext,
+        aside: Aside,
     ) -> bool:
         budget = policy.approval.budget
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
@@ -151,29 +159,30 @@ class Budget:
             return False
         query = "SELECT key, question, spent FROM spending WHERE analyst = ? AND at > ?"
         rows = self._database.rows(query, analyst, time.time() - WINDOW_S)
-        recent = [(*_read(text), entry, spent) for entry, text, spent in rows]
-        recent += [
-            (asked, columns_read(asked), other, most)
-            for other, whose, asked, most in self._reserved
-            if whose == analyst and other != key
-        ]
-        known: dict[Hashable, float] = {}
-        for column, share in sorted(columns_read(question).items()):
-            past = [
-                (asked, entry, spent, shares[column])
-                for asked, shares, entry, spent in recent
-                if column in shares
+        reserved = list(self._reserved)
+        with aside():
+            recent = [(*_read(text), entry, spent) for entry, text, spent in rows]
+            recent += [
+                (asked, columns_read(asked), other, most)
+                for other, whose, asked, most in reserved
+                if whose == analyst and other != key
             ]
-            seen, found = self._looks.get((analyst, column), (set(), 0.0))
-            # Computing exposure reads the whole table, so it waits until the budget could have been filled.
-            since = sum(spent * part for _, entry, spent, part in past if entry not in seen)
-            if past and found + cost * share + since > budget:
-                studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
-                with aside():
+            known: dict[Hashable, float] = {}
+            for column, share in sorted(columns_read(question).items()):
+                past = [
+                    (asked, entry, spent, shares[column])
+                    for asked, shares, entry, spent in recent
+                    if column in shares
+                ]
+                seen, found = self._looks.get((analyst, column), (set(), 0.0))
+                # Computing exposure reads the whole table, so it waits until the budget could be full.
+                since = sum(spent * part for _, entry, spent, part in past if entry not in seen)
+                if past and found + cost * share + since > budget:
+                    studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
                     found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
-                self._looks[analyst, column] = {entry for _, entry, _, _ in past}, found
-                if found > budget:
-                    return True
+                    self._looks[analyst, column] = {entry for _, entry, _, _ in past}, found
+                    if found > budget:
+                        return True
         return False
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cachetools import LRUCache, cached
 from msgspec import UNSET, Struct
 
+from fedeffect import checkpoints
 from fedeffect.estimation.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
 from fedeffect.estimation.disclosure.effects import OTHER_SQUARES, SUBGROUPS
 from fedeffect.estimation.disclosure.protect import Cell
@@ -102,6 +103,7 @@ def groups(asked: Asked, by_value: bool) -> dict[str, dict[Group, float]]:
         added: dict[tuple[str, Group], float] = defaultdict(float)
         for (reader, within, subgroup, _), share in part.items():
             assert reader is not None
+            checkpoints.check()
             columns = sources(names(reader), derived)
             is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
             group = Group(
@@ -112,6 +114,7 @@ def groups(asked: Asked, by_value: bool) -> dict[str, dict[Group, float]]:
             for column in columns:
                 added[column, group] += share * (_SUBTRACTED_SHARE if is_blurred else 1.0)
         for (column, group), share in added.items():
+            checkpoints.check()
             found[column][group] = max(found[column].get(group, 0.0), share)
     return found
 

@@ -7,7 +7,7 @@ import dataclasses
 import json
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
 
 from msgspec import UNSET
@@ -24,7 +24,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.faults import is_inherent
 from fedeffect.site import catalogue
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Aside, Budget
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.copies import drop_copies
@@ -46,8 +46,6 @@ from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study
 from fedeffect.study.roles import selection_of
 from fedeffect.wire import api
-
-Aside = Callable[[], AbstractContextManager[None]]
 
 _OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
 _ROOM_EVERY_S = 2.0
@@ -166,14 +164,15 @@ class Responder:
         question, pin, extract = None, task.pin, None
         try:
             request = Message.decode(body)
-            question = _study_of(request)
+            with aside():
+                question = _study_of(request)
             if reason := denied_use(question, policy):
                 return ProposedRefusal(task, pin, "declined", reason, question)
             if self.approvals.is_rejected(task.study):
                 raise _Rejected
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
                 asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
-                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
+                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
                 self._await_approval(task, question, over_budget=over_budget)
             snapshot = self._pins.snapshot(task, secret := self._home.pin_secret())
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
@@ -276,7 +275,7 @@ class Responder:
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), limits]))
         if self._budget.refusal_would_overspend(
-            key, task.owner, study, snapshot, policy, workspace.checkpoint
+            key, task.owner, study, snapshot, policy, workspace.checkpoint, aside
         ):
             self._await_approval(task, study)
         if rows is None and task.step in ("profile", "score"):

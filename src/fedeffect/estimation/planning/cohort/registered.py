@@ -4,6 +4,7 @@ A cohort that holds most of the patients takes its encoding from them. That enco
 study, so a site that is missing from one round does not change the requests of the next.
 """
 
+import threading
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
 
@@ -28,6 +29,7 @@ journal/standing-encoding.md."""
 _MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
 _CHOICES_KEPT = 8
 """A cache's size: how many studies' choices of sites are remembered."""
+_CHOOSING = threading.Lock()  # several analysts' studies are planned at once
 
 
 @dataclass(frozen=True)
@@ -66,11 +68,12 @@ class RegisteredSites:
         """The study's own sites. One that it leaves out has no vote on its units, codes or encoding."""
         if (choice := question.sites) is UNSET:
             return self
-        if choice not in self._chosen:
-            self._chosen[choice] = RegisteredSites(
-                {n: s for n, s in self.sites.items() if question.includes(n)}
-            )
-        return self._chosen[choice]
+        with _CHOOSING:
+            if choice not in self._chosen:
+                self._chosen[choice] = RegisteredSites(
+                    {n: s for n, s in self.sites.items() if question.includes(n)}
+                )
+            return self._chosen[choice]
 
     def descriptions(self, column: str) -> dict[str, Description]:
         """Each site's description of the column, with the largest site first."""
