@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Self
 
 from benchmarks.promises.questions import questions
@@ -25,6 +25,7 @@ class Counts:
 
     cohort: dict[str, int]
     subgroups: dict[str, dict[str, int]]
+    smaller_arm: dict[str, int] = field(default_factory=dict)
 
     @classmethod
     def of_each_question(cls, world: synth.World) -> list[Self]:
@@ -38,6 +39,10 @@ class Counts:
                 {
                     group: {name: site.subgroups[group].rows for name, site in truth.sites.items()}
                     for group in truth.study.subgroups
+                },
+                {
+                    name: min(site.cohort.rows_treated, site.cohort.rows - site.cohort.rows_treated)
+                    for name, site in truth.sites.items()
                 },
             )
             for key, truth in zip(distinct, synth.truths(world, [*distinct.values()]), strict=True)

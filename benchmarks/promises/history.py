@@ -9,12 +9,16 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import Any
 
 from benchmarks.promises.calls import progress
+from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import NO_ANSWER, Call, Record, Seen
 
 ALLOWED = {"submit": {409, 429}, "cancel": {409}}
 SHORTEST_QUEUE = 400
+SURE_ARM, REFUSAL_NOISE = 21, 10
+"""From docs/privacy.md: the arm that no noisy threshold refuses, and the most rows added to a refusal."""
 
 
 def never_stale(record: Record) -> Iterator[str]:
@@ -87,10 +91,27 @@ def one_ending(record: Record) -> Iterator[str]:
                 yield f"{study}: {record.when(call)} succeeded, and left it {_tell(seen)}"
 
 
-def every_study_ends(record: Record) -> Iterator[str]:
-    """Every rule posed can be met once the faults are over, and then every late site answers."""
+def _is_hidden_by_noise(seen: Seen, rule: dict[str, Any] | None, truth: Counts) -> bool:
+    """Whether it failed only since sites with a truly small arm refused, and count at their upper bounds."""
+    head, _, causes = (seen.reason or "").partition("%. ")
+    if seen.state != "failed" or "the sites that can contribute hold" not in head:
+        return False
+    small = {name for name, arm in truth.smaller_arm.items() if arm < SURE_ARM and truth.cohort.get(name)}
+    if any(name in causes for name in truth.cohort.keys() - small if truth.cohort[name]):
+        return False
+    refused = [name for name in small if name in causes]
+    covered = sum(rows for name, rows in truth.cohort.items() if name not in refused)
+    most = sum(truth.cohort.values()) + REFUSAL_NOISE * len(refused)
+    return covered < (rule or {}).get("min_patient_share", 0.8) * most
+
+
+def every_study_ends(record: Record, truth: list[Counts]) -> Iterator[str]:
+    """After the faults, every rule that the true counts surely meet is met, and late sites answer."""
     for study, sightings in record.sightings().items():
         last = max((seen for _, seen in sightings), key=progress)
+        posed = record.posed[last.title]
+        if _is_hidden_by_noise(last, posed.coverage, truth[posed.question]):
+            continue
         if last.state in ("pending", "failed") or (last.state == "published" and not last.closed):
             yield f"{study} ({last.title}) was left {_tell(last)}. {last.reason or ''}"
 

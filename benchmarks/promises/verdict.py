@@ -13,7 +13,6 @@ OF_THE_RECORD = (
     history.never_stale,
     history.one_study_a_key,
     history.one_ending,
-    history.every_study_ends,
     history.exports_are_logged,
     history.no_export_is_invented,
     history.listings_agree,
@@ -41,6 +40,7 @@ OF_THE_RECORD = (
     estimates.the_sweep_is_whole,
 )
 AGAINST_THE_TRUTH = (
+    history.every_study_ends,
     estimates.absences_are_marked,
     estimates.coverage_is_honoured,
     summaries.rows_count_once,

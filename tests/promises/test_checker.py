@@ -386,6 +386,24 @@ def test_an_absent_site_widens_the_range_unless_it_truly_has_nobody(rows):
     assert len(verdict.violations(record, truth)["absences_are_marked"]) == rows
 
 
+@pytest.mark.parametrize(
+    ("refusing", "rows", "arm", "is_excused"),
+    [
+        ("small", 2245, 20, True),
+        ("small", 2235, 20, False),
+        ("small", 2245, 21, False),
+        ("mid, small", 2245, 20, False),
+    ],
+)
+def test_a_study_may_fail_only_where_the_noise_on_a_small_arms_refusal_breaks_its_rule(
+    refusing, rows, arm, is_excused
+):
+    reason = f"the sites that can contribute hold 79.9% of patients, and it needs 80%. {refusing}: Too few."
+    lines = add(call("show", 0, "rival", replace(seen("rival", "failed"), reason=reason)))(sound())
+    truth = [Counts(ROWS | {"small": rows}, TRUTH[0].subgroups, {"big": 900, "mid": 900, "small": arm})]
+    assert (not verdict.violations(Record.of(lines.values()), truth)["every_study_ends"]) == is_excused
+
+
 def test_a_twin_may_differ_only_if_it_says_that_a_site_missed_planning():
     differs = everywhere("twin", digest="other")
     excused = both(differs, everywhere("twin", missed_planning=("small",)))
