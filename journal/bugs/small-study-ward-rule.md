@@ -41,7 +41,7 @@ The floor's factor for the number of covariates was then added by reasoning, sin
 **Cost.** At 4,800 rows the median world's interval is 2.3 times the oracle's, from 1.7, and mild confounding's 1.6. RHC's is 2.2 times its reference's, from 1.3. The stroke trial's is 1.14, from 1.21.
 A small study takes two to six more rounds, and about twice the processor time. In each, a site sends a coordinator four more vectors with no noise.
 
-**RHC moved, to about -0.85.** Its reference of -1.26 is from linear models. On the pooled rows, with five folds and two seeds, AIPW gave -1.07 with linear models and -0.79 with LightGBM
+**RHC moved, to about -0.88.** Its reference of -1.26 is from linear models. On the pooled rows, with five folds and two seeds, AIPW gave -1.07 with linear models and -0.79 with LightGBM
 (300 trees of 8 leaves, a rate of 0.03). So its tests now set linear models beside the published figure, and the default ones beside the boosted.
 
 **Open.** Harsh smooth shapes gain little, and stay up to 5 SE off centre at 4,800 rows. So do rules at sites under about 300 rows: `test_open_biases.py`.
