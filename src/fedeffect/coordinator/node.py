@@ -10,7 +10,7 @@ import shutil
 import signal
 import sys
 import time
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AsyncExitStack, ExitStack, closing, suppress
 from pathlib import Path
 
 import uvloop
@@ -87,8 +87,10 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
     async with AsyncExitStack() as stack:
         config = ledger_config(home, settings)
         is_held = len(config.wanted) == 1 and not is_disposable(home.path)
+        outlasting = stack.enter_context(ExitStack())  # peers' claims arrive until the ledger has closed
         store = await stack.enter_async_context(ledger.open_ledger(config, held=is_held))
-        coordinator, record, book = await _start(stack, home, me, settings, store)
+        answer_log = outlasting.enter_context(closing(BackgroundAnswerLog(home.data / "answers")))
+        coordinator, record, book = await _start(stack, home, me, settings, store, answer_log)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
             running = [
@@ -109,7 +111,12 @@ async def _after_restating(record: HomeRecord, coordinator: Coordinator) -> None
 
 
 async def _start(
-    stack: AsyncExitStack, home: Home, me: Replica, settings: Settings, store: ledger.LedgerNode
+    stack: AsyncExitStack,
+    home: Home,
+    me: Replica,
+    settings: Settings,
+    store: ledger.LedgerNode,
+    answer_log: BackgroundAnswerLog,
 ) -> tuple[Coordinator, HomeRecord, AddressBook]:
     statistics = ProcessPool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
     documents = ProcessPool(1)
@@ -119,7 +126,7 @@ async def _start(
     coordinator = Coordinator(
         store,
         Workers(store, statistics),
-        stack.enter_context(closing(BackgroundAnswerLog(home.data / "answers"))),
+        answer_log,
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,
