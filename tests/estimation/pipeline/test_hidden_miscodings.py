@@ -139,6 +139,14 @@ def test_a_derived_confounder_whose_source_is_blank_is_lacking(formula):
     assert list(refused(estimate)) == ["site_1"] and "'ill'" in entry(estimate, "site_1").reason
 
 
+@pytest.mark.parametrize("study", [BINARY, {}])
+def test_outcomes_joined_to_the_wrong_patients_are_refused_in_a_small_network(study):
+    sites, column = wards(*[4000] * 4), study.get("outcome", "days")
+    sites["site_1"][column] = np.random.default_rng(0).permutation(sites["site_1"][column])
+    reasons = refused(run(sites, **study).estimate)
+    assert list(reasons) == ["site_1"] and f"{column!r} is unrelated" in reasons["site_1"]
+
+
 def timestamped(own):
     days = DAY + np.random.default_rng(0).integers(0, 5000, ROWS).astype("m8[D]")
     return own | {"arrived": days + own["arrived"], "seen": days + own["seen"]}

@@ -5,6 +5,9 @@ fare best, in both arms. The treatment's effect plays no part, so a hospital whe
 Only a model that is clearly more than noise is used (`Header.sure`), since a sound site could disagree with
 noise. Nor does a covariate count on which the site's patients lie apart from the others': among children the
 youngest are the sickest.
+
+Outcomes that were joined to the wrong patients follow the model not at all. Among five sites or more, discord
+finds those.
 """
 
 from collections.abc import Sequence
@@ -37,6 +40,8 @@ from fedeffect.study.table import Labels, Table
 _ROWS = 8192
 _LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
 _LEAST_CORRELATION = 0.05
+_LEAST_SLOPE, _CLEAR_CORRELATION = 0.5, 0.2
+"""Unrelated outcomes surely have under this share of a slope that would give this correlation."""
 _APART_SPREADS, _APART_PATIENTS = 2.0, 1024  # half of a sample of this size lie so far from the usual median
 
 
@@ -66,8 +71,12 @@ def _apart(header: Header, table: Table, limits: Limits) -> list[int]:
 
 
 def _refusal(header: Header, model: int) -> NotEstimable:
+    return NotEstimable(reversed_flag(_column(header, model)))
+
+
+def _column(header: Header, model: int) -> str:
     wanted = "outcome" if model == OUTCOME else "treatment"
-    return NotEstimable(reversed_flag(next(name for role, name in uses(header.question) if role == wanted)))
+    return next(name for role, name in uses(header.question) if role == wanted)
 
 
 def check(request: Message, cohort: Cohort, table: Table, limits: Limits) -> None:
@@ -75,15 +84,15 @@ def check(request: Message, cohort: Cohort, table: Table, limits: Limits) -> Non
     if not header.sure:
         return
     rows = cohort.read(0, min(_ROWS, cohort.rows))
-    model = _reversed(request, rows, (), limits)
-    if model is not None and (apart := _apart(header, table, limits)):
-        model = _reversed(request, rows, apart, limits)
-    if model is not None:
-        raise _refusal(header, model)
+    refusal = _fault(request, rows, (), limits)
+    if refusal and (apart := _apart(header, table, limits)):
+        refusal = _fault(request, rows, apart, limits)
+    if refusal:
+        raise refusal
 
 
-def _reversed(request: Message, rows: ModelRows, held: Sequence[int], limits: Limits) -> int | None:
-    """The model that the labels run against, with the `held` covariates at the site's median."""
+def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limits) -> NotEstimable | None:
+    """How the labels depart from the shared models, with the `held` covariates at the site's median."""
     header, design = header_of(request), Design.of(request)
     used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
     fmap = design.columns.compile([design.terms[at] for at in used])
@@ -94,23 +103,47 @@ def _reversed(request: Message, rows: ModelRows, held: Sequence[int], limits: Li
     expected = models.of_codes(fmap, codes)
     strictness = 1 + slack(limits, "direction", sha256(core_of(request).encode()), *held) / 5
     counted = rows.first & rows.known[OUTCOME]
-    if OUTCOME in header.sure and _runs_against(
-        expected[OUTCOME], rows.labels[OUTCOME], strictness, counted & rows.treated, counted & ~rows.treated
-    ):
-        return OUTCOME
-    if (
-        any(isinstance(each, Prescribing) for each in header.conventions)
-        and TREATMENT in header.sure
-        and _runs_against(expected[TREATMENT], rows.labels[TREATMENT], strictness, rows.first)
-    ):
-        return TREATMENT
+    outcomes = _centred(
+        expected[OUTCOME], rows.labels[OUTCOME], counted & rows.treated, counted & ~rows.treated
+    )
+    if OUTCOME in header.sure and _runs_against(*outcomes, strictness):
+        return _refusal(header, OUTCOME)
+    if not any(isinstance(each, Prescribing) for each in header.conventions):
+        return None
+    arms = _centred(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
+    if TREATMENT in header.sure and _runs_against(*arms, strictness):
+        return _refusal(header, TREATMENT)
+    is_logistic = design.models[OUTCOME].link == "logistic"
+    if OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness):
+        return NotEstimable(
+            f"Column {_column(header, OUTCOME)!r} is unrelated here to the covariates that predict it at "
+            "other sites, as when it is joined to the wrong patients. Check the site's extract."
+        )
     return None
 
 
-def _runs_against(expected: Floats, found: Floats, strictness: float, *groups: Mask) -> bool:
-    """Whether their correlation within the groups is negative, both significantly and by enough to matter."""
+def _centred(expected: Floats, found: Floats, *groups: Mask) -> tuple[Floats, Floats]:
+    """Each less its mean within the groups."""
     parts = [np.array([expected[group], found[group]]) for group in groups]
     x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
+    return x, y
+
+
+def _is_unrelated(x: Floats, y: Floats, is_logistic: bool, strictness: float) -> bool:
+    """Whether the covariance is what chance gives, and surely a small part of what the model expects."""
+    if not (variance := total(y * y) / max(len(y), 1)):
+        return False
+    slope = variance if is_logistic else min(np.sqrt(variance), 1.0)  # outcomes that vary less follow it less
+    expected, chance = slope * total(x * x), np.sqrt(total(x * y * x * y))
+    return bool(
+        expected > _CLEAR_CORRELATION * np.sqrt(total(x * x) * total(y * y))
+        and total(x * y) < _LEAST_Z * chance / strictness
+        and total(x * y) + strictness * _LEAST_Z * chance < _LEAST_SLOPE * expected
+    )
+
+
+def _runs_against(x: Floats, y: Floats, strictness: float) -> bool:
+    """Whether their correlation is negative, both significantly and by enough to matter."""
     chance = _LEAST_Z * np.sqrt(total(x * y * x * y))
     return bool(
         -total(x * y) > strictness * max(chance, _LEAST_CORRELATION * np.sqrt(total(x * x) * total(y * y)))

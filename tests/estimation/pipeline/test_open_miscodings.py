@@ -1,0 +1,81 @@
+"""Miscodings that still pass. journal/bugs/miscodings-that-pass.md says what was tried for each."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.wards import BINARY, covers, run, wards
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def check_harmless(sites, column, recode, **study):
+    """The site is left out, or the interval still holds what the right values give."""
+    right = run(sites, **study).estimate.effect.estimate
+    sites["site_1"][column] = recode(sites["site_1"])
+    wrong = run(sites, **study).estimate
+    assert "site_1" in refused(wrong) or covers(wrong.effect, right)
+
+
+@still_open("Covariates that predict weakly cannot show which way round an outcome is.")
+def test_a_reversed_outcome_that_nothing_predicts():
+    sites, random = wards(*[1500] * 3), np.random.default_rng(0)
+    for own in sites.values():
+        own["died"] = 1.0 * (random.random(1500) < expit(0.4 + 0.05 * own["risk"] - own["treated"]))
+    check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)
+
+
+@still_open("Swapped arms look like another policy, and a small site's effect is too noisy to be discordant.")
+def test_swapped_arms_among_five_small_sites():
+    for seed in range(6):
+        check_harmless(
+            wards(600, 900, 600, 600, 600, seed=seed), "treated", lambda own: 1 - own["treated"], **BINARY
+        )
+
+
+@still_open("A small factor in an outcome looks like other patients.")
+def test_an_outcome_in_slightly_other_units():
+    check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"])
+
+
+@still_open(
+    "A shift in one arm looks like a true difference in effect, and four sites are too few to outvote it."
+)
+def test_outcomes_that_are_shifted_in_one_arm():
+    check_harmless(wards(*[3000] * 4), "days", lambda own: own["days"] + own["treated"])
+
+
+@still_open("A 0 for unknown cannot be told among values that are often near 0.")
+def test_zeros_for_unknown_among_small_values():
+    sites = wards(*[3000] * 3)
+    for own in sites.values():
+        own["nights"] = np.maximum(np.rint(own["days"] - 8), 0)
+    check_harmless(sites, "nights", lambda own: own["nights"] * (np.arange(3000) % 2), outcome="nights")
+
+
+@still_open("A flag that is recorded for some patients only looks like a rarer condition.")
+def test_a_confounder_that_is_partly_recorded():
+    sites = wards(*[6000] * 3)
+    for own in sites.values():
+        own["ill"] = 1.0 * (own["risk"] > 0.3)
+    check_harmless(sites, "ill", lambda own: own["ill"] * (np.arange(6000) % 4 == 0), covariates=["ill"])
+
+
+@still_open("A sex that is 0 for everyone is taken for a hospital that treats one sex.")
+def test_a_sex_that_is_filled_with_zeros():
+    sites = wards(*[6000] * 3)
+    for own in sites.values():
+        own["male"] = 1.0 * (own["risk"] > 0.3)
+    check_harmless(sites, "male", lambda own: 0 * own["male"], covariates=["male"])
+
+
+@still_open("A contrary policy looks like swapped arms, which a network of three or four cannot outvote.")
+def test_among_four_sites_one_may_treat_the_least_sick():
+    sites = wards(*[1500] * 4)
+    sites["site_1"]["treated"] = 1.0 * (
+        np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
+    )
+    assert not refused(run(sites).estimate)
