@@ -114,7 +114,9 @@ def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limit
     if TREATMENT in header.sure and _runs_against(*arms, strictness):
         return _refusal(header, TREATMENT)
     is_logistic = design.models[OUTCOME].link == "logistic"
-    if OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness):
+    # Where the covariates sway neither the treatment nor the outcome, the patients may be of another kind.
+    is_swayed = TREATMENT in header.sure and _runs_against(-arms[0], arms[1], strictness)
+    if is_swayed and OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness):
         return NotEstimable(
             f"Column {_column(header, OUTCOME)!r} is unrelated here to the covariates that predict it at "
             "other sites, as when it is joined to the wrong patients. Check the site's extract."
