@@ -17,7 +17,8 @@ sway its treatment as elsewhere, while its outcome surely has under half of the 
 | 4 x 500 | 100% | 0% | 100% |
 
 No sound site was left out. My first rule ignored the treatment, and refused the sound site of `controls_from_other_sites`, where a hidden
-factor alone decides both. So a randomised trial's shuffled outcomes still pass. The cost is that a sound site is refused if its covariates
+factor alone decides both. My second refused a late site with codes of its own, on which the shared model fitted badly,
+so now no single covariate may predict the outcome either. A randomised trial's shuffled outcomes still pass. The cost is that a sound site is refused if its covariates
 guide treatment and say nothing of the outcome. The test is in `test_hidden_miscodings.py`.
 
 A shift in one arm is still open. Its table is that of a hospital with another effect, so only a vote on effects can judge it, and

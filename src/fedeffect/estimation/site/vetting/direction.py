@@ -30,7 +30,7 @@ from fedeffect.estimation.messages.request import Header, core_of, header_of
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows
 from fedeffect.estimation.site.profile.sample import PatientSample
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
@@ -103,9 +103,8 @@ def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limit
     expected = models.of_codes(fmap, codes)
     strictness = 1 + slack(limits, "direction", sha256(core_of(request).encode()), *held) / 5
     counted = rows.first & rows.known[OUTCOME]
-    outcomes = _centred(
-        expected[OUTCOME], rows.labels[OUTCOME], counted & rows.treated, counted & ~rows.treated
-    )
+    groups = counted & rows.treated, counted & ~rows.treated
+    outcomes = _centred(expected[OUTCOME], rows.labels[OUTCOME], *groups)
     if OUTCOME in header.sure and _runs_against(*outcomes, strictness):
         return _refusal(header, OUTCOME)
     if not any(isinstance(each, Prescribing) for each in header.conventions):
@@ -116,7 +115,10 @@ def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limit
     is_logistic = design.models[OUTCOME].link == "logistic"
     # Where the covariates sway neither the treatment nor the outcome, the patients may be of another kind.
     is_swayed = TREATMENT in header.sure and _runs_against(-arms[0], arms[1], strictness)
-    if is_swayed and OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness):
+    is_unrelated = is_swayed and OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness)
+    # The shared model may merely fit badly here, so no covariate may predict the outcome by itself either.
+    alone = (_centred(floats(each), rows.labels[OUTCOME], *groups) for each in rows.codes)
+    if is_unrelated and not any(_runs_against(side * x, y, strictness) for x, y in alone for side in (-1, 1)):
         return NotEstimable(
             f"Column {_column(header, OUTCOME)!r} is unrelated here to the covariates that predict it at "
             "other sites, as when it is joined to the wrong patients. Check the site's extract."
