@@ -137,7 +137,9 @@ def _is_unrelated(x: Floats, y: Floats, is_logistic: bool, strictness: float) ->
     """Whether the covariance is what chance gives, and surely a small part of what the model expects."""
     if not (variance := total(y * y) / max(len(y), 1)):
         return False
-    slope = variance if is_logistic else min(np.sqrt(variance), 1.0)  # outcomes that vary less follow it less
+    slope = (
+        variance if is_logistic else min(float(np.sqrt(variance)), 1.0)
+    )  # outcomes that vary less follow it less
     expected, chance = slope * total(x * x), np.sqrt(total(x * y * x * y))
     return bool(
         expected > _CLEAR_CORRELATION * np.sqrt(total(x * x) * total(y * y))
