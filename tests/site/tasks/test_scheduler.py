@@ -175,3 +175,12 @@ def test_long_tasks_share_the_threads_with_another_analyst_and_then_take_them_ba
     scheduler.update(long, 211)
     run_for(scheduler, in_hand[:-1], 211, 213, threads)
     assert run_for(scheduler, in_hand[:-1], 213, 214, threads) == {"ann": threads}
+
+
+@pytest.mark.xfail(strict=True, reason="a paused task keeps its memory, so a large one is never paused")
+def test_a_long_task_that_needs_most_of_the_memory_gives_way_to_another_analyst():
+    scheduler, in_hand = Scheduler(), []
+    scheduler.update([task("large")], 0)
+    run_for(scheduler, in_hand, 0, 600, 1)
+    scheduler.update([task("large"), task("small", "bob")], 600)
+    assert scheduler.take(600, in_hand, 1, has_room=False) or not in_hand[0].wanted
