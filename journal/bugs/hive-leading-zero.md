@@ -6,4 +6,4 @@ Found by a model tester of the connectors. Script: `hive_leading_zero`.
 - **Cause.** Arrow inferred the keys' types.
 - **Fix.** Keys are text, and are read as CSV cells are.
 - **Test.** `tests/site/tables/test_folders.py`
-- **Cost.** None.
+- **Cost.** Such a key needs a `scale` to be a number. That first [broke month=01](reading-fixes-that-broke.md).

@@ -164,3 +164,20 @@ def test_naming_a_part_of_a_formula_changes_no_value():
     table = MemoryTable.of({"a": start, "b": start + minutes, "m": minutes})
     named = {"wait": "b - a", "part": "m / 1440", "x": "wait * 1440 = m AND a + part = b"}
     assert WithDerived(table, gather(named, [])).read("x", 0, table.rows).all()
+
+
+@pytest.mark.parametrize("formula", ["rise - 0.3 >= 0", "peak - base - 0.3 >= 0", "rise - 0.3 <= 0"])
+def test_a_difference_of_decimals_meets_its_threshold_named_or_not(formula):
+    tenths = np.arange(1, 400)
+    table = MemoryTable.of({"base": tenths / 10, "peak": (tenths + 3) / 10})
+    assert WithDerived(table, gather({"rise": "peak - base", "x": formula}, [])).read("x", 0, 399).all()
+
+
+def test_text_columns_compare_alike_whether_or_not_one_has_lost_its_point_zero():
+    whole, dotted, mixed = (np.array(each, object) for each in (["5", "10"], ["5.0", "2.5"], ["5", "v1"]))
+    assert (
+        computed("a = b", a=whole, b=dotted).tolist()
+        == computed("b = a", a=whole, b=dotted).tolist()
+        == [1, 0]
+    )
+    assert computed("a = b", a=mixed, b=dotted).tolist() == [0, 0]

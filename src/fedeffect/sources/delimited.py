@@ -85,7 +85,7 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool) -> Iterator[An
             raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
     if has_line_breaks:
         body = itertools.islice(_lines(path, source), skipped, None)
-        if line := stray_quotes.first_line(body, separator, len(header)):
+        if line := stray_quotes.first_line(body, separator, len(header), {"", *map(fold, source.missing)}):
             raise _open_quote(path, f"in row {skipped + line}")
     if ends_in_total and totals <= max(_MOST_TOTALS * rows, 1):
         raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")

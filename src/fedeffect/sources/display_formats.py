@@ -26,9 +26,8 @@ _SAS: dict[Family, str] = {
     r"|PDJUL[GI]|MONNAME|MONTH|MONYY|QTRR?|WEEKDAT[EX]|WEEKDAY|(YY)?WEEK[UVW]|WORDDAT[EX]|YEAR|YYMON|YYQZ"
     r"|NLDATE[A-Z]*|[A-Z]{3}DF(DD|DE|DN|DWN|MN|MY|WDX|WKX)|NENGO|MINGUO|HDATE|HEBDATE",
 }
-_STATA = re.compile(r"%-?(?:t([cCdwmqhb])|(d))(.*)")
+_STATA = re.compile(r"%-?(?:t([cCdb])|(d))(.*)")
 _STATA_CLOCK = re.compile(r"([Hh]{2}|[Mm]{2}|[Ss]{2,3}|\.s|[AaPp]\.?[Mm]\.?|[^A-Za-z])+")
-_MONTHS_IN = {"m": 1, "q": 3, "h": 6}
 _JANUARIES = (*range(1973, 1981), 1988, 1990, 1991, 1996, 1999, 2006, 2009, 2017)
 _JULIES = (1972, 1981, 1982, 1983, 1985, 1992, 1993, 1994, 1997, 2012, 2015)
 _LEAP_SECONDS = np.sort(np.array([*(f"{y}-01" for y in _JANUARIES), *(f"{y}-07" for y in _JULIES)], "M8[M]"))
@@ -45,7 +44,7 @@ def from_sas(cells: Any, shown_as: str) -> Any:
 
 
 def from_stata(cells: Any, shown_as: str) -> Any:
-    """As `from_sas`. A week, month, quarter or half-year stands for its first day."""
+    """As `from_sas`. Weeks, months, quarters and half-years stay counts, as they are in Stata's own sums."""
     if not (parts := _STATA.fullmatch(shown_as)) or pa.types.is_string(cells.type):
         return cells
     unit, values = parts[1] or parts[2], _numbers(cells)
@@ -57,11 +56,7 @@ def from_stata(cells: Any, shown_as: str) -> Any:
             leaps = _seconds(_LEAP_SECONDS) + np.arange(len(_LEAP_SECONDS))
             seconds -= np.searchsorted(leaps, seconds, "right")
         return _moments(seconds, "clock" if _STATA_CLOCK.fullmatch(parts[3]) else "datetime")
-    if unit == "d":
-        return _moments(values * _DAY_S, "date")
-    months, days = (values // 52 * 12, values % 52 * 7) if unit == "w" else (values * _MONTHS_IN[unit], 0)
-    starts = _ORIGIN.astype("M8[M]") + np.nan_to_num(months).clip(-1e6, 1e6).astype("m8[M]")
-    return _moments(np.where(np.isnan(values), np.nan, _seconds(starts) + days * _DAY_S), "date")
+    return _moments(values * _DAY_S, "date")
 
 
 def _numbers(cells: Any) -> NDArray[np.float64]:

@@ -12,6 +12,7 @@ _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
 _COPY_MARK = re.compile(
     r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
 )
+_PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -56,4 +57,11 @@ def check(folder: Path, files: Sequence[Path]) -> None:
 def partition(path: Path) -> dict[str, str | None]:
     """The text of each Hive key, such as year=2025, on a file's path within its table."""
     keys = (name.split("=", 1) for name in path.parent.parts if "=" in name)
-    return {unquote(key): None if value == _BLANK_PARTITION else unquote(value) for key, value in keys}
+    return {unquote(key): _value(key, value) for key, value in keys}
+
+
+def _value(key: str, written: str) -> str | None:
+    """Writers pad the parts of a date, as in month=01, so that folders sort. Those are numbers."""
+    if key.lower() in _PARTS_OF_A_DATE and re.fullmatch(r"0\d", written):
+        return written[1]
+    return None if written == _BLANK_PARTITION else unquote(written)

@@ -16,7 +16,7 @@ from fedeffect.sources import datetimes, identifier_names
 from fedeffect.sources.inference import TypeTally
 from fedeffect.sources.readers import RowRange, is_number, read_parts
 from fedeffect.sources.source import Source, TableError
-from fedeffect.sources.texts import as_text, count_rounded, without_zero_decimals
+from fedeffect.sources.texts import as_text, count_rounded, without_trailing_zeros, without_zero_decimals
 from fedeffect.sources.unusable import is_bytes, problem_of
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
@@ -239,7 +239,7 @@ class MappedSource:
         """A listed code comes before `missing`, and "" stands for an empty cell of any type."""
         codes, texts = self._codes[name], texts.fill_null("")
         theirs = pa.array([fold(code) for code in codes], pa.string())
-        whole = pc.index_in(without_zero_decimals(texts), without_zero_decimals(theirs))
+        whole = pc.index_in(without_trailing_zeros(texts), without_trailing_zeros(theirs))
         position = pc.coalesce(pc.index_in(texts, theirs), whole)
         if pc.and_not(position.is_null(), self._is_missing(texts)).true_count:
             self.problems[name] = f"has values that [codes.{name}] does not list"

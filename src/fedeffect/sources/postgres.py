@@ -138,8 +138,9 @@ def _with_timeouts(address: str) -> str:
     and so prevail."""
     if "://" not in address:
         return " ".join([*_TIMEOUTS, address])
-    server, _, own = address.partition("?")
-    return f"{server}?{'&'.join(filter(None, [*_TIMEOUTS, own]))}"
+    login = found[0] if (found := re.match(r"[^/]*//[^@/]*@", address)) else ""  # a password may hold a "?"
+    server, _, own = address.removeprefix(login).partition("?")
+    return f"{login}{server}?{'&'.join(filter(None, [*_TIMEOUTS, own]))}"
 
 
 def _failure(error: Exception) -> TableError:

@@ -18,7 +18,7 @@ def as_text(cells: Any) -> Any:
     if pa.types.is_timestamp(cells.type):
         return datetimes.as_text(cells)
     if pa.types.is_decimal(cells.type):
-        return pc.replace_substring_regex(cells.cast(pa.string()), r"\.0*$|(\.\d*[1-9])0+$", r"\1")
+        return without_trailing_zeros(cells.cast(pa.string()))
     return _from_floats(cells.cast(pa.float64())) if pa.types.is_floating(cells.type) else fold_texts(cells)
 
 
@@ -32,6 +32,11 @@ def _from_floats(numbers: Any) -> Any:
     single = numbers.cast(pa.float32(), safe=False)
     fractions = pc.if_else(pc.equal(single, numbers), single.cast(pa.string()), numbers.cast(pa.string()))
     return pc.coalesce(digits, fractions)
+
+
+def without_trailing_zeros(texts: Any) -> Any:
+    """2.50 as 2.5, and 1.0 as 1."""
+    return pc.replace_substring_regex(texts, r"^(-?\d+)(?:\.0*|(\.\d*[1-9])0+)$", r"\1\2")
 
 
 def without_zero_decimals(texts: Any) -> Any:

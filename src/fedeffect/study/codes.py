@@ -47,6 +47,12 @@ def among(texts: Iterable[str], levels: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(text if text in exact else spellings.get(_without_zeros(text), text) for text in texts)
 
 
+def may_be_another_code(text: str, level: str, known: Iterable[str]) -> bool:
+    """Unless the `known` codes have one width, 4111 may be 04111 without its zero, or a code of its own."""
+    is_shorter = text != level and text.isdigit() and level.isdigit()
+    return is_shorter and any(each.isdigit() and len(each) != len(text) for each in known)
+
+
 @functools.lru_cache(maxsize=64)
 def _by_number(levels: tuple[str, ...]) -> Mapping[str, str]:
     return {_without_zeros(level): level for level in levels} if all(map(_SPELT.fullmatch, levels)) else {}

@@ -173,7 +173,7 @@ def _rule(operator: str, kinds: tuple[Kind, ...]) -> tuple[Kind, Callable[..., A
         gap = _elapsed if first in TEMPORAL else lambda a, b: _single(a) - _single(b)
         return "number", lambda a, b: _compared(operator, gap(a, b))
     if alike and first == "number":
-        return first, _NUMERIC[operator]
+        return first, functools.partial(_decimal_sum, operator) if operator in "+-" else _NUMERIC[operator]
     if alike and operator == "-":
         return "number", _elapsed
     if (operator, kinds) in (("+", ("date", "number")), ("+", ("number", "date")), ("-", ("date", "number"))):
@@ -202,6 +202,13 @@ def _as_written(values: Any) -> Floats:
     return np.where(decimal.astype(np.float32) == values, decimal, values)
 
 
+def _decimal_sum(operator: str, a: Floats, b: Floats) -> Floats:
+    """Kept to twelve digits of the larger operand, or 1.2 - 0.9 - 0.3 would be a little under 0."""
+    found, size = _NUMERIC[operator](a, b), np.maximum(np.abs(a), np.abs(b))
+    scale = 1e5 * _TO_SEVEN_DIGITS[np.searchsorted(_DECADES, size, "right")]
+    return np.where(size < _DECADES[-1], np.rint(found * scale) / scale, found)
+
+
 def _elapsed(later: Floats, earlier: Floats) -> Floats:
     return np.rint((later - earlier) * _TICKS) / _TICKS
 
@@ -211,9 +218,13 @@ def _compared(operator: str, gap: Floats) -> Floats:
 
 
 def _same_text(one: Labels, other: Labels) -> Floats:
-    places = {level: code for code, level in enumerate(one.levels)}
-    recoded = np.array([*(places.get(level, -1) for level in other.levels), -1])[other.codes]
-    return np.where(is_blank(one) | is_blank(other), np.nan, one.codes == recoded)
+    """A column of whole numbers may have lost the ".0" that the other has kept."""
+    whole = any(all(level.lstrip("-").isdigit() for level in each.levels) for each in (one, other))
+    ending = ".0" * whole
+    places = {level.removesuffix(ending): code for code, level in enumerate(one.levels)}
+    recoded = np.array([*(places.get(level.removesuffix(ending), -1) for level in other.levels), -1])
+    same = np.array([*(places[level.removesuffix(ending)] for level in one.levels), -1])
+    return np.where(is_blank(one) | is_blank(other), np.nan, same[one.codes] == recoded[other.codes])
 
 
 def _truth_values(condition: Condition, table: Table, start: int, stop: int) -> Floats:

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from fedeffect.estimation.combining.estimate.assemble import PredictionError
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.wards import BINARY, EXACT, run, wards
 
@@ -146,3 +148,22 @@ def test_dates_held_as_digits_are_not_subtracted():
     sites = network(dated, dated)
     assert "YYYY-MM-DD" in reasons(sites, cohort="left - came <= 30")["site_0"]
     assert reasons(sites, cohort="FLOOR((came - born) / 10000) >= 18 AND left > came") == {}
+
+
+def test_a_code_without_its_leading_zero_is_refused_unless_it_is_named():
+    sites = network(coded(["4111", "99592"]), coded(["04111", "4111", "99592"]))
+    found = reasons(sites, cohort="dx IN ('04111', '99592')")
+    assert list(found) == ["site_0"] and "'dx'" in found["site_0"]
+    assert not reasons(sites, cohort="dx IN ('04111', '99592') AND dx <> '4111'")
+
+
+def test_a_site_whose_column_has_lost_its_point_zero_is_coded_as_the_others_are():
+    sites = network(coded(["5", "10"]), coded(["5.0", "10.0", "2.5"]))
+    assert not reasons(sites, cohort="dx = '5.0'")
+
+
+def test_a_profile_without_a_codes_leading_zero_is_of_a_level_that_the_study_never_saw():
+    codes = coded(["04111", "v70", "4280"])
+    finished = run(network(codes, codes), covariates=["age", "dx"], modifiers=["dx"])
+    with pytest.raises(PredictionError, match="values that the study lacks"):
+        finished.predict(MemoryTable.of({"dx": np.array(["4111"], object)}))

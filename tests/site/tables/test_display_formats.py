@@ -30,10 +30,7 @@ CASES = [
     ("%tC", (SECONDS + 27) * 1000, MOMENT),
     ("%tcHH:MM %tchh:MM_am", 8.5 * 3_600_000, MOMENT.time()),
     ("%td %tdDD/NN/CCYY %dD_m_Y", DAYS, MOMENT.date()),
-    ("%tm %tmMon_CCYY", 64 * 12 + 6, MOMENT.date()),
-    ("%tq", 64 * 4 + 2, MOMENT.date()),
-    ("%th", 64 * 2 + 1, MOMENT.date()),
-    ("%tw", 64 * 52 + 26, MOMENT.date()),
+    ("%tm %tmMon_CCYY %tq %th %tw", 774, 774),
     ("DATE9. %td", (dt.date.max - dt.date(1960, 1, 1)).days, dt.date.max),
     ("BEST12. YEARFMT4. DOLLAR8.2 %ty %9.0g", 2024, 2024),
 ]

@@ -115,3 +115,9 @@ def test_a_table_that_cannot_be_read_is_not_left_out_in_silence(tmp_path, name):
     part(tmp_path / "county.pq", 80)
     with pytest.raises(TableError, match="two tables"):
         find_sources(tmp_path)
+
+
+def test_a_padded_month_is_a_number(tmp_path):
+    for month in ("01", "12"):
+        part(tmp_path / f"t/month={month}/0.parquet", 80)
+    assert sorted(snapshot_of(tmp_path / "t").read("month", 0, 2)) == [1, 12]

@@ -4,10 +4,12 @@ import datetime as dt
 import gzip
 import subprocess
 import sys
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pyreadstat
 import pytest
 
@@ -235,3 +237,16 @@ def test_long_numbers_stay_different_codes_or_are_set_aside(tmp_path):
     table = snapshot_of(write_parquet(tmp_path / "a.parquet", columns), codes=codes, text=("snomed", "dx"))
     assert table.read("concept", 0, 3).levels == ("4329847", "4329848", "other")
     assert (list(table.problems), table.read("dx", 0, 3).levels) == (["snomed"], ("1", "2", "401.9"))
+
+
+def test_a_key_matches_a_decimal_as_it_is_shown(tmp_path):
+    given = pa.array([Decimal("2.50"), Decimal("0.00")], pa.decimal128(5, 2))
+    pq.write_table(pa.table({"given": given}), tmp_path / "a.parquet")
+    table = snapshot_of(tmp_path / "a.parquet", codes={"given": {"2.50": 1, "0.00": 0}})
+    assert sorted(table.read("given", 0, 2)) == [0, 1]
+
+
+def test_a_stray_quote_is_found_between_rows_whose_blanks_are_words(tmp_path):
+    rows = b"1,1,1,1,none\n" * 300 + b'1,1,NA,NA,"unwell\nNA,NA,1,1,none\n1,1,1,1,bed 5"\n'
+    with pytest.raises(TableError, match=r"quote .* in row 302 "):
+        snapshot_of(saved(tmp_path / "a.csv", b"a,b,c,d,note\n" + rows))

@@ -13,6 +13,7 @@ import pytest
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.site.tables import snapshots as building
 from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.sources.postgres import _with_timeouts
 from fedeffect.sources.source import Source, TableError
 from tests.site.harness import Hospital, question, until
 
@@ -256,3 +257,10 @@ def is_sleeping(server):
     with dbapi.connect(server) as connection, connection.cursor() as cursor:
         cursor.execute("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
         return cursor.fetchone()[0]
+
+
+@pytest.mark.parametrize("own", ["", "?host=/run"])
+def test_the_timeouts_go_after_a_password_with_a_question_mark(own):
+    address = _with_timeouts(f"postgresql://reader:why?not@db/records{own}")
+    assert address.startswith("postgresql://reader:why?not@db/records?connect_timeout=10&")
+    assert address.endswith(own[1:])

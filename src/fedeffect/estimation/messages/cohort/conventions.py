@@ -13,13 +13,14 @@ journal/coding.md and journal/miscodings.md give the evidence for the limits on 
 import math
 from fnmatch import fnmatchcase
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR
 from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.cohort.encoding import Typical
 from fedeffect.estimation.messages.cohort.fillers import Filled, Positive, Recorded
 from fedeffect.exact.message import sha256
+from fedeffect.study.codes import among
 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
 _LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
@@ -115,6 +116,10 @@ class Codes(Struct, frozen=True, tag=True):
     def fault(self, own: Description) -> str | None:
         if (own.kind == Kind.TEXT) != self.text or not own.levels:
             return None
+        if self.text:  # its column may have lost the ".0" that theirs have, or kept it
+            spelt = zip(among(self.known, tuple(own.levels)), self.known, strict=True)
+            usual = {its: theirs for its, theirs in spelt if its not in self.known}
+            own = structs.replace(own, levels={usual.get(level, level): n for level, n in own.levels.items()})
         if sum(map(own.share, self.instead)) > min(self.needed.values()) / 2:
             return None
         known = sum(map(own.share, self.known))

@@ -15,7 +15,7 @@ from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import look_up
-from fedeffect.study.codes import among, as_number
+from fedeffect.study.codes import among, as_number, may_be_another_code
 from fedeffect.study.table import Labels, Values
 
 LARGEST_OUTCOME = 1e18
@@ -119,7 +119,8 @@ class Category(Struct, frozen=True, tag=True):
             table[-1] += 1
             spelt = enumerate(among(self.levels, values.levels))
             for position, level in sorted(spelt, key=lambda each: each[1] == self.levels[each[0]]):
-                if values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,):
+                is_there = values.levels[(at := bisect_left(values.levels, level)) : at + 1] == (level,)
+                if is_there and not may_be_another_code(self.levels[position], level, self.levels):
                     table[at] = position
             return (
                 look_up(table, values.codes.astype(np.int16))

@@ -42,6 +42,24 @@ def check(question: Question, table: Table, limits: Limits) -> None:
                 f"Column {column!r} holds codes that seem to have lost zeros at their start or end, on which "
                 "a LIKE depends. Export them as text, with their zeros, or list the codes with IN."
             )
+        if table.kinds[column] == "text":
+            _check_leading_zeros([test for test in every if test.operator in ("=", "in")], table, limits)
+
+
+def _check_leading_zeros(tests: Sequence[Test], table: Table, limits: Limits) -> None:
+    """With no point to fix its width, 4111 may be 04111 without its zero, or a code of its own."""
+    named = {str(each) for test in tests for each in test.constants}
+    short = {text.lstrip("0") or "0" for text in named if text.isdigit()} - named
+
+    def doubts(_: Test, levels: Sequence[str]) -> list[bool]:
+        return [level in short for level in levels]
+
+    if short and _are_doubtful(doubts, tests, table, limits):
+        raise NotEstimable(
+            f"Column {tests[0].column!r} has codes that differ from the study's only by zeros at the start. "
+            "If they are the same codes, name both spellings in the condition, or recode them in the site's "
+            "mapping. If not, exclude them by name."
+        )
 
 
 def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
