@@ -8,7 +8,6 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from fedeffect.estimation.messages.cohort.column_names import is_sex
 from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.exact.maths import coarse
 from fedeffect.study.roles import Role
@@ -32,7 +31,7 @@ class Recorded(Struct, frozen=True, tag=True):
     def among(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
         """The convention for this column, or None if no site could be at fault."""
         varied = [share for site in sites if (share := _varied_share(site))]
-        if is_sex(column) or not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
+        if not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
             return None
         return cls(column, float(coarse(min(varied), 4)), 2 * len(varied) >= len(sites))
 
