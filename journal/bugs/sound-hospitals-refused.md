@@ -10,7 +10,7 @@ Found by a model tester of the statistics. Scripts: `maternity_hospital_refused`
 | Children's | Infants are its sickest, so its outcome was "the other way round" | A covariate on which half of the cohort lies 2 spreads to one side is held fixed in that check |
 | Trauma | The Injury Severity Score "holds codes" | The jumps must remain once the other covariates are taken out, against each value's own variance |
 | Small ones | They could not show 11 zeros, so they voted that 0 days at home is impossible | A site votes only if it would expect 20 zeros. A round sum such as 45,000 is no code either |
-| Women's | It "lacked" `male`, and a cohort of women refused it | A column named as a sex may be the same for everyone |
+| Women's | It "lacked" `male`, and a cohort of women refused it | A column named as a sex may be the same for everyone, if the cohort tests it |
 
 **Names.** For the first and the last, the values are those of the miscoding exactly, so no rule on values can do it. Text
 `F`, or `female` = 1, already passed for everyone.
@@ -25,5 +25,8 @@ and were written beside the fixes.
 
 **Test.** `tests/estimation/pipeline/test_unlike_hospitals.py`
 
-**Cost.** These now pass: a sex filled with zeros; follow-up in weeks at a site that also has under 38% of the usual events;
+**Partly undone.** At first the name was trusted in every study. A sex filled with zeros then left its confounding in the estimate with no warning, which 0.3.0 had caught, and
+that is worse than leaving a women's hospital out of a subgroup by name. The count of 324 studies is from before this.
+
+**Cost.** These now pass: follow-up in weeks at a site that also has under 38% of the usual events;
 zeros for unknown where all the other sites are too small to show as many; a reversed outcome that only a far-off covariate shows.

@@ -65,7 +65,6 @@ def test_a_confounder_that_is_partly_recorded():
     check_harmless(sites, "ill", lambda own: own["ill"] * (np.arange(6000) % 4 == 0), covariates=["ill"])
 
 
-@still_open("A sex that is 0 for everyone is taken for a hospital that treats one sex.")
 def test_a_sex_that_is_filled_with_zeros():
     sites = wards(*[6000] * 3)
     for own in sites.values():

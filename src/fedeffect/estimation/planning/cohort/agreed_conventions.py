@@ -14,7 +14,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR, least_factor
+from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR, is_sex, least_factor
 from fedeffect.estimation.messages.cohort.conventions import (
     NAMEABLE,
     Clock,
@@ -95,7 +95,11 @@ def agree_conventions(
         is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
         if measured.get(column) == "outcome" or is_ordered or column in computed:
             found += filter(None, [Positive.among(column, [*numbers.values()])])
-    found += filter(None, map(registered.recorded, sorted({column for _, column in uses(question)})))
+    # A hospital that treats one sex belongs in a cohort of that sex. Otherwise it may be zeros.
+    selecting = {column for role, column in uses(question) if role == "cohort" and is_sex(column)}
+    found += filter(
+        None, map(registered.recorded, sorted({column for _, column in uses(question)} - selecting))
+    )
     found += agree_filled(question, registered)
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
