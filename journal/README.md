@@ -8,6 +8,8 @@ small programs that tested one idea each before the product was written, and are
 For a first reading, take [summary federation](summary-federation.md), [learning the features](nuisance-map.md),
 [who borrows from whom](transfer-model.md) and [the ledger](ledger-epochs.md).
 
+[`bugs/`](bugs/README.md) has one entry for each bug: who found it, its cause, its fix and its test.
+
 ## The approach
 
 | Entry | Question |

@@ -1,0 +1,261 @@
+# Bugs
+
+One entry for each bug of release 0.3.0, and for those that its fixes caused. The finders were models. A script that an entry names is the finder's own, and is not in
+this repository; the test is. The README's [known issues](../../README.md#known-issues) are those that are still open.
+
+## Lost or denied estimates, and changing coordinators
+
+| Entry | Bug |
+|---|---|
+| [away-coordinator-never-returns](away-coordinator-never-returns.md) | A coordinator that was away during a change never served again |
+| [drill-folder-erases-network](drill-folder-erases-network.md) | A data folder from a restore drill erased everything since the backup |
+| [failed-sync-is-retried](failed-sync-is-retried.md) | A second `fsync` acknowledged a file that no disk had |
+| [foreign-lone-folder-takes-over](foreign-lone-folder-takes-over.md) | A trial network's data folder took over a network of three |
+| [full-disk-stale-progress](full-disk-stale-progress.md) | A coordinator with a full disk showed an earlier round |
+| [index-hides-study](index-hides-study.md) | A damaged index made a coordinator deny a study |
+| [lone-log-damaged](lone-log-damaged.md) | A flipped bit in the write-ahead log silently took estimates away |
+| [old-data-folder-erases-all](old-data-folder-erases-all.md) | One old data folder erased every estimate on all three coordinators |
+| [old-disk-erases-grown-network](old-disk-erases-grown-network.md) | An old disk from the day of a growth erased the others after a power cut |
+| [old-disk-from-before-growing](old-disk-from-before-growing.md) | A home from before the network grew served alone, beside the other two |
+| [paging-skips-a-twin](paging-skips-a-twin.md) | Paging skipped a study that shared its place with another |
+| [replacement-from-old-authority-erases-all](replacement-from-old-authority-erases-all.md) | A machine that was replaced from an old copy of the authority erased all three |
+| [restore-during-growth-waits](restore-during-growth-waits.md) | A restore waited for coordinators that were only announced |
+| [shrink-returns-with-vote](shrink-returns-with-vote.md) | `shrink` succeeded while the coordinator still voted |
+| [stopped-backup-leaves-part](stopped-backup-leaves-part.md) | A backup that was stopped left part of a copy |
+| [unreadable-file-is-not-repaired](unreadable-file-is-not-repaired.md) | One file that read as EIO kept a coordinator out |
+
+## Wrong estimates from sound data
+
+| Entry | Bug |
+|---|---|
+| [bias-correction-overshoots](bias-correction-overshoots.md) | The correction for the models' bias made a right estimate wrong |
+| [blow-ups-at-60m-rows](blow-ups-at-60m-rows.md) | Two draws of 60M rows were 25 times too wide, and far off |
+| [broad-cohort-rescales-modifier](broad-cohort-rescales-modifier.md) | Every site rescaled a sound modifier |
+| [calibrated-with-confounded-risk](calibrated-with-confounded-risk.md) | The calibrated effect used the confounded risk |
+| [curve-is-for-the-large-site](curve-is-for-the-large-site.md) | Curves were for the large sites' patients |
+| [derived-cost-small-sites](derived-cost-small-sites.md) | A rare derived cost was set to zero at small sites |
+| [diagnosis-only-at-small-sites](diagnosis-only-at-small-sites.md) | Large sites drowned a diagnosis that only small sites have |
+| [few-valued-covariate-saturates](few-valued-covariate-saturates.md) | A site's values all fell on one end code |
+| [horizon-in-tenths](horizon-in-tenths.md) | Events on a horizon of 0.3 were dropped |
+| [labs-never-ordered](labs-never-ordered.md) | Studies failed over labs that confound next to nothing |
+| [lacking-bias-in-a-subgroup](lacking-bias-in-a-subgroup.md) | A subgroup got only the whole site's allowance for a lacking covariate |
+| [lacking-covariate-explains-loss](lacking-covariate-explains-loss.md) | The measure of a lacking covariate saw only plain confounding |
+| [lacking-site-has-other-mix](lacking-site-has-other-mix.md) | A lacking covariate's bias was measured on other sites' patients |
+| [modifier-commonest-level](modifier-commonest-level.md) | A modifier's commonest level took in every level that had no term |
+| [modifier-small-sites](modifier-small-sites.md) | Levels that small sites withheld counted as the commonest |
+| [modifier-unrecorded-at-a-site](modifier-unrecorded-at-a-site.md) | A site that does not record a flag was counted as patients without it |
+| [negative-risk](negative-risk.md) | Impossible figures were published |
+| [outcome-never-recorded](outcome-never-recorded.md) | Nothing allowed for patients whose outcome is never recorded |
+| [outcome-seldom-recorded](outcome-seldom-recorded.md) | An outcome that was seldom recorded got far too much noise |
+| [rare-confounder-small-sites](rare-confounder-small-sites.md) | A listed confounder was not adjusted for if the pooled fit knew nothing of it |
+| [rare-drug-with-indication](rare-drug-with-indication.md) | A rare drug with a strong indication gave a risk difference of 1 |
+| [referral-centre-replaced](referral-centre-replaced.md) | A sound site with sicker patients was replaced |
+| [sensitivity-repeated-rows](sensitivity-repeated-rows.md) | Sensitivity bounds were too narrow with repeated rows |
+| [site-with-no-costly-event](site-with-no-costly-event.md) | A site with no costly event was sure of no effect |
+| [sixteen-rows-a-patient](sixteen-rows-a-patient.md) | Sixteen rows a patient made the noise thirty times too large |
+| [small-study-ward-rule](small-study-ward-rule.md) | Small sites missed a bedside rule that their pooled rows show plainly |
+| [survival-new-drug](survival-new-drug.md) | An arm's risk froze where its follow-up stopped |
+| [survival-sicker-lost-sooner](survival-sicker-lost-sooner.md) | Risks were biased under constant hazards when the sick were lost sooner |
+| [survival-site-short-of-horizon](survival-site-short-of-horizon.md) | A site stayed in though nobody reached the horizon |
+| [survival-year-as-covariate](survival-year-as-covariate.md) | Adjusting for calendar year biased the risks |
+| [table-one-repeated-rows](table-one-repeated-rows.md) | Table 1's margins ignored repeated patients |
+| [variant-level-nobody-has](variant-level-nobody-has.md) | A level that the cohort lacks was given an effect |
+| [variant-with-shared-models](variant-with-shared-models.md) | A series' variant was wrong where the same cohort alone was right |
+
+## Rounds, coverage rules and reused work
+
+| Entry | Bug |
+|---|---|
+| [dry-run-reuses-unvetted-answer](dry-run-reuses-unvetted-answer.md) | A kept answer skipped the site's vetting |
+| [earlier-study-changes-estimate](earlier-study-changes-estimate.md) | An earlier study changed an estimate |
+| [extract-date-of-later-table](extract-date-of-later-table.md) | A result gave a later table's date |
+| [first-upgraded-site-sets-units](first-upgraded-site-sets-units.md) | The first site to upgrade set the units |
+| [kept-predictions-of-other-models](kept-predictions-of-other-models.md) | One variant was scored with another's predictions |
+| [late-refusal-closes-study](late-refusal-closes-study.md) | A late refusal closed a study |
+| [late-site-loses-a-confounder](late-site-loses-a-confounder.md) | Values with no code were scored as the first level |
+| [late-site-missing-outcomes](late-site-missing-outcomes.md) | A late site's missing outcomes had no model |
+| [late-sites-confounding-not-learned](late-sites-confounding-not-learned.md) | A late site was scored with a plan that knew nothing of it |
+| [lenient-variant-stays-queued](lenient-variant-stays-queued.md) | A variant with a laxer rule stayed queued |
+| [new-hospital-fails-waiting-study](new-hospital-fails-waiting-study.md) | A new hospital failed a waiting study |
+| [offline-site-fails-study](offline-site-fails-study.md) | An offline site failed a study for good |
+| [outsider-shapes-study](outsider-shapes-study.md) | A study was planned from today's roster |
+| [refreshed-site-counts-at-old-size](refreshed-site-counts-at-old-size.md) | A refreshed site counted at its old size |
+| [removed-site-is-included](removed-site-is-included.md) | A removed site was in the estimate |
+| [restart-resets-wait](restart-resets-wait.md) | A restart began `wait_s` again |
+| [restore-forgets-withdrawal](restore-forgets-withdrawal.md) | A restore forgot a withdrawal |
+| [restore-leaves-old-registration](restore-leaves-old-registration.md) | A restored network kept a site's old registration |
+| [restore-turns-off-coding-checks](restore-turns-off-coding-checks.md) | A restore turned off the checks on coding |
+| [short-follow-up-counts-whole-table](short-follow-up-counts-whole-table.md) | A site with a short follow-up counted at its whole table |
+| [silent-miscoded-site-counts-as-empty](silent-miscoded-site-counts-as-empty.md) | The coverage rule was judged on stale or false counts |
+| [study-mixes-two-extracts](study-mixes-two-extracts.md) | Old rows were scored with a new extract's encoding |
+| [upgraded-study-other-digest](upgraded-study-other-digest.md) | A study that an upgrade restarted had another digest |
+
+## Misread tables, conditions and profiles
+
+| Entry | Bug |
+|---|---|
+| [coalesce-date-all-blank](coalesce-date-all-blank.md) | A quoted date became a blank beside a column with no values |
+| [code-range-in-csv](code-range-in-csv.md) | A range of codes was compared as numbers |
+| [codes-for-blank-words](codes-for-blank-words.md) | `[codes]` ignored "N/A" and "" |
+| [composite-outcome-blank-part](composite-outcome-blank-part.md) | A composite outcome had one part blank throughout a site |
+| [csv-note-refused](csv-note-refused.md) | A note with many commas refused a sound file |
+| [csv-stray-quote-footer](csv-stray-quote-footer.md) | A stray quote and a footer hid nine rows in ten |
+| [decimal-codes-not-adjusted](decimal-codes-not-adjusted.md) | Codes with decimals went unadjusted where a site held them as numbers |
+| [folder-changes-unseen](folder-changes-unseen.md) | A change behind a linked partition was never seen |
+| [folder-partition-renamed](folder-partition-renamed.md) | A renamed partition was never seen |
+| [folder-reads-backup](folder-reads-backup.md) | A backup in the folder was read as more patients |
+| [hive-leading-zero](hive-leading-zero.md) | The partition dx=041 became 41 |
+| [like-leading-zero](like-leading-zero.md) | LIKE needed zeros that a site's numbers had lost |
+| [locked-database-stops-begun-study](locked-database-stops-begun-study.md) | A locked table froze the whole site |
+| [long-codes-as-text](long-codes-as-text.md) | Long codes in doubles were written with an exponent |
+| [long-note-memory](long-note-memory.md) | One long note stopped a site |
+| [missing-date-in-csv](missing-date-in-csv.md) | A date under `missing` matched only its own spelling |
+| [notes-column-exceeds-memory](notes-column-exceeds-memory.md) | A column of notes took six times its size to read |
+| [omop-emergency-admissions](omop-emergency-admissions.md) | The OMOP example missed emergency admissions |
+| [omop-query-quadratic](omop-query-quadratic.md) | The OMOP example took quadratic time |
+| [outcome-in-any-diagnosis](outcome-in-any-diagnosis.md) | An outcome was known only for those who had it |
+| [parquet-int96-far-date](parquet-int96-far-date.md) | Spark's 9999-12-31 was read as 1816 |
+| [postgres-array-refuses-table](postgres-array-refuses-table.md) | An unused array refused the table |
+| [postgres-blocked-sigterm](postgres-blocked-sigterm.md) | A site that waited for its query outlived SIGTERM |
+| [postgres-latin1-crash](postgres-latin1-crash.md) | One accented letter stopped a site on a WIN1252 database |
+| [postgres-reload-partial](postgres-reload-partial.md) | A half-loaded table was filed under the whole one's checksum |
+| [postgres-retyped-column](postgres-retyped-column.md) | A change of a column's type was never seen |
+| [predict-date-cohort](predict-date-cohort.md) | `predict` failed if a date was a modifier and in the cohort |
+| [predict-decimal-codes](predict-decimal-codes.md) | `predict` lost codes with decimals |
+| [predict-drops-blank-line](predict-drops-blank-line.md) | `predict` dropped a blank profile, and shifted the rest |
+| [predict-excluded-by-named-cohort](predict-excluded-by-named-cohort.md) | `predict` gave effects for patients whom the cohort excluded |
+| [sas-dtdate-crash](sas-dtdate-crash.md) | An unused DTDATE column stopped a site |
+| [sas-time-over-a-day](sas-time-over-a-day.md) | A SAS wait of 30 hours was read as 06:00 |
+| [scale-refuses-table](scale-refuses-table.md) | One cell under a `scale` refused the whole table |
+| [series-mislabels-outcome](series-mislabels-outcome.md) | A series put one outcome's effect under another's name |
+| [site-check-stops-at-aside](site-check-stops-at-aside.md) | `site check` stopped at a column that was set aside |
+| [stata-date-formats](stata-date-formats.md) | SAS and Stata dates with a display format were plain numbers |
+| [text-codes-point-zero](text-codes-point-zero.md) | Codes that pandas wrote as 291.0 matched nothing |
+
+## Privacy and revocation
+
+| Entry | Bug |
+|---|---|
+| [attrition-of-one-patient](attrition-of-one-patient.md) | A count of lost rows covered one patient |
+| [audit-passes-second-estimate](audit-passes-second-estimate.md) | The audit passed a bundle with a second, altered estimate |
+| [blank-mrn-is-a-column](blank-mrn-is-a-column.md) | One blank made the record number an ordinary column |
+| [check-leaves-a-copy](check-leaves-a-copy.md) | A killed `site check` left a copy of the table |
+| [controls-read-one-patient](controls-read-one-patient.md) | Negative controls averaged their noise away |
+| [headerless-extract-leaves](headerless-extract-leaves.md) | A table with no header published its first patient as column names |
+| [held-hides-fit-cohort](held-hides-fit-cohort.md) | `site held` hid an empty `fit_cohort` |
+| [held-never-says-over-budget](held-never-says-over-budget.md) | With `hold`, no study was shown as over budget |
+| [mu-change-cancels-noise](mu-change-cancels-noise.md) | Changing mu let the noise be cancelled |
+| [never-star-denies-nothing](never-star-denies-nothing.md) | `never = ["*"]` denied nothing |
+| [node-log-quotes-a-row](node-log-quotes-a-row.md) | A node that started on a bad table logged a patient's row |
+| [noise-scale-reads-one-patient](noise-scale-reads-one-patient.md) | The size of the noise told of one patient |
+| [omitted-subgroup-reads-one-patient](omitted-subgroup-reads-one-patient.md) | An omitted subgroup told of one patient |
+| [one-arm-count-is-exact](one-arm-count-is-exact.md) | A refusal's count was exact |
+| [refusal-reads-one-patient](refusal-reads-one-patient.md) | A refusal told of one patient |
+| [rejected-study-runs](rejected-study-runs.md) | A rejected study ran once the hold was lifted |
+| [rejoin-registers-denied-column](rejoin-registers-denied-column.md) | A site rejoined under its old policy |
+| [restore-lets-revoked-in-briefly](restore-lets-revoked-in-briefly.md) | After a restore, a revoked analyst was served for a moment |
+| [revocation-in-capitals](revocation-in-capitals.md) | A serial number in OpenSSL's spelling revoked nobody |
+| [revoke-misses-certificate](revoke-misses-certificate.md) | Revoking with an old copy of the authority left a certificate working |
+| [summary-sent-after-withdrawal](summary-sent-after-withdrawal.md) | A summary was sent after a withdrawal |
+| [table-one-of-one-patient](table-one-of-one-patient.md) | Table 1 gave a level that one patient had |
+| [up-readmits-revoked-site](up-readmits-revoked-site.md) | `up` signed a new certificate for a revoked site |
+| [withdraw-then-stop](withdraw-then-stop.md) | `site withdraw` returned before anything was done |
+| [work-files-readable](work-files-readable.md) | Working files were readable by other accounts |
+
+## Refusals, crashes and hangs
+
+| Entry | Bug |
+|---|---|
+| [brackets-stop-every-site](brackets-stop-every-site.md) | 9,000 pairs of brackets stopped every site, even after cancelling |
+| [code-lists-starve-others](code-lists-starve-others.md) | One analyst's two long studies held a site |
+| [excel-ids](excel-ids.md) | Identifiers that a spreadsheet had rounded merged patients |
+| [expired-member-not-told](expired-member-not-told.md) | An expired member was told that no majority answers |
+| [first-up-cut-short](first-up-cut-short.md) | A first `up` that was cut short could never start again |
+| [idle-workers-killed](idle-workers-killed.md) | Workers that were killed once failed a later study |
+| [limits-refuse-sound-studies](limits-refuse-sound-studies.md) | Studies within the documented limits were refused |
+| [long-cohort-stops-network](long-cohort-stops-network.md) | One dry run stopped all three coordinators |
+| [no-room-for-a-worker](no-room-for-a-worker.md) | One coordinator that could not start a worker failed studies for good |
+| [oldest-aiohttp-no-failover](oldest-aiohttp-no-failover.md) | Two of the lowest allowed dependencies did not work |
+| [oldest-msgspec-damaged-log](oldest-msgspec-damaged-log.md) | With msgspec 0.19, one damaged log line silenced a site |
+| [open-answers-jam-restart](open-answers-jam-restart.md) | A restarted coordinator was sent every open answer in one reply |
+| [placeholder-id-stalls-score](placeholder-id-stalls-score.md) | A placeholder identifier made Score take quadratic time |
+| [scratch-folder-lost](scratch-folder-lost.md) | Every export got 500 once `data/scratch/` was deleted |
+| [series-freezes-coordinators](series-freezes-coordinators.md) | One analyst's large series froze every coordinator |
+| [sound-hospitals-refused](sound-hospitals-refused.md) | Hospitals with other patients were refused as miscoded |
+| [started-in-closed-folder](started-in-closed-folder.md) | No export worked if a coordinator could not enter its working folder |
+| [survival-negative-one-site](survival-negative-one-site.md) | Negative follow-up times were refused for the wrong cause |
+| [up-hangs-on-revoked-site](up-hangs-on-revoked-site.md) | `up` waited for ever for a revoked site |
+| [wide-study-passes-memory-limit](wide-study-passes-memory-limit.md) | One study took a site to twice its memory limit |
+| [worker-cannot-start-fails-study](worker-cannot-start-fails-study.md) | A deleted working folder failed studies |
+
+## Found later, or with no script
+
+| Entry | Bug |
+|---|---|
+| [accepted-answer-is-replaced](accepted-answer-is-replaced.md) | An accepted answer could be replaced after a power cut |
+| [approve-covers-unseen-question](approve-covers-unseen-question.md) | An approval covered a question that was never shown |
+| [away-site-turns-off-reversal-check](away-site-turns-off-reversal-check.md) | A site's absence turned off the check for a reversed outcome |
+| [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
+| [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
+| [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
+| [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
+| [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
+| [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
+| [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
+| [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
+| [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
+| [dates-as-digits](dates-as-digits.md) | Dates held as 20240131 were subtracted as numbers |
+| [decimal-codes-pass-as-measurement](decimal-codes-pass-as-measurement.md) | Codes such as 428.1 were fitted as a measurement |
+| [decisions-turn-on-one-patient](decisions-turn-on-one-patient.md) | Decisions that left a site were exact tests of one patient |
+| [difference-in-days-or-hours](difference-in-days-or-hours.md) | One formula gave hours at two sites and days at a third |
+| [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
+| [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
+| [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
+| [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
+| [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
+| [heterogeneity-blind-to-stage](heterogeneity-blind-to-stage.md) | A modifier with a few numbers could only act in a line |
+| [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
+| [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
+| [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
+| [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
+| [late-pair-gets-two-versions](late-pair-gets-two-versions.md) | Late answers 2 s apart made two versions |
+| [late-site-refused-for-being-late](late-site-refused-for-being-late.md) | A sound site was refused for having been away |
+| [late-sites-borrow-wrong-bridge](late-sites-borrow-wrong-bridge.md) | Late sites borrowed the bridges of sites unlike them |
+| [late-sites-lose-the-vote-on-units](late-sites-lose-the-vote-on-units.md) | The one site that answered set the network's units |
+| [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
+| [lost-database-loses-pinned-table](lost-database-loses-pinned-table.md) | A site that lost its database deleted a table that a study needed |
+| [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
+| [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
+| [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
+| [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
+| [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
+| [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
+| [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
+| [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
+| [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
+| [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
+| [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
+| [predict-for-excluded-children](predict-for-excluded-children.md) | `predict` gave an effect for children whom the cohort left out |
+| [predict-refuses-own-levels](predict-refuses-own-levels.md) | `predict` refused the study's own levels, and columns that it does not use |
+| [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
+| [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
+| [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
+| [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
+| [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
+| [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
+| [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
+| [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
+| [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
+| [settings-path-counts-site-twice](settings-path-counts-site-twice.md) | A table that a settings file named became two sites |
+| [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
+| [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
+| [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
+| [text-digits-skip-checks](text-digits-skip-checks.md) | Numerals held as text skipped the checks on numbers |
+| [text-flag-or-blank-counts-as-empty](text-flag-or-blank-counts-as-empty.md) | A site whose flag was Y or blank counted as having no patients |
+| [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
+| [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
+| [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
+| [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
+| [upgrade-dates-old-rows-as-new](upgrade-dates-old-rows-as-new.md) | A study that an upgrade restarted gave old rows a new date |
+| [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
+| [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
