@@ -198,6 +198,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
+| [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
