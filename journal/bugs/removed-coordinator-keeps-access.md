@@ -15,7 +15,7 @@
 
 **The cost.** Each heartbeat carries the certificates, about 0.7 kB a coordinator. A member that was away cannot use a coordinator that has taken over a known address under a new name.
 
-**What remains.** The rule goes by name, so growing by a removed name admits its old keys again. A member or an old home that has not heard of the removal still trusts them.
+**What remains.** A member or an old home that has not heard of the removal still trusts them.
 
 **Tests:** `test_a_removed_coordinators_key_opens_nothing`, and `test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call`.
 

@@ -15,10 +15,11 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from fedeffect.client import Client
-from fedeffect.identity.home import Home
+from fedeffect.identity.home import Home, write_toml
 from fedeffect.ledger import LedgerConfig, find_etcd
 from fedeffect.ledger.network import _prefix
-from tests.end_to_end.network import PATIENCE_S, eventually
+from fedeffect.wire.dial import Unreachable
+from tests.end_to_end.network import PATIENCE_S, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol, step
 from tests.end_to_end.test_resizing import Machines
 
@@ -159,26 +160,26 @@ def test_a_lone_coordinator_learns_from_an_analysts_home_that_it_has_gone_back(s
     assert "has lost records" in step("show", path.rpartition("/")[2], "--home", "ada", expect=3)
 
 
+def opened_by(holder):
+    """Which of c1's three ports answer."""
+    c1 = Home(Path("c1")).network().coordinator("c1")
+
+    def status(port, path):
+        with suppress(OSError, http.client.HTTPException):
+            context = Home(Path(holder)).client_context()
+            with closing(http.client.HTTPSConnection(c1.host, port, timeout=5, context=context)) as link:
+                link.request("GET", path)
+                return link.getresponse().status
+
+    prefix = _prefix(LedgerConfig(folder=Path()), "c1")
+    paths = {c1.port: "/v1/network", c1.peer_port: f"{prefix}/small-files/0", c1.arbiter_port: "/version"}
+    return [status(port, path) == 200 for port, path in paths.items()]
+
+
 def test_a_removed_coordinators_key_opens_nothing(stack):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.await_coordinators("c1", "c2", "c3")
-    listed = Home(Path("c1")).network()
-    c1, forged = listed.coordinator("c1"), replace(listed, revision=9)
-
-    def opened_by(holder):
-        """Which of c1's three ports answer."""
-
-        def status(port, path):
-            with suppress(OSError, http.client.HTTPException):
-                context = Home(Path(holder)).client_context()
-                with closing(http.client.HTTPSConnection(c1.host, port, timeout=5, context=context)) as link:
-                    link.request("GET", path)
-                    return link.getresponse().status
-
-        prefix = _prefix(LedgerConfig(folder=Path()), "c1")
-        paths = {c1.port: "/v1/network", c1.peer_port: f"{prefix}/small-files/0", c1.arbiter_port: "/version"}
-        return [status(port, path) == 200 for port, path in paths.items()]
-
+    forged = replace(Home(Path("c1")).network(), revision=9)
     eventually(lambda: all(opened_by("c3")))
     machines.follow("fedeffect network shrink c3 --authority authority --home operator")
     machines.kill("c3")
@@ -192,7 +193,6 @@ def test_a_removed_coordinators_key_opens_nothing(stack):
         machines.start("c1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coordinator is admitted by its name")
 def test_a_removed_key_opens_nothing_once_its_name_is_used_again(stack):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.await_coordinators("c1", "c2", "c3")
@@ -202,6 +202,28 @@ def test_a_removed_key_opens_nothing_once_its_name_is_used_again(stack):
     grow(machines, "c3")
     machines.await_coordinators("c1", "c2", "c3")
     assert ask(machines, "c1", "/v1/network", member="removed")[0] == 403
+    eventually(lambda: all(opened_by("c3")))
+    assert not any(opened_by("removed"))
+
+    # At its old address it is sent no member's call, but it is told why, and a new key lets it back in.
+    machines.kill("c3")
+    machines.start("removed")
+    eventually(lambda: Home(Path("removed")).network().revision == 2)
+    operator = Home(Path("operator"))
+    write_toml(
+        Path("bo/network.toml"), replace(operator.network(), coordinators=operator.network().coordinators[2:])
+    )
+    with Client(Path("bo"), patience_s=1) as bo, pytest.raises(Unreachable, match="c3 is not one of the"):
+        bo.sites()
+    machines.kill("removed")
+    assert "enrol renew" in fedeffect("coordinator", "--home", "removed", expect=2).stderr
+    machines.follow(
+        """fedeffect enrol renew --home removed --out c3.request
+        fedeffect network sign coordinator c3 c3.request --authority authority --out c3.grant
+        fedeffect enrol accept c3.grant --home removed"""
+    )
+    machines.start("removed")
+    eventually(lambda: ask(machines, "c3", "/v1/health")[0] == 200)
 
 
 def test_a_coordinator_that_was_away_while_the_others_changed_returns(stack):

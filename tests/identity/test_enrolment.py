@@ -53,3 +53,21 @@ def test_renewal_keeps_the_old_key_until_the_grant_arrives(authority, tmp_path):
 def test_unusable_names_are_refused(name):
     with pytest.raises(pki.CertificateError):
         pki.Identity("site", name)
+
+
+def test_a_name_that_is_added_again_needs_a_new_key_which_it_keeps_when_it_moves(authority, tmp_path):
+    (c1,), c2, identity = NETWORK.coordinators, Replica("c2", "127.0.0.2"), pki.Identity("coordinator", "c2")
+    authority.keep_network(grown := NETWORK.revised([c1, c2], ["c1"]))
+    request = (home := Home(tmp_path / "c2")).request_enrolment(identity)
+    first = home.accept(authority.sign(request, identity))
+    shrunk = grown.revised([c1], ["c1", "c2"])
+    assert shrunk.revised([c1, c2], ["c1", "c2"]).joined("c2") == first.generation  # it never lost its vote
+
+    authority.keep_network(again := shrunk.revised([c1, c2], ["c1"]))
+    assert again.joined("c2") > first.generation
+    assert authority.regrant("c2") is None
+    with pytest.raises(pki.CertificateError, match="enrol renew"):
+        authority.sign(request, identity)
+    authority.enrol(home.path, identity)
+    authority.keep_network(moved := again.revised([c1, Replica("c2", "127.0.0.3")], ["c1", "c2"]))
+    assert home.accept(authority.regrant("c2")).generation == moved.joined("c2") == again.joined("c2")

@@ -215,9 +215,7 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
             health: api.Health = client.call(api.COORDINATORS)
             if not health.leaving and health.coordinator in after.by_name:
                 Authority(authority).keep_network(replace(after, leaving=()))
-                return note(
-                    f"Stop {', '.join(names)}, and destroy the keys. Give any replacement a new name."
-                )
+                return note(f"Stop {', '.join(names)}, and destroy the keys.")
             if time.monotonic() > give_up:
                 first = f"Start {', '.join(health.joining)} first. " if health.joining else ""
                 raise Failure(

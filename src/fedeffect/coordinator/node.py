@@ -17,7 +17,7 @@ import uvloop
 from aiohttp import web
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.address_book import AddressBook, ledger_config
+from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
 from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord
 from fedeffect.coordinator.compute.pool import ProcessPool
@@ -51,6 +51,7 @@ def serve(path: Path) -> None:
     identity = home.credential().identity
     if identity.role != "coordinator":
         raise HomeError(f"{path} is the home of the {identity.role} {identity.name!r}, not of a coordinator")
+    check_certificate(home)
     settings = read_settings(home)
     log_as_json(identity.role, identity.name, settings.log_level)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -34,6 +34,7 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """A network's name and its coordinators.
 
     `revision` counts the changes to `coordinators`, and `since` gives the revision that set each address.
+    Under NAME/joined it gives the one that last added that name: sites of 0.3.0 refuse any other field.
     Those who are `leaving` may have to vote a little longer, so the other coordinators keep their addresses.
     """
 
@@ -58,6 +59,14 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
                 return replica
         raise HomeError(f"the network {self.name!r} has no coordinator named {name!r}")
 
+    def joined(self, name: str) -> int:
+        """The least generation that the coordinator's certificate may have. An earlier one is that of a
+        removed coordinator of the same name."""
+        return self.since.get(f"{name}/joined", 0)
+
+    def generations(self) -> dict[str, int]:
+        return {name: self.joined(name) for name in self.by_name}
+
     def revised(self, coordinators: Sequence[Replica], voters: Collection[str]) -> "Network":
         for one, other in combinations(coordinators, 2):
             if one.sockets & other.sockets:
@@ -68,6 +77,10 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         }
         before = (*self.coordinators, *self.leaving)
         leaving = tuple(r for r in before if r.name in voters and r.name not in names)
+        staying = {*self.by_name, *voters}
+        for replica in (*coordinators, *leaving):
+            if joined := self.joined(replica.name) if replica.name in staying else revision:
+                since[f"{replica.name}/joined"] = joined
         return Network(self.name, tuple(coordinators), revision, since, leaving)
 
     def updated(self, later: "Network") -> "Network":

@@ -45,13 +45,14 @@ class Authority:
                 f"the request is for the {asked.role} {asked.name!r}, "
                 f"not the {identity.role} {identity.name!r}"
             )
-        root, host = "members", None
+        revoked = self.revoked()
+        root, host, generation = "members", None, next_generation(identity, revoked)
         if identity.role == "coordinator":
             root, host = "coordinators", self.network().coordinator(identity.name).host
-        revoked = self.revoked()
-        generation = next_generation(identity, revoked)
-        for held in self.issued_to(identity) if revoked else ():
-            if is_revoked(held, revoked) and pki.has_key_of(self._certificate(held), request_pem):
+            generation = self.network().joined(identity.name)
+        for held in self.issued_to(identity) if revoked or generation else ():
+            is_void = held.generation < generation or is_revoked(held, revoked)
+            if is_void and pki.has_key_of(self._certificate(held), request_pem):
                 raise pki.CertificateError(
                     f"the request is for a key that was revoked; have {identity.name} run "
                     "`fedeffect enrol renew` for a new one"
@@ -62,8 +63,9 @@ class Authority:
         return self._grant(signed)
 
     def regrant(self, coordinator: str) -> Grant | None:
-        """A grant for a coordinator's last key at its present address, or None if it was never enrolled."""
-        held = self.issued_to(pki.Identity("coordinator", coordinator))
+        """A grant for a coordinator's last key at its present address, or None if it has to enrol."""
+        issued = self.issued_to(pki.Identity("coordinator", coordinator))
+        held = [each for each in issued if each.generation >= self.network().joined(coordinator)]
         if not held:
             return None
         last = self._certificate(max(held, key=lambda each: each.issued))
@@ -100,7 +102,7 @@ class Authority:
         if identity.role == "coordinator":
             raise pki.CertificateError(
                 "a coordinator cannot be revoked while it votes; use `fedeffect network shrink`, "
-                "after which its keys open nothing, and give its replacement another name"
+                "after which its keys open nothing"
             )
         generations = range(next_generation(identity, self.revoked()) + 1)
         serials = [held.serial for held in self.issued_to(identity)]

@@ -51,7 +51,8 @@ class Credential(msgspec.Struct, frozen=True):
     expires: float
     issued: float
     generation: int = 0
-    """How often the member had been revoked when it was signed: see `revocations`."""
+    """How often the member had been revoked when it was signed: see `revocations`. For a coordinator, the
+    revision of the list that it had joined in."""
 
 
 def new_key() -> Key:
@@ -102,10 +103,10 @@ def member_certificate(
 
 
 def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
-    """A coordinator's certificate for a new host, with the same key and the same expiry."""
+    """A coordinator's certificate for a new host, with the same key, expiry and generation."""
     old = x509.load_pem_x509_certificate(certificate_pem.encode())
     days = (old.not_valid_after_utc - dt.datetime.now(dt.UTC)) / dt.timedelta(days=1)
-    return _certify(old, root_pem, root_key, days, host)
+    return _certify(old, root_pem, root_key, days, host, credential(certificate_pem).generation)
 
 
 def _certify(

@@ -5,6 +5,7 @@ The limits and times here are judgements.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from itertools import count
@@ -14,7 +15,8 @@ import aiohttp
 from aiohttp import web
 from msgspec import DecodeError, Raw, msgpack
 
-from fedeffect.identity.holders import name_of
+from fedeffect.identity.holders import holder_of
+from fedeffect.identity.pki import Credential
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Request
@@ -123,9 +125,11 @@ class Channel:
                     await connection.socket.close()
 
 
-async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
+async def answer_calls(
+    mesh: Mesh, admits: Callable[[Credential], bool], request: web.Request
+) -> web.StreamResponse:
     """The answering end. It hangs up on a removed caller, and TCP's keep-alive finds one that vanishes."""
-    caller = name_of(request.get_extra_info("ssl_object"))
+    caller = holder_of(request.get_extra_info("ssl_object"))
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES, timeout=0.1)
     try:
         await socket.prepare(request)
@@ -141,7 +145,7 @@ async def answer_calls(mesh: Mesh, request: web.Request) -> web.StreamResponse:
         with suppress(OSError, RuntimeError):
             await socket.send_bytes(msgpack.encode((number, *reply)))
 
-    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY and caller in mesh.known:
+    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY and admits(caller):
         number, name, body = _decode_call(message.data)
         if mesh.is_instant(name):
             await answer(number, name, body)

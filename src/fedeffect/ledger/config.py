@@ -13,6 +13,8 @@ class Peer(Struct, frozen=True, forbid_unknown_fields=True):
     host: str
     port: int
     arbiter_port: int
+    generation: int = 0
+    """The least that its certificate may have."""
 
 
 class Credentials(Struct, frozen=True):

@@ -17,7 +17,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec import DecodeError, msgpack
 
-from fedeffect.identity.holders import name_of, trust_only
+from fedeffect.identity.holders import holder_of, trust_only
+from fedeffect.identity.pki import Credential
 from fedeffect.ledger.channel import Channel, answer_calls
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.files import FileFolder
@@ -88,13 +89,14 @@ class HttpTransport:
         """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
         self._files, self._session, self._bulk = files, session, bulk
         self.config, self.tasks = config, Tasks()
-        self._channels: dict[tuple[str, bool], Channel] = {}
+        self._channels: dict[tuple[str, int, bool], Channel] = {}
         self._streams = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(STREAMS))
         self.redirect(config)
 
     def redirect(self, config: LedgerConfig) -> None:
         self.config = config
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
+        self.generations = {peer.name: peer.generation for peer in config.peers}
 
     def _url(self, peer: str) -> str:
         if peer not in self._urls:
@@ -102,7 +104,7 @@ class HttpTransport:
         return self._urls[peer]
 
     async def call(self, peer: str, request: Request[T]) -> T:
-        if (key := (self._url(peer), request.bulky)) not in self._channels:
+        if (key := (self._url(peer), self.generations[peer], request.bulky)) not in self._channels:
             assert self._session is not None
             self._channels[key] = Channel(peer, f"{key[0]}/calls", self._session, self.tasks)
         return await self._channels[key].call(request)
@@ -157,7 +159,7 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
 
     async with pool(CONNECTIONS) as session, pool(PAGES_AT_ONCE) as bulk:
         transport = HttpTransport(config, files, session, bulk)
-        trust_only(context, lambda: [peer.name for peer in transport.config.peers])
+        trust_only(context, lambda: transport.generations)
         try:
             yield transport
         finally:
@@ -165,8 +167,14 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
 
 
 @asynccontextmanager
-async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder) -> AsyncIterator[None]:
+async def listen(
+    config: LedgerConfig, own: Peer, mesh: Mesh, transport: HttpTransport, files: FileFolder
+) -> AsyncIterator[None]:
     assert config.credentials is not None
+
+    def admits(caller: Credential) -> bool:
+        name = caller.identity.name
+        return name in mesh.known and caller.generation >= transport.generations.get(name, 0)
 
     async def send_file(request: web.Request) -> web.StreamResponse:
         path = files.path(digest := request.match_info["digest"])
@@ -187,12 +195,12 @@ async def listen(config: LedgerConfig, own: Peer, mesh: Mesh, files: FileFolder)
     async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
         if (session := request.get_extra_info("ssl_object")) is None:
             raise web.HTTPServiceUnavailable
-        if (caller := name_of(session)) not in mesh.known:
-            raise web.HTTPForbidden(text=f"it does not count {caller} among the coordinators")
+        if not admits(caller := holder_of(session)):
+            raise web.HTTPForbidden(text=f"it does not count {caller.identity.name} among the coordinators")
         return await handler(request)
 
     app = web.Application(middlewares=[admit])
-    app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh))
+    app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh, admits))
     app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
     app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)

@@ -72,7 +72,9 @@ class LedgerNode(Replica):
     async def redirect(self, config: LedgerConfig) -> None:
         """Takes new peers and addresses. Its own address is fixed; it listens there once it has a peer."""
         if (own := _own_address(config)) and not self._is_listening:
-            await self._stack.enter_async_context(listen(config, own, self.mesh, self._files))
+            await self._stack.enter_async_context(
+                listen(config, own, self.mesh, self._transport, self._files)
+            )
             self._is_listening = True
         self._transport.redirect(config)
         self.want(config.wanted, config.veterans, config.leaving, config.listed_in)

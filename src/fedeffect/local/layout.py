@@ -134,10 +134,11 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
 
 def _enrol(authority: Authority, folder: Path, identity: Identity) -> None:
     """Enrol a new member, or renew one whose certificate or list of addresses is out of date."""
-    member = Home(folder)
+    member, joined = Home(folder), authority.network().joined(identity.name)
     is_current = (
         (member.keys / "key.pem").exists()
         and member.network() == authority.network()
+        and (identity.role != "coordinator" or member.credential().generation >= joined)
         and member.credential().expires > time.time() + RENEW_WITHIN_S
     )
     if not is_current:

@@ -28,7 +28,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state import records
 from fedeffect.identity import pki
-from fedeffect.identity.addresses import HomeError, Network, Replica
+from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home, write_file, write_toml
 from fedeffect.ledger.epoch import majority
 from fedeffect.ledger.membership import SILENCE_S, Greet
@@ -51,8 +51,17 @@ def _key(home: Home, network: Network) -> str:
     return f"{list_prefix(home)}{network.revision:06d}"
 
 
-def _peer(replica: Replica) -> ledger.Peer:
-    return ledger.Peer(replica.name, replica.host, replica.peer_port, replica.arbiter_port)
+def _peer(network: Network, name: str) -> ledger.Peer:
+    replica = network.coordinator(name)
+    return ledger.Peer(name, replica.host, replica.peer_port, replica.arbiter_port, network.joined(name))
+
+
+def check_certificate(home: Home) -> None:
+    if (held := home.credential()).generation < home.network().joined(held.identity.name):
+        raise HomeError(
+            f"the certificate in {home.path} is from before {held.identity.name} was last added to the "
+            "network; run `fedeffect enrol renew`, and sign that with the authority that added it"
+        )
 
 
 def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
@@ -62,7 +71,7 @@ def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
         folder=ledger_folder(home),
         name=home.credential().identity.name,
         network=network_name(home),
-        peers=tuple(map(_peer, peers)),
+        peers=tuple(_peer(network, replica.name) for replica in peers),
         leaving=tuple(replica.name for replica in network.leaving),
         listed_in=_key(home, network),
         veterans=tuple(path.name for path in _voters(home).glob("*")),
@@ -115,6 +124,8 @@ class AddressBook:
 
         A certificate that is newer than this home's list shows that the name has been admitted again.
         """
+        if held.generation < self.network.joined(held.identity.name):
+            return True
         if held.identity.name in self._ledger.mesh.known or held.identity.name not in self._named:
             return False
         return held.issued < (self._home.path / "network.toml").stat().st_mtime
@@ -175,7 +186,7 @@ class AddressBook:
         if len(staying & {*status.serving}) < majority(len(staying)):
             raise HomeError("most of those who would remain are not serving")
         if len(revised.coordinators) > 1 and status.name in revised.by_name:
-            await asyncio.to_thread(self._ledger.check_ports, _peer(revised.by_name[status.name]))
+            await asyncio.to_thread(self._ledger.check_ports, _peer(revised, status.name))
         if len(revised.coordinators) > 1 and self._settings.arbiter == "etcd":
             await asyncio.to_thread(ledger.checked_etcd)
 
@@ -199,6 +210,10 @@ class AddressBook:
             await self._ledger.redirect(ledger_config(self._home, self._settings))
             self.network = network
             self._named |= _names(network)
+        try:
+            check_certificate(self._home)
+        except HomeError as error:
+            log.error("the other coordinators refuse this one", extra={"cause": str(error)})
 
     async def _retire(self, voters: Collection[str]) -> None:
         """Forgets those who lost their votes in an epoch that has served. A restore waits for the rest."""

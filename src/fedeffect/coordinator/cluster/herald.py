@@ -27,7 +27,9 @@ async def tell_the_absent(
     """Until cancelled."""
     calls: dict[str, asyncio.Task[None]] = {}
     timeout = aiohttp.ClientTimeout(total=CALL_S, sock_connect=CONNECT_S)
-    connector = aiohttp.TCPConnector(ssl=trust_only(home.client_context(), lambda: news().network.by_name))
+    # A home from before its name was added again must be told too, or it might serve alone.
+    context = trust_only(home.client_context(), lambda: dict.fromkeys(news().network.by_name, 0))
+    connector = aiohttp.TCPConnector(ssl=context)
 
     async def tell(url: str, tidings: api.Tidings) -> None:
         with suppress(aiohttp.ClientError, OSError):
