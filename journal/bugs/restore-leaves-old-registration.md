@@ -15,4 +15,4 @@ once. A withdrawn site repeats its withdrawal every 5 s.
 
 **Test.** The last two in `tests/site/test_rounds.py`.
 
-**Left.** A withdrawn site whose node is stopped tells nobody. The operator removes it after the restore.
+**Left.** A withdrawn site whose node is stopped tells nobody, so [coordinators now remember](stopped-site-returns-with-a-restore.md).

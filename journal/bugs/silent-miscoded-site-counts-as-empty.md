@@ -29,5 +29,5 @@ I found one more on the way. A refusal in a round on behalf of a wider cohort ga
 **Cost.** One more read from a majority for each version. A study whose sites are set aside waits for a silent site before it fails.
 A late version can lack a site that an earlier one had, if that site has withdrawn.
 
-**Left.** A withdrawal that is acknowledged between that last read and the write is still in the version. The ledger has no
-write that is conditional on another key.
+**Left.** A withdrawal that is acknowledged between that last read and the write was still in the version, until
+[withdrawals fenced it](removal-during-a-write.md).

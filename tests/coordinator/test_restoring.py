@@ -12,10 +12,12 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
+from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.identity.addresses import Network, Replica
@@ -181,3 +183,36 @@ async def test_a_new_machine_refuses_another_networks_backup_that_names_none(bac
         home_record.restore(
             tmp_path / "nameless", machine(network(tmp_path / "other"), tmp_path / "home"), adopt=False
         )
+
+
+@pytest.mark.parametrize(
+    ("restored", "is_withdrawn"),
+    [([], None), ([0], True), ([0, 1], True), ([0, 1, 2], True), ([0, 1, 2, 3], False), ([0, 3], False)],
+)
+async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
+    authority, tmp_path, restored, is_withdrawn
+):
+    """The home has missed the site's return, which is the last of these records."""
+    first = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
+    second = replace(first, rows=200)
+    history = [first, second, replace(second, withdrawn=True), replace(second, rejoin="back")]
+    home = machine(authority, tmp_path / "home")
+
+    async def roster_after(members):
+        shutil.rmtree(home.data, ignore_errors=True)
+        home_record.found(home)
+        async with opened(home) as store:
+            for number, member in enumerate(members, 1):
+                await store.create(records.site_key("north", number), records.encode(member))
+            await (kept := KeptWithdrawals(home)).restate(store)
+            following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
+            await eventually(lambda: asyncio.sleep(0, cache.loaded))
+            await kept.save(cache)
+            following.cancel()
+        return cache.roster
+
+    await roster_after(history[:3])
+    roster = await roster_after([history[at] for at in restored])
+    assert (roster.sites["north"].withdrawn if restored else None) == is_withdrawn
+    assert roster.keeps_out("north", None) == bool(is_withdrawn)
+    assert (await roster_after([first])).sites["north"].withdrawn == (is_withdrawn is not False)

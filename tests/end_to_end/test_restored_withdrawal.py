@@ -4,18 +4,12 @@ import shutil
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from fedeffect.client import Client
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.site.harness import patients
 
 
-class Forgotten(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Forgotten, reason="Only a running site repeats its withdrawal")
 def test_a_site_that_withdrew_and_stopped_is_no_member_after_a_restore(tmp_path):
     (sites := tmp_path / "sites").mkdir()
     for seed, name in enumerate(("stays", "leaves")):
@@ -32,5 +26,8 @@ def test_a_site_that_withdrew_and_stopped_is_no_member_after_a_restore(tmp_path)
         network.restart(coordinator)
         with Client(network.home, patience_s=120) as client:
             eventually(lambda: any(site.state == "online" for site in client.sites()))
-            if {site.site: site.state for site in client.sites()}["leaves"] != "withdrawn":
-                raise Forgotten
+            assert {site.site: site.state for site in client.sites()}["leaves"] == "withdrawn"
+
+            fedeffect("site", "rejoin", "--home", network.home_of("leaves"))
+            network.restart("leaves")
+            eventually(lambda: all(site.state == "online" for site in client.sites()))

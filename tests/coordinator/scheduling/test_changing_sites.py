@@ -259,7 +259,6 @@ def test_late_sites_that_return_a_moment_apart_share_a_version(simulated):
         assert (await net.analyst.until(study, lambda status: status.closed)).versions == 2
 
 
-@pytest.mark.xfail(strict=True, reason="No write is conditional on the register being as it was last read")
 def test_a_removal_while_a_version_is_being_written_keeps_the_site_out_of_it(simulated, monkeypatch):
     async def slowly(self, study, after, stage, summaries=None, write=Stages.write):
         await asyncio.sleep(5 * bool(stage.version))
@@ -275,3 +274,49 @@ def test_a_removal_while_a_version_is_being_written_keeps_the_site_out_of_it(sim
         await withdraw(net, "s1")
         await net.analyst.until(study)
         assert statuses(await net.analyst.result(study)) == {"s1": "declined"}
+
+
+def test_a_removal_keeps_the_site_out_of_a_late_version_that_is_being_written(simulated, monkeypatch):
+    writing = []
+
+    async def slowly(self, study, after, stage, summaries=None, write=Stages.write):
+        if stage.version == 2:
+            writing.append(after)
+            await asyncio.sleep(5)
+        return await write(self, study, after, stage, summaries)
+
+    monkeypatch.setattr(Stages, "write", slowly)
+
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        net.sites["s3"].stop()
+        await net.analyst.until(study := await net.analyst.submit("k", coverage=LENIENT))
+        net.sites["s3"].start()
+        await net.analyst.until(study, lambda _: writing)
+        await withdraw(net, "s4")
+        assert (await net.analyst.until(study, lambda status: status.closed)).versions == 2
+        assert statuses(await net.analyst.result(study)) == {"s4": "declined"}
+
+
+def test_a_withdrawal_that_is_repeated_writes_nothing_and_a_fence_counts_no_answer(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        net.sites["s3"].stop()
+        await waiting_in_score(net, study := await net.analyst.submit("k"), "s3")
+
+        async def late_answer(coordinator):
+            active = coordinator.components.ledger_cache.active[study]
+            return active.number, await coordinator.sites.refuse("s4", active.key, ONE_ARM, None)
+
+        await withdraw(net, "s4")
+        await asyncio.sleep(1)
+        number, receipt = await net.analyst.call(late_answer)
+        assert receipt.outcome == "closed"
+        await withdraw(net, "s4")
+        await asyncio.sleep(1)
+        assert await net.analyst.call(late_answer) == (number, receipt)
+        net.sites["s3"].start()
+        await net.analyst.until(study)
+        assert statuses(await net.analyst.result(study)) == {"s4": "declined"}

@@ -3,6 +3,7 @@
 record/networks/NAME   each ledger that this home has served
 record/firsts/HASH     the first study of each, which tells its backups from before ledgers had names
 record/revoked/        every revocation that it has seen
+record/withdrawals.json   the sites that have left
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from fedeffect import ledger
+from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
@@ -101,11 +103,12 @@ def _networks(home: Home) -> Path:
 
 
 class HomeRecord:
-    """Keeps the home's revocations and the ledger's in step. The home's apply from the very start."""
+    """Keeps the home's revocations and withdrawals in step with the ledger's. Revocations apply at once."""
 
     def __init__(self, home: Home, components: Components) -> None:
         self._home, self._ledger, self._ledger_cache = home, components.ledger, components.ledger_cache
         self._components, self._saved = components, home.revoked()
+        self._withdrawals = KeptWithdrawals(home)
         self.restated, self._restated_at, self._is_whole = asyncio.Event(), math.inf, False
         self._ledger_cache.roster.revoked.update(self._saved)
 
@@ -114,6 +117,7 @@ class HomeRecord:
         while True:
             try:
                 await self._revoke_again()
+                await self._withdrawals.restate(self._ledger)
                 self._restated_at = min(self._restated_at, now())
                 self.restated.set()
                 view, order = await self._ledger_cache.sync(), self._ledger_cache.order
@@ -143,7 +147,7 @@ class HomeRecord:
             else:
                 await asyncio.sleep(_LOOK_S)
 
-    async def save_revocations(self) -> None:
+    async def save(self) -> None:
         await self._ledger_cache.sync()
         await self._save()
 
@@ -174,7 +178,8 @@ class HomeRecord:
             if new := self._ledger_cache.roster.revoked - self._saved:
                 await asyncio.to_thread(self._home.keep_revoked, new)
                 self._saved |= new
+            await self._withdrawals.save(self._ledger_cache)
         except OSError as error:
-            log.error("cannot keep revocations in the home", extra={"cause": str(error)})
+            log.error("cannot keep revocations and withdrawals in the home", extra={"cause": str(error)})
             return False
         return True

@@ -169,6 +169,14 @@ class Stages:
             active.stage.ended("published" if active.published else "failed", reason),
         )
 
+    async def fence(self, study: str, after: int, stage: Stage) -> None:
+        """Repeats the stage as the next. A version that is being written is then published, or never will be.
+
+        The stage that opened the round already keeps its request.
+        """
+        files = [stage.participant_list, *filter(None, [stage.result])]
+        await self._ledger.create(records.stage_key(study, after + 1), records.encode(stage), files)
+
     async def write(
         self, study: str, after: int, stage: Stage, summaries: Mapping[str, str] | None = None
     ) -> bool:

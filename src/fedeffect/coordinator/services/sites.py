@@ -25,13 +25,15 @@ from fedeffect.estimation.messages.cohort.standing import ColumnProfile
 from fedeffect.estimation.messages.protocol import BadSummary
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.ledger.tasks import for_each
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
 CLOSED = api.Receipt(outcome="closed")
-CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next are judgements
+CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next two are judgements
+FENCES_AT_ONCE = 8
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
 would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
@@ -87,6 +89,27 @@ class SiteService:
 
         await self._record(site, withdrawn)
         self.work_changed.wake(site)
+        await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
+
+    async def _fence_versions(self, key: str) -> None:
+        """A coordinator may have read the register just before a withdrawal, and be about to publish.
+
+        One that begins from a later stage reads it afterwards. `key` notes that this has been done, since a
+        site repeats its withdrawal.
+        """
+        if (view := await self._ledger_cache.sync()).get(key) is not None:
+            return
+
+        async def fence(study: str) -> None:
+            if (value := view.get(records.STUDIES + study)) is not None:
+                number, stage = records.latest_stage(view, study, records.decode_submitted(value))
+                if stage.round and stage.round.final and not stage.closed:
+                    await self._components.stages.fence(study, number, stage)
+
+        await for_each(
+            (line.id for line in self._ledger_cache.order if not line.closed), fence, FENCES_AT_ONCE
+        )
+        await self._components.ledger.create(key, b"")
 
     async def poll(self, site: str, poll: api.Poll) -> api.Work:
         """A long poll, held until the site's work changes. The removal of an answered task is no change."""
@@ -293,6 +316,8 @@ class SiteService:
         closed = view.get(records.stage_key(round.study, number))
         stage = records.decode_stage(closed) if closed and number > round.number else None
         if stage is None or stage.state in ("failed", "cancelled"):
+            return None
+        if stage.state == "pending" and stage.round == planned:  # a fence, which has counted nothing
             return None
         participant = (await self._ledger_cache.participants(stage.participant_list)).get(site)
         return participant.answer if participant else None

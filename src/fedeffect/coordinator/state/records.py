@@ -1,6 +1,7 @@
 """What coordinators store in the ledger. A field keeps the stored name that its first release gave it.
 
     site/NAME/N      a site's Nth registration or withdrawal
+    fenced/NAME/N    no version that was begun before that withdrawal can still be written
     revoked/HASH     certificates that are refused
     study/ID         a submission
     series/ID        the studies that were submitted in one file
@@ -25,7 +26,7 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
     from fedeffect.ledger import View
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
-TIDIED, AGES = "tidied/", "age/"
+TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
 
 
 class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -158,6 +159,10 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
 def study_id(owner: str, key: str) -> str:
     """A study's id. It follows from the key, so a repeated submission races for the same record."""
     return sha256(canonical_json([owner, key]))[:20]
+
+
+def site_key(site: str, number: int) -> str:
+    return f"{SITES}{site}/{number:08d}"
 
 
 def stage_key(study: str, number: int) -> str:

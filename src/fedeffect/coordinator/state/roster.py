@@ -173,7 +173,7 @@ class Roster:
         return self._entries.get(site, Entry())
 
     def next_key(self, site: str) -> str:
-        return f"{records.SITES}{site}/{self._numbers.get(site, 0) + 1:08d}"
+        return records.site_key(site, self._numbers.get(site, 0) + 1)
 
     def members(self) -> dict[str, SiteMembership]:
         return {site: member for site, member in self.sites.items() if not member.withdrawn}

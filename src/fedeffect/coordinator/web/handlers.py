@@ -152,6 +152,7 @@ class Handlers:
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
         await self._sites.withdraw(site, call.query("rejoin"), by_operator=call.caller.role == "operator")
+        await self._record.save()
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(
@@ -201,7 +202,7 @@ class Handlers:
 
     async def _revoke(self, call: Call) -> None:
         await self._network.revoke(await call.body(api.Revocation), call.caller.name)
-        await self._record.save_revocations()
+        await self._record.save()
 
     async def _coordinators(self, _: Call) -> api.Health:
         """Reads the latest list first, so that a change of coordinators shows as soon as it

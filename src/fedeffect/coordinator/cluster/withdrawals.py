@@ -1,0 +1,86 @@
+"""Keeps withdrawals and removals in a coordinator's home, since a site that has left may never say so again.
+
+Each names the site's records that came before it. A ledger that ends with one of those has lost the
+withdrawal. Any other has it, or has heard from the site since.
+"""
+
+import asyncio
+import logging
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.coordinator.state.records import SiteMembership
+from fedeffect.exact.message import sha256
+from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger import Ledger, View
+
+log = logging.getLogger(__name__)
+
+
+class _Withdrawal(msgspec.Struct, frozen=True):
+    number: int
+    rejoin: str | None
+    by_operator: bool
+    follows: frozenset[str]
+
+
+def _digest(key: str, value: bytes) -> str:
+    return sha256(key.encode() + value)[:16]
+
+
+class KeptWithdrawals:
+    def __init__(self, home: Home) -> None:
+        self._path, self._turn = home.path / "record" / "withdrawals.json", asyncio.Lock()
+        self._kept: dict[str, _Withdrawal] = {}
+        try:
+            self._kept = msgspec.json.decode(self._path.read_bytes(), type=dict[str, _Withdrawal])
+        except FileNotFoundError:
+            pass
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:  # the ledger will refill it
+            log.error("cannot read the home's withdrawals", extra={"cause": str(error)})
+
+    async def restate(self, ledger: Ledger) -> None:
+        """Writes again those that a restored ledger has lost."""
+        view = await ledger.view_of(records.SITES)
+        for site, kept in self._kept.items():
+            for key, value in view.scan(f"{records.SITES}{site}/", limit=1, reverse=True):
+                if _digest(key, value) in kept.follows:
+                    member = msgspec.json.decode(value, type=SiteMembership)
+                    member = replace(member, withdrawn=True, by_operator=kept.by_operator, rejoin=kept.rejoin)
+                    await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
+                    log.warning("withdrawn again", extra={"site": site})
+
+    async def save(self, ledger_cache: LedgerCache) -> None:
+        """Raises OSError if the home cannot be written."""
+        async with self._turn:
+            roster = ledger_cache.roster
+            kept = {
+                s: each for s, each in self._kept.items() if s in roster.withdrawn or s not in roster.sites
+            }
+            for site in roster.withdrawn:
+                if site not in kept or kept[site].number != roster.entry(site).number:
+                    kept |= self._latest(ledger_cache.view, site)
+            if kept != self._kept:
+                await asyncio.to_thread(self._write, msgspec.json.encode(kept, order="deterministic"))
+                self._kept = kept
+
+    def _latest(self, view: View, site: str) -> dict[str, _Withdrawal]:
+        """Nothing, if the view does not have the site's withdrawal yet."""
+        history = view.scan(f"{records.SITES}{site}/")
+        if not history or not (last := msgspec.json.decode(history[-1][1], type=SiteMembership)).withdrawn:
+            return {}
+        follows = frozenset(_digest(*record) for record in history[:-1])
+        if site in self._kept:  # a later restore may be of the history that the last one left
+            follows |= self._kept[site].follows - {_digest(*history[-1])}
+        return {site: _Withdrawal(_number(history[-1][0]), last.rejoin, last.by_operator, follows)}
+
+    def _write(self, content: bytes) -> None:
+        self._path.parent.mkdir(exist_ok=True)
+        write_file(self._path, content)
+
+
+def _number(key: str) -> int:
+    return int(key.rpartition("/")[2])
