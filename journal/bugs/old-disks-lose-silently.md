@@ -16,6 +16,6 @@
 
 **The cost.** A header of about 120 bytes each way, and a majority read when a mark is ahead of the coordinator. A member's home gains the file `mark`. Putting a snapshot back on every machine now stops the network until a backup is restored.
 
-**What remains.** The records are still lost, as no copy has them. The loss stays silent until a member with a later mark calls, and for good if the disks are from before the key was made.
+**What remains.** The records are still lost, as no copy has them. The loss stays silent until a member with a later mark calls. Disks from before the key was made have [their own entry](disks-from-before-a-restore.md).
 
 **Tests:** `test_a_network_that_has_gone_back_stops_until_it_is_restored`, and `test_a_lone_coordinator_learns_from_an_analysts_home_that_it_has_gone_back`.

@@ -160,6 +160,60 @@ def test_a_lone_coordinator_learns_from_an_analysts_home_that_it_has_gone_back(s
     assert "has lost records" in step("show", path.rpartition("/")[2], "--home", "ada", expect=3)
 
 
+def restore_alone(machines, backup):
+    machines.kill("c1")
+    shutil.rmtree("c1/data")
+    machines.follow(f"fedeffect coordinator restore {backup} --home c1")
+    machines.start("c1")
+
+
+def status_with(machines, mark):
+    """Of c1's first answer as a serving coordinator."""
+    eventually(lambda: ask(machines, "c1", "/v1/ping")[0] == 200)
+
+    def answer():
+        status, body = ask(machines, "c1", "/v1/sites", headers={"Fedeffect-Mark": mark})
+        return status if status == 200 or "has lost records" in str(body) else None
+
+    return eventually(answer)
+
+
+def fresh_mark():
+    with Client(Path("ada"), patience_s=PATIENCE_S) as client:
+        client.sites()
+    return Path("ada/mark").read_text()
+
+
+def test_a_disk_from_before_the_last_restore_is_noticed_and_a_further_restore_is_not(stack):
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    copy_home(machines, "c1")
+    marks = [fresh_mark()]
+    for _ in range(2):
+        restore_alone(machines, "monday")
+        assert {status_with(machines, mark) for mark in marks} == {200}
+        marks.append(fresh_mark())
+
+    put_back(machines, "c1")
+    assert status_with(machines, marks[-1]) == 503
+    machines.follow("fedeffect coordinator backup --home c1 --out accepted")
+    restore_alone(machines, "accepted")
+    assert {status_with(machines, mark) for mark in marks} == {200}
+
+
+def test_a_disk_from_before_the_first_mark_is_noticed(stack):
+    """As one from before an upgrade is."""
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    mark = fresh_mark()
+    machines.kill("c1")
+    shutil.rmtree("c1/data")
+    machines.follow("fedeffect coordinator found --home c1")
+    machines.start("c1")
+    assert status_with(machines, mark) == 503
+
+
 def opened_by(holder):
     """Which of c1's three ports answer."""
     c1 = Home(Path("c1")).network().coordinator("c1")

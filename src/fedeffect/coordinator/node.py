@@ -151,7 +151,7 @@ async def _listen(
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, record, book, results, metrics, scratch)
-    authoriser = Authoriser(coordinator.components, record, book, metrics)
+    authoriser = Authoriser(home, coordinator.components, record, book, metrics)
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)

@@ -11,6 +11,7 @@ from typing import Any, get_args
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -156,6 +157,27 @@ def certifies(certificate_pem: str, key: Key) -> bool:
 def has_key_of(certificate_pem: str, request_pem: str) -> bool:
     certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
     return certificate.public_key() == _load_request(request_pem).public_key()
+
+
+def to_der(certificate_pem: str) -> bytes:
+    return x509.load_pem_x509_certificate(certificate_pem.encode()).public_bytes(serialization.Encoding.DER)
+
+
+def signature(content: bytes, key: Key) -> bytes:
+    return key.sign(content, ec.ECDSA(hashes.SHA256()))
+
+
+def signer(content: bytes, signed: bytes, certificate_der: bytes, root_pem: str) -> Credential | None:
+    """The certificate's holder, if it has signed the content and the root has signed it, however long ago."""
+    try:
+        certificate = x509.load_der_x509_certificate(certificate_der)
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(root_pem.encode()))
+        if not isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+            return None
+        key.verify(signed, content, ec.ECDSA(hashes.SHA256()))
+    except (InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion, ValueError, TypeError):
+        return None
+    return credential(certificate_der)
 
 
 def _subject(identity: Identity, generation: int = 0) -> x509.Name:

@@ -10,6 +10,8 @@ from typing import NamedTuple
 Timeline = tuple[str, ...]
 """The network's name, then each fork on the way to this timeline."""
 
+FIRST_ERA = "first"
+
 
 class Fork(NamedTuple):
     name: str
@@ -36,7 +38,7 @@ def name_of(nonce: str) -> str:
 def era_of(timeline: Timeline) -> str:
     """The name of the last fork that began from a backup."""
     restores = [fork.name for fork in map(Fork.parse, timeline[1:]) if fork.restored]
-    return restores[-1] if restores else "first"
+    return restores[-1] if restores else FIRST_ERA
 
 
 def leads_to(earlier: Timeline, later: Timeline) -> bool:

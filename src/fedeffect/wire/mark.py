@@ -6,7 +6,7 @@ from contextlib import suppress
 from fedeffect.identity.home import Home, write_file
 
 SAVE_EVERY_S = 5.0  # a judgement
-_MARK = re.compile(rb"[\w=-]{1,2000}")
+_MARK = re.compile(rb"[\w=.-]{1,2000}")
 
 
 class KeptMark:

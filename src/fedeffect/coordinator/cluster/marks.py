@@ -4,9 +4,11 @@ No coordinator can tell that by itself, but members have seen how far the ledger
 mark that names the latest record, and members send their last mark back.
 
     marks/ERA/secret   seals the marks, so that a member can neither read one nor make one up
-    marks/ERA/lost     a mark named a record that has gone, so nobody serves
+    marks/ERA/notice   goes with each mark, for a ledger that has gone back to before the secret was made
+    marks/ERA/lost     a mark named a record or an era that has gone, so nobody serves
+    marks/ERA/RANK/notice   that of an era that has gone, which the next restore must outrank
 
-A restore begins a new era, in which the earlier marks mean nothing.
+A restore begins a new era, in which the marks of earlier ones mean nothing.
 """
 
 import logging
@@ -20,6 +22,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import msgpack
 
+from fedeffect.coordinator.cluster.eras import Eras, era_in
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
@@ -43,9 +46,9 @@ class _Mark(NamedTuple):
 
 
 class Marks:
-    def __init__(self, ledger: Ledger, ledger_cache: LedgerCache) -> None:
-        self._ledger, self._ledger_cache = ledger, ledger_cache
-        self._prefix = ""
+    def __init__(self, ledger: Ledger, ledger_cache: LedgerCache, eras: Eras) -> None:
+        self._ledger, self._ledger_cache, self._eras = ledger, ledger_cache, eras
+        self._prefix, self._notice = "", b""
         self._cipher: AESSIV | None = None
         self._checked: LRUCache[str, bool] = LRUCache(CHECKED_MARKS)
         self._position, self._latest, self._is_lost = 0, "", False
@@ -57,7 +60,10 @@ class Marks:
         except DiskFull:  # no mark of this era has been given yet, and reads need no room
             return
         if text and text not in self._checked:
-            if (mark := _unsealed(cipher, text)) and not mark.is_in(self._ledger_cache.view):
+            sealed, _, notice = text.partition(".")
+            if (mark := _unsealed(cipher, sealed)) is None:
+                await self._judge_era(notice.encode(errors="replace"))
+            elif not mark.is_in(self._ledger_cache.view):
                 await self._judge(mark)
             self._checked[text] = True
         self.latest()
@@ -68,7 +74,8 @@ class Marks:
             self._is_lost |= view.get(self._prefix + "lost") is not None
             if key := view.last_key():
                 mark = _Mark(key, fingerprint_of(view.get(key) or b""), len(self._ledger.mesh.voters))
-                self._latest = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None)).decode()
+                sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
+                self._latest = (sealed + b"." + self._notice).decode()
             self._position = view.position
         if self._is_lost:
             raise Unavailable(LOST)
@@ -79,8 +86,14 @@ class Marks:
             view = await self._ledger_cache.sync()
             key = (prefix := f"marks/{self._ledger.era}/") + "secret"
             secret = view.get(key) or await self._ledger.create(key, secrets.token_bytes(32))
+            if (notice := view.get(prefix + "notice")) is None:
+                earlier = (value for key, value in view.scan("marks/") if key.endswith("/notice"))
+                notice = self._eras.announce(self._ledger.era, len(self._ledger.mesh.voters), earlier)
+                notice = await self._ledger.create(prefix + "notice", notice)
+            await self._eras.note(era_in(notice))
             if self._cipher is None or self._prefix != prefix:
                 self._prefix, self._cipher, self._position, self._is_lost = prefix, AESSIV(secret), 0, False
+                self._notice = notice
         return self._cipher
 
     async def _judge(self, mark: _Mark) -> None:
@@ -88,12 +101,26 @@ class Marks:
             return
         if view.get(mark.key) is None and mark.key in view.added_since(0):
             view.lacks(mark.key)  # only this store's index has lost it
-        if mark.voters < self._ledger.mesh.majority:
+        await self._stop(mark.key, mark.voters)
+
+    async def _judge_era(self, notice: bytes) -> None:
+        """A mark of another secret is harmless only if a restore has since ended its era."""
+        if (era := self._eras.checked(notice)) is None:
+            return
+        await self._ledger_cache.sync()  # the others may have been restored while this one ran on
+        await self._current_cipher()
+        own = era_in(self._notice)
+        if notice != self._notice and (era.rank > own.rank or era.name == own.name):
+            await self._ledger.create(f"{self._prefix}{era.rank}/notice", notice)
+            await self._stop(f"marks/{era.name}/notice", era.voters)
+
+    async def _stop(self, key: str, voters: int) -> None:
+        if voters < self._ledger.mesh.majority:
             log.error("a member was served by an old disk alone; look for `set-aside-*` in the data folders")
             return
-        log.error(LOST, extra={"record": mark.key})
+        log.error(LOST, extra={"record": key})
         self._is_lost = True
-        await self._ledger.create(self._prefix + "lost", mark.key.encode())
+        await self._ledger.create(self._prefix + "lost", key.encode())
 
 
 def _unsealed(cipher: AESSIV, text: str) -> _Mark | None:

@@ -9,6 +9,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord
 from fedeffect.coordinator.cluster.marks import Marks
 from fedeffect.coordinator.components import Components
@@ -18,6 +19,7 @@ from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.faults import is_inherent
 from fedeffect.identity import pki
+from fedeffect.identity.home import Home
 from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api
@@ -31,10 +33,11 @@ _UNMARKED = api.PING, api.TELL, api.METRICS
 
 class Authoriser:
     def __init__(
-        self, components: Components, record: HomeRecord, book: AddressBook, metrics: Metrics
+        self, home: Home, components: Components, record: HomeRecord, book: AddressBook, metrics: Metrics
     ) -> None:
         self._record = record
-        self._book, self._marks = book, Marks(components.ledger, components.ledger_cache)
+        eras = Eras(home, book.has_removed, components.calendar)
+        self._book, self._marks = book, Marks(components.ledger, components.ledger_cache, eras)
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
             components.presence,
