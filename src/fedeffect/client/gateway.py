@@ -14,6 +14,7 @@ from aiohttp import web
 from fedeffect.console import pages
 from fedeffect.identity.home import Home
 from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.draining import draining_runner
 from fedeffect.wire.endpoint import Rejected
 
 PATIENCE_S = 4.0  # by judgement, as long as a reader should wait for a page before seeing an error
@@ -44,7 +45,7 @@ async def gateway(home: Home, port: int = 0) -> AsyncIterator[str]:
 
     app = web.Application()
     app.router.add_get("/{secret:[^/]*}{slash:/?}{page:.*}", forward)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
+    runner = draining_runner(app, 0.5)
     async with Dialler(home, PATIENCE_S) as dialler:
         await runner.setup()
         try:

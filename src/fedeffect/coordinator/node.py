@@ -14,7 +14,6 @@ from contextlib import AsyncExitStack, ExitStack, closing, suppress
 from pathlib import Path
 
 import uvloop
-from aiohttp import web
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
@@ -37,6 +36,7 @@ from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
 from fedeffect.identity.home import Home
 from fedeffect.logs import log_as_json
+from fedeffect.wire.draining import draining_runner
 
 log = logging.getLogger(__name__)
 
@@ -155,13 +155,7 @@ async def _listen(
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
-    runner = web.AppRunner(
-        authoriser.finish(),
-        access_log=None,
-        shutdown_timeout=DRAIN_S,
-        auto_decompress=False,
-        keepalive_timeout=SILENCE_S,
-    )
+    runner = draining_runner(authoriser.finish(), DRAIN_S, auto_decompress=False, keepalive_timeout=SILENCE_S)
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     server = runner.server

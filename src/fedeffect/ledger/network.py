@@ -27,6 +27,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
 from fedeffect.ledger.tasks import Tasks, for_each, pages
+from fedeffect.wire.draining import draining_runner
 
 T = TypeVar("T")
 
@@ -203,7 +204,7 @@ async def listen(
     app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh, admits))
     app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
     app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    runner = draining_runner(app, 0.1)
     await runner.setup()
     try:
         host, context = (

@@ -1,0 +1,10 @@
+# A loaded coordinator logged "Unhandled exception" as it stopped
+
+**Found by** the project's benchmarks, and recorded in 0.3.0 as seen and not explained, with an `InvalidStateError`.
+
+**The cause.** At a stop aiohttp waits for each call on a future, with a timeout. The timeout cancels the future, and a call that ends in the same pass of the event loop then sets it. A busy loop's passes are long,
+and a thousand held polls are always ending. Nothing was lost. The earlier line, whose traceback was not kept, has the same words, but we cannot show that it had this cause.
+
+**The fix** (`wire/draining.py`). The three servers wait for their own calls, and cancel the rest, before aiohttp's wait begins.
+
+**Test:** `test_a_busy_server_stops_without_an_error`, which holds up the loop past both moments.
