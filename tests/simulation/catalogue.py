@@ -6,6 +6,7 @@ from tests.simulation import (
     resize_scenario,
     restore_scenario,
     study_scenario,
+    sync_scenario,
 )
 from tests.simulation.world import simulate
 
@@ -18,6 +19,8 @@ SCENARIOS = {
     "resize": (resize_scenario.resize, (5,)),
     "grown": (growth_scenario.grown, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
+    "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),
+    "changing-studies": (study_scenario.changing_studies, (5,)),
 }
 MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]
 

@@ -4,12 +4,17 @@ Only the seams are simulated. The replica and its SQLite store are the productio
 """
 
 import asyncio
+import copy
+import errno
 import hashlib
 import sqlite3
 from collections import defaultdict
+from contextlib import closing, suppress
+from types import SimpleNamespace
 
 from fedeffect.ledger import DiskFull, Unavailable
 from fedeffect.ledger.arbiter import SoleArbiter
+from fedeffect.ledger.doubts import Doubts
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
@@ -36,6 +41,11 @@ class Machine:
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.arbiter_broken = self.hung = False
         self.wanted, self.veterans, self.leaving = (), (), ()
+        self.failing_syncs, self.doubted = set(), Folder()
+        self.called_clean = set()
+        """Files whose failed sync has been reported. As on Linux, another passes and writes nothing."""
+        self.uncommitted = None
+        """The store as its last commit would have left it, if that failed. The log may still have it."""
 
     def image(self):
         kept = {d: c for d, c in self.files.items() if self.has_file(d)}
@@ -46,6 +56,7 @@ class Machine:
         records, files = image or self._blank
         self.db.deserialize(records)
         self.files, self.unflushed, self.rolled_back = dict(files), set(), True
+        self.called_clean, self.doubted, self.uncommitted = set(), Folder(), None
 
     def vanish(self):
         """The data folder is deleted. A running replica still has its database open."""
@@ -78,7 +89,12 @@ class Machine:
         if self.run:
             self.run.stop()
         self.run, self.paused_until = None, 0.0
+        if self.uncommitted and self.world.random.random() < 0.7:
+            self.db.deserialize(self.uncommitted)
+            self.world.tally["failed commits that came back"] += 1
+        self.uncommitted = None
         if power_loss:
+            self.called_clean, self.doubted = set(), Folder()
             for digest in sorted(self.unflushed):
                 if (fate := self.world.random.random()) < 0.5:
                     self.files.pop(digest, None)
@@ -142,9 +158,14 @@ class Run:
             writes = work.__name__ in ("seal", "stage", "install", "put")
             await (self.disk_delay() if writes else self.delay(0))
             is_full = self.machine.full and work.__name__ != "seal"  # the ballast leaves room for that
-            self.machine.db.execute(f"pragma query_only = {is_full}")
+            if fails := writes and not is_full and "store" in self.machine.failing_syncs:
+                self._write_in_vain(work, arguments)
+            self.machine.db.execute(f"pragma query_only = {is_full or fails}")
+            changes = self.db.total_changes
             try:
                 result = work(*arguments)
+                if self.db.total_changes != changes:
+                    self.machine.uncommitted = None
                 await self.examine()
             finally:
                 self.machine.db.execute("pragma query_only = false")
@@ -153,6 +174,15 @@ class Run:
             self.world.on_event(self, work.__name__)
             await self.delay(0)
             return result
+
+    def _write_in_vain(self, work, arguments):
+        with closing(sqlite3.connect(":memory:")) as db, suppress(Unavailable):
+            db.deserialize(self.db.serialize())
+            twin = copy.copy(self.ledger.store)
+            twin._db, twin._own, twin.rows = db, Queries(db), Queries(db)
+            getattr(twin, work.__name__)(*arguments)
+            if db.total_changes and self.db is self.machine.db:
+                self.machine.uncommitted = db.serialize()
 
     async def call(self, peer, request):
         async def answer(run):
@@ -177,9 +207,22 @@ class Run:
         return [digest for digest, content in found.items() if content is None]
 
 
+class Folder(set):
+    """The names of some empty files."""
+
+    def mkdir(self, exist_ok):
+        pass
+
+    def iterdir(self):
+        return [self / name for name in self]
+
+    def __truediv__(self, name):
+        return SimpleNamespace(name=name, touch=lambda: self.add(name), unlink=lambda **_: self.discard(name))
+
+
 class Files:
     def __init__(self, run):
-        self._run, self._machine = run, run.machine
+        self._run, self._machine, self._doubts = run, run.machine, Doubts(run.machine.doubted)
 
     def check_room(self):
         if self._machine.full:
@@ -194,6 +237,8 @@ class Files:
         await self._run.disk_delay()
         self.check_room()
         if not self._machine.has_file(digest := digest_of(content)):
+            if self._machine.files.get(digest) != content:  # a sound file keeps its place
+                self._machine.called_clean.discard(digest)
             self._machine.files[digest] = content
             self._machine.unflushed.add(digest)
         return digest
@@ -202,8 +247,23 @@ class Files:
         unsound = await self.unsound(digests)
         if pending := self._machine.unflushed.intersection(digests).difference(unsound):
             await self._run.disk_delay()
-            self._machine.unflushed -= pending
+            try:
+                with self._doubts.syncing(pending, self._rewrite):
+                    self._sync(pending)
+            except OSError as error:
+                raise Unavailable("a sync failed") from error
         return unsound
+
+    def _rewrite(self, digest):
+        self._machine.called_clean.discard(digest)
+
+    def _sync(self, digests):
+        machine = self._machine
+        if (dirty := digests - machine.called_clean) and "files" in machine.failing_syncs:
+            machine.called_clean |= dirty
+            machine.world.tally["failed syncs of files"] += 1
+            raise OSError(errno.EIO, "Input/output error")
+        machine.unflushed -= dirty
 
     async def lacking(self, digests):
         await self._run.delay(0)

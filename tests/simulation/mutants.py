@@ -1,7 +1,7 @@
 """Each mutant takes one protection out of the production code, and names the checker that must notice."""
 
 import asyncio
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from unittest.mock import patch
 
@@ -12,6 +12,7 @@ from fedeffect.ledger import epoch
 from fedeffect.ledger.arbiter import Supervisor
 from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
+from fedeffect.ledger.doubts import Doubts
 from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
@@ -115,6 +116,7 @@ MUTANTS = {
     "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),
     "files-not-synced": Mutant("storm", "durable", [(Files, "secure", Files.unsound)]),
+    "failed-sync-retried": Mutant("failed-syncs", "durable", [(Doubts, "syncing", lambda *_: nullcontext())]),
     "collect-needed-files": Mutant("storm", "durable", [(Queries, "pinned", lambda *_: False)]),
     "holds-not-honoured": Mutant("storm", "durable", [(Copies, "_secure", nothing)]),
     "no-fence": Mutant(

@@ -34,40 +34,66 @@ async def until_voting(world, wanted, within_s):
         await asyncio.sleep(0.1)
 
 
-async def resize(world):
-    """Disks are damaged only if the network never has fewer than three voters."""
-    random, clients, machines = world.random, Clients(world), list(world.machines.values())
-    sizes = random.choice([(3, 3, 4, 5), (3, 3, 4, 5), (1, 2, 3, 5)])
-    world.majority, world.spare_disks = sizes[0] // 2 + 1, sizes[0] // 2
+async def restart(world, voters):
+    """The power is cut, and only the voters come back."""
+    for machine in world.machines.values():
+        machine.crash(power_loss=True)
+    for name in voters:
+        tell(world.machines[name], voters)
+        world.machines[name].leaving = ()
+        world.machines[name].boot()
+    await until_voting(world, voters, 15)
 
-    def draw():
-        return tuple(sorted(random.sample(list(world.machines), random.choice(sizes))))
 
-    async def change_minds():
-        while True:
-            wanted = draw()
-            for machine in random.sample(machines, len(machines)):
-                await asyncio.sleep(random.choice([0, 0, 0.3]))
-                tell(machine, wanted)
-            await asyncio.sleep(random.uniform(1, 8))
+class Operator:
+    """It cannot settle on the voters. Disks are damaged only if it never wants fewer than three."""
 
-    def count_changes(run, event):
+    def __init__(self, world):
+        self.world, self.random, self.machines = world, world.random, list(world.machines.values())
+        self._sizes = sizes = self.random.choice([(3, 3, 4, 5), (3, 3, 4, 5), (1, 2, 3, 5)])
+        world.majority, world.spare_disks = sizes[0] // 2 + 1, sizes[0] // 2
+
+    def _draw(self):
+        return tuple(sorted(self.random.sample(list(self.world.machines), self.random.choice(self._sizes))))
+
+    def _count_changes(self, run, event):
         if event == "install" and run.ledger.store.origin.voters != run.mesh.voters:
-            world.tally["changes of voters installed"] += 1
+            self.world.tally["changes of voters installed"] += 1
 
-    found(world, founders := draw())
-    await until_voting(world, founders, 5)
-    world.event_hooks.append(count_changes)
-    tasks = [asyncio.create_task(work) for work in (change_minds(), *(clients.work(0.3) for _ in range(4)))]
+    async def found(self):
+        found(self.world, founders := self._draw())
+        await until_voting(self.world, founders, 5)
+        self.world.event_hooks.append(self._count_changes)
+
+    async def change_minds(self):
+        while True:
+            wanted = self._draw()
+            for machine in self.random.sample(self.machines, len(self.machines)):
+                await asyncio.sleep(self.random.choice([0, 0, 0.3]))
+                tell(machine, wanted)
+            await asyncio.sleep(self.random.uniform(1, 8))
+
+    async def settle(self):
+        last = self._draw()
+        for machine in self.machines:
+            tell(machine, last)
+        await until_voting(self.world, last, 40)
+        return last
+
+
+async def resize(world):
+    random, clients, operator = world.random, Clients(world), Operator(world)
+    await operator.found()
+    work = (operator.change_minds(), *(clients.work(0.3) for _ in range(4)))
+    tasks = [*map(asyncio.create_task, work)]
     for _ in range(3):
         await asyncio.sleep(random.uniform(0, 3))
         await Nemesis(world).run(4)
     for task in tasks:
         task.cancel()
-    last = draw()
-    for machine in machines:
-        tell(machine, last)
-    await until_voting(world, last, 40)
-    for name in last:
+    for name in (last := await operator.settle()):
         await eventually(world, world.machines[name], clients.create, 10)
+        await eventually(world, world.machines[name], clients.audit, 10)
+    await restart(world, last)
+    for name in last:
         await eventually(world, world.machines[name], clients.audit, 10)

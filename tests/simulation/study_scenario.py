@@ -15,6 +15,8 @@ from fedeffect.ledger import MissingFile
 from fedeffect.wire import api
 from tests.coordinator.toy import Analyst, ToySite, install, summary_of
 from tests.simulation.loop import now
+from tests.simulation.resize_scenario import Operator, restart
+from tests.simulation.sync_scenario import SyncNemesis
 from tests.simulation.world import Nemesis
 
 ROWS = {"north": 5000, "south": 3000, "east": 800, "west": 200}
@@ -33,6 +35,7 @@ class Promises:
     def __init__(self, world, declining):
         self.world, self.declining = world, declining
         self.rules, self.shown, self.reached = {}, {}, {}
+        self.last_with_west = {}
         self._as_show = cycle([True, False])
 
     async def read(self, coordinator, study, version=None):
@@ -81,6 +84,8 @@ class Promises:
             stored = {site: self.content(d, "a summary") for site, d in estimate["summaries"].items()}
             self.one_summary_a_site(estimate, stored, found.shown)
             self.nobody_dropped(estimate, self.rules[study])
+            is_allowed = "west" not in stored or version <= self.last_with_west.get(study, version)
+            self.world.check(is_allowed, "3: marked", f"version {version} of {study} has a removed site")
             self.world.tally["estimates read"] += 1
 
     def one_summary_a_site(self, estimate, stored, stage):
@@ -162,13 +167,19 @@ async def follow(world, promises, name):
         await asyncio.sleep(random.expovariate(1 / 0.25))
 
 
-async def studies(world):
-    random = world.random
-    declining = ["west"] * (random.random() < 0.3)
-    promises, notebooks = Promises(world, declining), install(world, tidy_every_s=random.choice([1, 3, 120]))
+def prepare(world):
+    declining = ["west"] * (world.random.random() < 0.3)
+    promises, notebooks = (
+        Promises(world, declining),
+        install(world, tidy_every_s=world.random.choice([1, 3, 120])),
+    )
     world.boot_hooks.insert(0, lambda run: run.machine.rolled_back and notebooks[run.name].entries.clear())
-    world.boot_all()
-    await world.all_serving(5)
+    return promises
+
+
+async def start_sites(world, declining):
+    """The sites, and the tasks that trouble some of them."""
+    random = world.random
     sites = [UnreliableSite(world, s, n, 0.05, DECLINES if s in declining else None) for s, n in ROWS.items()]
     for site in sites:
         site.echoes = []
@@ -177,11 +188,59 @@ async def studies(world):
     troubles = [
         asyncio.create_task(site.come_and_go()) for site in random.sample(sites, random.randint(1, 2))
     ]
+    return sites, troubles
+
+
+async def studies(world):
+    random, promises = world.random, prepare(world)
+    world.boot_all()
+    await world.all_serving(5)
+    sites, troubles = await start_sites(world, promises.declining)
     analysts = [asyncio.create_task(follow(world, promises, name)) for name in ("ann", "bob")]
     await asyncio.sleep(random.choice([0, 1.5]))
     await Nemesis(world).run(random.choice([3, 6]))
     await asyncio.sleep(random.choice([0, 3]))
+    await finish(world, promises, sites, troubles, analysts)
 
+
+async def remove_a_site(world, promises):
+    """No version that a reader has not been able to see by then may have it."""
+    await asyncio.sleep(world.random.uniform(0, 12))
+    promises.declining.append("west")
+    operator, begun = Analyst(world, "operator"), list(promises.rules)
+    await operator.call(lambda c: c.sites.withdraw("west", by_operator=True), 5)
+    for study in begun:
+        promises.last_with_west[study] = (await operator.status(study)).versions
+
+
+async def changing_studies(world):
+    """The voters keep changing, syncs fail, and a site is removed."""
+    random, promises, operator = world.random, prepare(world), Operator(world)
+    await operator.found()
+    sites, troubles = await start_sites(world, promises.declining)
+    changing, analysts = asyncio.create_task(operator.change_minds()), []
+    for turn in range(3):
+        analysts.append(asyncio.create_task(follow(world, promises, f"analyst {turn}")))
+        if turn == 2:
+            while len(promises.rules) < len(analysts) and now() < 60:  # so that each lists every site
+                await asyncio.sleep(0.05)
+            removing = asyncio.create_task(remove_a_site(world, promises))
+        await asyncio.sleep(random.uniform(0, 2))
+        await SyncNemesis(world).run(4)
+    changing.cancel()
+    voters = await operator.settle()
+    await asyncio.wait_for(removing, 60)
+    await restart(world, voters)
+    auditor = Analyst(world, "auditor")
+    for study in promises.rules:
+        for version in range((await auditor.status(study)).versions):
+            await auditor.call(lambda c, study=study, version=version: promises.read(c, study, version + 1))
+    promises.last_with_west.clear()
+    await sites[-1].register()  # a study that it is absent from stays open to it
+    await finish(world, promises, sites, troubles, analysts)
+
+
+async def finish(world, promises, sites, troubles, analysts):
     for task in troubles:
         task.cancel()
     for site in sites:
