@@ -79,6 +79,12 @@ def test_a_serial_number_is_read_however_it_is_spelt(network, spell):
     assert status(network, home) == 403
 
 
+def test_a_member_is_revoked_by_name_without_naming_the_authority(network):
+    home, post = network.member("analyst", "cy"), {"method": "POST", "home": network.home / "operator"}
+    assert network.ask(ONLY, "/v1/revocations", body={"members": ["analyst/cy/0"]}, **post)[0] == 200
+    assert status(network, home) == 403
+
+
 def test_a_revoked_key_is_not_signed_again(network, tmp_path):
     authority, home, eve = (
         Authority(network.home / "authority"),

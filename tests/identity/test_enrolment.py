@@ -4,6 +4,7 @@ from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
+from fedeffect.identity.revocations import is_revoked
 
 NETWORK = Network("test", (Replica("c1", "127.0.0.1"),))
 SITE = pki.Identity("site", "St Mary's, Zürich")
@@ -71,3 +72,27 @@ def test_a_name_that_is_added_again_needs_a_new_key_which_it_keeps_when_it_moves
     authority.enrol(home.path, identity)
     authority.keep_network(moved := again.revised([c1, Replica("c2", "127.0.0.3")], ["c1", "c2"]))
     assert home.accept(authority.regrant("c2")).generation == moved.joined("c2") == again.joined("c2")
+
+
+def test_a_member_who_was_revoked_before_accepting_a_grant_can_enrol_again(authority, tmp_path):
+    home = authority.enrol(tmp_path / "site", SITE)
+    authority.sign(home.request_enrolment(SITE), SITE)
+    revocation = authority.revocation(SITE)
+    authority.keep_revoked(revocation.serials + revocation.members)
+    assert not is_revoked(authority.enrol(home.path, SITE).credential(), authority.revoked())
+
+
+@pytest.mark.parametrize("answered", [0, 1])
+def test_a_grant_for_either_of_two_requests_is_accepted(authority, tmp_path, answered):
+    home = Home(tmp_path / "site")
+    grant = authority.sign([home.request_enrolment(SITE) for _ in range(2)][answered], SITE)
+    assert home.accept(grant) == home.accept(grant)
+    home.client_context()
+    assert not [*home.keys.glob("next-key*")]
+
+
+def test_a_revocation_says_nothing_of_a_new_authoritys_certificates(authority, tmp_path):
+    old = authority.enrol(tmp_path / "site", SITE).credential()
+    marks = {*authority.revocation(SITE).members}
+    new = Authority.create(tmp_path / "new", NETWORK).enrol(tmp_path / "site", SITE).credential()
+    assert (is_revoked(old, marks), is_revoked(new, marks)) == (True, False)

@@ -46,7 +46,7 @@ class Authority:
                 f"not the {identity.role} {identity.name!r}"
             )
         revoked = self.revoked()
-        root, host, generation = "members", None, next_generation(identity, revoked)
+        root, host, generation = "members", None, next_generation(identity, self._issuer(), revoked)
         if identity.role == "coordinator":
             root, host = "coordinators", self.network().coordinator(identity.name).host
             generation = self.network().joined(identity.name)
@@ -104,9 +104,11 @@ class Authority:
                 "a coordinator cannot be revoked while it votes; use `fedeffect network shrink`, "
                 "after which its keys open nothing"
             )
-        generations = range(next_generation(identity, self.revoked()) + 1)
+        generations = range(next_generation(identity, issuer := self._issuer(), self.revoked()) + 1)
         serials = [held.serial for held in self.issued_to(identity)]
-        return revocation_of([*serials, *(generation_mark(identity, each) for each in generations)], reason)
+        return revocation_of(
+            [*serials, *(generation_mark(identity, each, issuer) for each in generations)], reason
+        )
 
     def revoked(self) -> set[str]:
         return Home(self.path).revoked()
@@ -116,6 +118,9 @@ class Authority:
 
     def _certificate(self, held: pki.Credential) -> str:
         return (self.path / "issued" / f"{held.serial}.pem").read_text()
+
+    def _issuer(self) -> str:
+        return pki.issuer_name(self._root("members"))
 
     def _key(self, root: str) -> pki.Key:
         return pki.key_from_pem((self.path / f"{root}.key").read_bytes())

@@ -13,6 +13,7 @@ record/                  what must outlast `data`: a site's releases, a coordina
 """
 
 import hashlib
+import secrets
 import ssl
 import tempfile
 from collections.abc import Collection
@@ -86,17 +87,16 @@ class Home:
     def request_enrolment(self, identity: pki.Identity) -> str:
         """Make a key, and return the request for the authority to sign. Renewal starts the same way.
 
-        The key in use stays in use until the grant is accepted. Asking twice gives the same new key.
+        The key in use stays in use until the grant is accepted. Each request has a new key, since the last
+        may have been signed and revoked, and a grant for any of them can be accepted.
         """
         self.keys.mkdir(mode=0o700, parents=True, exist_ok=True)
-        pending = self.keys / "next-key.pem"
-        if not pending.exists():
-            write_file(pending, pki.key_to_pem(pki.new_key()))
-        return pki.signing_request(pki.key_from_pem(pending.read_bytes()), identity)
+        write_file(self.keys / f"next-key-{secrets.token_hex(4)}.pem", pki.key_to_pem(key := pki.new_key()))
+        return pki.signing_request(key, identity)
 
     def accept(self, grant: Grant) -> pki.Credential:
         """Install a grant. After a crash part-way, accepting it again finishes the job."""
-        key_files = [path for name in ("next-key.pem", "key.pem") if (path := self.keys / name).exists()]
+        key_files = [*self.keys.glob("next-key*.pem"), *self.keys.glob("key.pem")]
         matching = [
             p for p in key_files if pki.certifies(grant.certificate, pki.key_from_pem(p.read_bytes()))
         ]
@@ -110,6 +110,9 @@ class Home:
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())
         matching[0].replace(self.keys / "key.pem")
+        if matching[0].name != "key.pem":  # a moved coordinator's grant ends no request
+            for unused in self.keys.glob("next-key*.pem"):
+                unused.unlink()
         sync_path(self.keys)
         return pki.credential(grant.certificate)
 

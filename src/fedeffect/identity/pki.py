@@ -6,6 +6,7 @@ Members do not check host names: a coordinator's certificate is good behind any 
 """
 
 import datetime as dt
+import hashlib
 import ipaddress
 from typing import Any, get_args
 
@@ -54,6 +55,8 @@ class Credential(msgspec.Struct, frozen=True):
     generation: int = 0
     """How often the member had been revoked when it was signed: see `revocations`. For a coordinator, the
     revision of the list that it had joined in."""
+    issuer: str = ""
+    """Names the root that signed it."""
 
 
 def new_key() -> Key:
@@ -147,7 +150,17 @@ def credential(certificate: str | bytes) -> Credential:
         parsed.not_valid_after_utc.timestamp(),
         (parsed.not_valid_before_utc + BACKDATE).timestamp(),
         int(generations[0].value) if generations else 0,
+        _short_name(parsed.issuer),
     )
+
+
+def issuer_name(root_pem: str) -> str:
+    """The `issuer` of whatever this root signs."""
+    return _short_name(x509.load_pem_x509_certificate(root_pem.encode()).subject)
+
+
+def _short_name(root: x509.Name) -> str:
+    return hashlib.sha256(root.public_bytes()).hexdigest()[:12]
 
 
 def certifies(certificate_pem: str, key: Key) -> bool:

@@ -1,8 +1,9 @@
 """What a revocation refuses, as *marks*: strings that homes, grants and the ledger keep alike.
 
-A certificate has two. One is its serial number. The other is ROLE/NAME/GENERATION, which it shares with every
-certificate that the member was given between two revocations. Revoking that refuses them all, whichever copy
-of the authority signed them and whatever its clock said. The next is of a later generation.
+A certificate has two. One is its serial number. The other is ROLE/NAME/GENERATION/ISSUER, which it shares
+with every certificate that the member was given between two revocations. Revoking that refuses them all,
+whichever copy of the authority signed them and whatever its clock said. The next is of a later generation, or
+from a new authority.
 """
 
 import re
@@ -13,22 +14,27 @@ from fedeffect.identity.pki import Credential, Identity
 from fedeffect.wire.api import Revocation, Role
 
 GENERATION_MARK = re.compile(
-    rf"({'|'.join(sorted({*get_args(Role)} - {'coordinator'}))})/[^/]+/(0|[1-9][0-9]*)"
+    rf"({'|'.join(sorted({*get_args(Role)} - {'coordinator'}))})/[^/]+/(0|[1-9][0-9]*)(/[0-9a-f]{{12}})?"
 )
 
 
-def generation_mark(identity: Identity, generation: int) -> str:
-    return f"{identity.role}/{identity.name}/{generation}"
+def generation_mark(identity: Identity, generation: int, issuer: str) -> str:
+    return f"{identity.role}/{identity.name}/{generation}/{issuer}"
+
+
+def with_issuer(mark: str, issuer: str) -> str:
+    """For a ROLE/NAME/GENERATION that an operator has sent."""
+    return f"{mark}/{issuer}" if mark.count("/") == 2 else mark
 
 
 def is_revoked(held: Credential, marks: Set[str]) -> bool:
-    return held.serial in marks or generation_mark(held.identity, held.generation) in marks
+    return held.serial in marks or generation_mark(held.identity, held.generation, held.issuer) in marks
 
 
-def next_generation(identity: Identity, marks: Set[str]) -> int:
+def next_generation(identity: Identity, issuer: str, marks: Set[str]) -> int:
     """The first that is not revoked. A revocation names every generation up to its own."""
     generation = 0
-    while generation_mark(identity, generation) in marks:
+    while generation_mark(identity, generation, issuer) in marks:
         generation += 1
     return generation
 

@@ -428,7 +428,8 @@ class Sites(Wire, frozen=True):
 class Revocation(Wire, frozen=True):
     """Certificates to refuse from now on: by serial number in hexadecimal, or as ROLE/NAME/GENERATION.
 
-    A member's certificates are of generation 0 until it is first revoked, then 1, and so on.
+    A member's certificates are of generation 0 until it is first revoked, then 1, and so on. The stored
+    form ends in /ISSUER, which names the present authority, so that it says nothing of a later one's.
     """
 
     serials: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()

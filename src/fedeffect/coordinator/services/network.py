@@ -12,14 +12,20 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.identity.pki import Identity
-from fedeffect.identity.revocations import GENERATION_MARK, generation_mark, revocation_of, serial_number
+from fedeffect.identity.revocations import (
+    GENERATION_MARK,
+    generation_mark,
+    revocation_of,
+    serial_number,
+    with_issuer,
+)
 from fedeffect.ledger import Unavailable, View
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
 
 CERTIFICATES = "certificate/"
-"""`certificate/SITE/SERIAL[/GENERATION]` is an empty record: the site has registered with it."""
+"""`certificate/SITE/SERIAL[/GENERATION/ISSUER]` is an empty record: the site has registered with it."""
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
@@ -78,13 +84,14 @@ class NetworkService:
             leaving=tuple(name for name in mesh.voters if name not in mesh.wanted),
         )
 
-    async def revoke(self, revocation: api.Revocation, by: str) -> None:
+    async def revoke(self, revocation: api.Revocation, by: str, issuer: str = "") -> None:
         if not (revocation.serials or revocation.members):
             raise Denied(400, "The revocation names no certificate.")
         if odd := [text for text in revocation.serials if serial_number(text) is None]:
             raise Denied(400, f"The serial number {odd[0]!r} is not in hexadecimal.")
         if odd := [text for text in revocation.members if not GENERATION_MARK.fullmatch(text)]:
             raise Denied(400, f"The member {odd[0]!r} is not ROLE/NAME/GENERATION, such as analyst/ann/0.")
+        revocation = replace(revocation, members=tuple(with_issuer(m, issuer) for m in revocation.members))
         value = records.encode(revocation)
         await self._components.ledger.create(records.REVOKED + sha256(value), value)
         log.warning("revoked", extra={"serials": revocation.serials + revocation.members, "by": by})
@@ -94,19 +101,20 @@ class NetworkService:
         everything = revocation_of(self._ledger_cache.roster.revoked)
         return api.Revoked(serials=everything.serials, members=everything.members)
 
-    async def note_certificate(self, site: str, serial: str, generation: int = 0) -> None:
-        key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}" * bool(generation)
+    async def note_certificate(self, site: str, serial: str, generation: int = 0, issuer: str = "") -> None:
+        key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}/{issuer}" * bool(issuer)
         await self._components.ledger.create(key, b"")
 
     def _revoked_sites(self, view: View) -> set[str]:
         """The sites all of whose known certificates are revoked."""
         revoked = self._ledger_cache.roster.revoked
-        used = [[*key.split("/"), "0"][1:4] for key in view.keys(CERTIFICATES)] if revoked else []
-        return {site for site, *_ in used} - {
-            site
-            for site, serial, generation in used
-            if revoked.isdisjoint([serial, generation_mark(Identity("site", site), int(generation))])
+        used = [key.split("/")[1:] for key in view.keys(CERTIFICATES)] if revoked else []
+        void = revoked | {
+            serial
+            for site, serial, *rest in used
+            if len(rest) == 2 and generation_mark(Identity("site", site), int(rest[0]), rest[1]) in revoked
         }
+        return {site for site, *_ in used} - {site for site, serial, *_ in used if serial not in void}
 
     def sites_online(self) -> int:
         return sum(self._state(site) == "online" for site in self._ledger_cache.roster.sites)

@@ -30,6 +30,7 @@ class Call:
     serial: str
     """The serial number of the caller's certificate."""
     generation: int = 0
+    issuer: str = ""
 
     @property
     def study(self) -> str:

@@ -98,7 +98,7 @@ class Handlers:
 
     async def _register(self, call: Call) -> api.Registered:
         registered = await self._sites.register(call.caller.name, await call.body(api.Registration))
-        await self._network.note_certificate(call.caller.name, call.serial, call.generation)
+        await self._network.note_certificate(call.caller.name, call.serial, call.generation, call.issuer)
         return registered
 
     async def _enquire(self, call: Call) -> api.Received:
@@ -201,7 +201,7 @@ class Handlers:
         return await self._shown(await self._studies.close(call.caller, call.study))
 
     async def _revoke(self, call: Call) -> None:
-        await self._network.revoke(await call.body(api.Revocation), call.caller.name)
+        await self._network.revoke(await call.body(api.Revocation), call.caller.name, call.issuer)
         await self._record.save()
 
     async def _coordinators(self, _: Call) -> api.Health:
