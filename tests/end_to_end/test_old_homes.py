@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import ssl
+import time
 import urllib.error
 import urllib.request
 from contextlib import ExitStack, closing, suppress
@@ -18,7 +19,9 @@ from fedeffect.client import Client
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.ledger import LedgerConfig, find_etcd
 from fedeffect.ledger.network import _prefix
+from fedeffect.wire import api
 from fedeffect.wire.dial import Unreachable
+from fedeffect.wire.mark import KeptMark
 from tests.end_to_end.network import PATIENCE_S, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol, step
 from tests.end_to_end.test_resizing import Machines
@@ -179,9 +182,10 @@ def status_with(machines, mark):
 
 
 def fresh_mark():
-    with Client(Path("ada"), patience_s=PATIENCE_S) as client:
-        client.sites()
-    return Path("ada/mark").read_text()
+    """Of a record that has just been written."""
+    with Client(Path("operator"), patience_s=PATIENCE_S) as client:
+        client.call(api.REVOKE, api.Revocation(serials=(f"{time.time_ns():x}",)))
+    return Path("operator/mark").read_text()
 
 
 def test_a_disk_from_before_the_last_restore_is_noticed_and_a_further_restore_is_not(stack):
@@ -212,6 +216,31 @@ def test_a_disk_from_before_the_first_mark_is_noticed(stack):
     machines.follow("fedeffect coordinator found --home c1")
     machines.start("c1")
     assert status_with(machines, mark) == 503
+
+
+@pytest.mark.parametrize("old", ["disk", "new ledger"])
+def test_whoever_only_read_from_an_old_disk_does_not_stop_the_latest_one(stack, study, old):
+    """The home repeats a revocation to the old disk. A new ledger has its own notice too."""
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    with Client(Path("ada"), patience_s=PATIENCE_S) as client:
+        waiting = f"/v1/studies/{client.submit(study).id}"
+    copy_home(machines, "c1")
+    fresh_mark()
+    machines.kill("c1")
+    Path("c1/data").rename("latest")
+    if old == "disk":
+        shutil.copytree("c1.old/data", "c1/data")
+    else:
+        machines.follow("fedeffect coordinator found --home c1")
+    machines.start("c1")
+    with Client(Path("bo"), patience_s=PATIENCE_S) as client:
+        client.sites()
+    machines.kill("c1")
+    shutil.rmtree("c1/data")
+    Path("latest").rename("c1/data")
+    machines.start("c1")
+    assert status_with(machines, KeptMark(Home(Path("bo"))).text) == ask(machines, "c1", waiting)[0] == 200
 
 
 def opened_by(holder):

@@ -1,6 +1,6 @@
 """What the ledger offers a coordinator: write-once records and content-addressed files."""
 
-from collections.abc import AsyncIterable, Collection, Mapping
+from collections.abc import AsyncIterable, Collection, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn, Protocol
@@ -77,8 +77,8 @@ class View(Protocol):
 
     def count(self, prefix: str) -> int: ...
 
-    def last_key(self) -> str | None:
-        """The key that was added last."""
+    def newest_since(self, position: int) -> Iterator[tuple[str, bytes]]:
+        """The records that a view at `position` lacked, from the last that was added."""
 
     def lacks(self, key: str) -> NoReturn:
         """Reports that a record which an earlier view held has gone. The replica stops, as damaged."""

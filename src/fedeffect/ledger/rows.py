@@ -1,7 +1,7 @@
 """The store's tables, and every read of them."""
 
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
@@ -172,9 +172,11 @@ class StoreView:
     def count(self, prefix: str) -> int:
         return self.rows.select(f"select count(*) {_IN_RANGE}", *self._range(prefix))[0][0]
 
-    def last_key(self) -> str | None:
-        clause = "from record where position <= ? and +key >= ? order by position desc limit 1"
-        return next((record.key for record in self.rows.records(clause, self.position, _FIRST_KEY)), None)
+    def newest_since(self, position: int) -> Iterator[tuple[str, bytes]]:
+        clause = "from record where position > ? and position <= ? and +key >= ? order by position desc"
+        for last in range(self.position, position, -(at_once := 8)):
+            page = self.rows.records(clause, max(last - at_once, position), last, _FIRST_KEY)
+            yield from ((record.key, record.value) for record in page)
 
     def lacks(self, key: str) -> NoReturn:
         log.error("the records are damaged: %s has gone", key)

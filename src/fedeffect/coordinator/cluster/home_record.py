@@ -156,7 +156,7 @@ class HomeRecord:
         listed = (json.decode(v, type=api.Revocation) for _, v in await self._ledger.scan(records.REVOKED))
         lost = sorted(self._saved.difference(*(marks_of(each.serials + each.members) for each in listed)))
         for serials in pages(lost, SERIALS_A_RECORD):
-            value = records.encode(revocation_of(serials, "Revoked before a restore."))
+            value = records.encode(revocation_of(serials, records.RESTATED))
             await self._ledger.create(records.REVOKED + sha256(value), value)
             log.warning("revoked again", extra={"serials": serials})
 

@@ -1,7 +1,7 @@
 """Makes it loud when the ledger has gone back in time without a restore, as it does if most disks are old.
 
 No coordinator can tell that by itself, but members have seen how far the ledger had got. So each answer has a
-mark that names the latest record, and members send their last mark back.
+mark that names the latest record whose loss would matter, and members send their last mark back.
 
     marks/ERA/secret   seals the marks, so that a member can neither read one nor make one up
     marks/ERA/notice   goes with each mark, for a ledger that has gone back to before the secret was made
@@ -20,12 +20,15 @@ from typing import NamedTuple
 from cachetools import LRUCache
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
-from msgspec import msgpack
+from msgspec import json, msgpack
 
 from fedeffect.coordinator.cluster.eras import Eras, era_in
+from fedeffect.coordinator.services.series import SERIES
+from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
+from fedeffect.wire.api import Revocation
 
 log = logging.getLogger(__name__)
 
@@ -69,13 +72,17 @@ class Marks:
         self.latest()
 
     def latest(self) -> str:
-        """The mark for an answer, if there is one yet. Raises `Unavailable` once a loss is known."""
+        """The mark for an answer, if this era has one. Raises `Unavailable` once a loss is known."""
         if self._cipher and (view := self._ledger_cache.view).position > self._position:
             self._is_lost |= view.get(self._prefix + "lost") is not None
-            if key := view.last_key():
-                mark = _Mark(key, fingerprint_of(view.get(key) or b""), len(self._ledger.mesh.voters))
-                sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
-                self._latest = (sealed + b"." + self._notice).decode()
+            for key, value in view.newest_since(self._position):
+                if key == self._prefix + "notice":
+                    break
+                if _matters(key, value):
+                    mark = _Mark(key, fingerprint_of(value), len(self._ledger.mesh.voters))
+                    sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
+                    self._latest = (sealed + b"." + self._notice).decode()
+                    break
             self._position = view.position
         if self._is_lost:
             raise Unavailable(LOST)
@@ -90,10 +97,11 @@ class Marks:
                 earlier = (value for key, value in view.scan("marks/") if key.endswith("/notice"))
                 notice = self._eras.announce(self._ledger.era, len(self._ledger.mesh.voters), earlier)
                 notice = await self._ledger.create(prefix + "notice", notice)
+                await self._ledger_cache.sync()
             await self._eras.note(era_in(notice))
             if self._cipher is None or self._prefix != prefix:
                 self._prefix, self._cipher, self._position, self._is_lost = prefix, AESSIV(secret), 0, False
-                self._notice = notice
+                self._notice, self._latest = notice, ""
         return self._cipher
 
     async def _judge(self, mark: _Mark) -> None:
@@ -121,6 +129,15 @@ class Marks:
         log.error(LOST, extra={"record": key})
         self._is_lost = True
         await self._ledger.create(self._prefix + "lost", key.encode())
+
+
+def _matters(key: str, value: bytes) -> bool:
+    """Old disks write the other records by themselves, and the latest disks may yet take their place."""
+    if key.startswith(records.STAGES):
+        return records.decode_stage(value).state != "pending"
+    if key.startswith(records.REVOKED):
+        return json.decode(value, type=Revocation).reason != records.RESTATED
+    return key.startswith((records.STUDIES, SERIES, records.SITES, records.EXPORTS))
 
 
 def _unsealed(cipher: AESSIV, text: str) -> _Mark | None:

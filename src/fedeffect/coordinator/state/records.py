@@ -27,6 +27,8 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
+RESTATED = "Revoked before a restore."
+"""The reason of a revocation that a coordinator has written again, from its home."""
 
 
 class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
