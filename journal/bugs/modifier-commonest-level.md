@@ -16,5 +16,5 @@ other sites show (`hidden_levels.py`). On three seeds the first script gives 0.0
 
 **Cost.** One more column for each text modifier. The reference's interval is about half as wide again in both scripts, as it rests on its own patients.
 
-**Still open.** If every site withholds a level, nothing shows its gap, and the reference includes it with no allowance (`tests/estimation/pipeline/test_open_profiles.py`).
+**Left open.** If every site withholds a level, nothing shows its gap. That was [mended later](level-that-every-site-hides.md).
 Imputing the hidden share was considered and not built: it errs the other way where small sites truly have nobody with the level.

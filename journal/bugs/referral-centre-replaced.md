@@ -14,6 +14,5 @@ the outcome differently. So the risk may differ only by 2 in log odds for each s
 
 **Cost.** A site that both miscounts the outcome and has very different patients can be excused.
 
-**Still open.** An effect that needs two flags at once is off the basis, so a site with many such patients is discordant: -0.017 (-0.036 to -0.013) for -0.034.
-The interval spans face value, and covers. A product of flags would need a small-cell rule of its own, and was not built. A continuous outcome gets no
+**Still open.** An effect that needs two flags at once was off the basis, and was [mended later](product-of-two-flags.md). A continuous outcome gets no
 excuse, since a site in other units has the same ratio.

@@ -33,7 +33,6 @@ def test_a_higher_risk_among_like_patients_is_no_excuse():
     assert entry(estimate, "site_0").status == "discordant"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the basis has no product of two flags")
 def test_a_site_with_more_patients_who_have_both_flags_is_not_discordant():
     def site(at, rows, share):
         random = np.random.default_rng([4, at])

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.combining.sums.decoding import read_summary
+from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import run
+from tests.estimation.pipeline.wards import EXACT, covers, run
 
 
 def network(sizes, draw, effect):
@@ -126,3 +128,39 @@ def test_a_small_studys_profiles_at_a_site_average_to_that_sites_effect():
     found = finished.predict(MemoryTable.of({"age": sites["site_0"]["age"]}), "site_0")
     mean = np.mean([each.estimate for each in found if each])
     assert mean == pytest.approx(finished.estimate.sites[0].effect.estimate, abs=0.05)
+
+
+@pytest.mark.parametrize("usual", [0, 1])
+def test_a_level_that_every_site_hides_is_allowed_for_in_the_other(usual):
+    def flag(random, rows, at):
+        return {"kind": 1.0 * ((np.arange(rows) < 8) != usual)}
+
+    finished = by_kind(
+        network([200] * 30, flag, lambda c: 6 * (c["kind"] != usual)), modifiers=["kind", "age"]
+    )
+    assert covers(curve(finished)[str(usual)], 0)
+    assert covers(predicted(finished, kind=[usual], age=[0])[0], 0)
+    assert min(each.high - each.low for each in curve(finished, "age").values()) < 0.45
+
+
+def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():
+    def flags(random, rows, at):
+        return dict(zip(("kind", "other"), 1.0 * (random.random((2, rows)) < 0.2), strict=True))
+
+    sites = network([1500] * 8, flags, lambda c: c["kind"] * c["other"])
+    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
+    found = predicted(finished, kind=[0, 0, 1, 1], other=[0, 1, 0, 1])
+    assert [each.estimate for each in found] == pytest.approx([0, 0, 0, 1], abs=0.25)
+
+
+@pytest.mark.parametrize("few", [(0, 0), (0, 1), (1, 0), (1, 1)])
+def test_a_product_of_flags_does_not_single_out_a_few_patients(few):
+    def flags(random, rows, at):
+        cells = np.array([cell for cell in np.ndindex(2, 2) if cell != few], float)
+        kind, other = np.vstack([[few] * 5, random.choice(cells, rows - 5)]).T
+        return {"kind": kind, "other": other}
+
+    names = ["kind", "other"]
+    finished = run(network([3000], flags, lambda c: 1.0), EXACT, covariates=names, modifiers=names)
+    gram = read_summary(ScoreRequest.read(finished.request), finished.summaries["site_0"]).basis.gram
+    assert gram.shape == (4, 4) and np.linalg.matrix_rank(gram, tol=0.01) == 3

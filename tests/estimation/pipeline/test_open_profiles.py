@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.test_modifier_levels import network
+from tests.estimation.pipeline.test_modifier_levels import by_kind, network, predicted
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import covers, entry, run
 
@@ -43,11 +43,11 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
     assert covers(found, 0.2 * 2.0)
 
 
-@known("if every site withholds a level, nothing shows how its patients differ")
-def test_a_level_that_every_site_hides_is_kept_out_of_the_reference():
-    def flag(random, rows, at):
-        return {"kind": 1.0 * (np.arange(rows) < 8)}
+@known("a site with a few patients who have both flags may not send their sums")
+def test_a_rare_pair_of_flags_is_covered_at_small_sites():
+    def flags(random, rows, at):
+        return {"kind": 1.0 * (np.arange(rows) < 60), "other": 1.0 * (np.arange(rows) % 6 == 0)}
 
-    sites = network([200] * 30, flag, lambda c: 6 * c["kind"])
-    points = run(sites, covariates=["age", "kind"], modifiers=["kind"]).estimate.modifiers["kind"]
-    assert all(covers(point.effect, 0) for point in points if point.value in (0, "0"))
+    sites = network([300] * 20, flags, lambda c: c["kind"] * c["other"])
+    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
+    assert covers(predicted(finished, kind=[1], other=[1])[0], 1)

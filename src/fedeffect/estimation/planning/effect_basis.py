@@ -60,9 +60,8 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     values = median_high(sizes or [0]) * max(len(question.modifiers) + len(question.subgroups), 1)
     size = min(FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
     flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
-    numbers = [1 + at for at, term in enumerate(terms) if term.kind == "number"]
     room = max(size - 1 - len(terms), 0)
-    products = _products(numbers, flags)[: min(room // 2, MOST_PRODUCTS)]
+    products = _products(terms)[: min(room // 2, MOST_PRODUCTS)]
     count = min(room - len(products), 8 * len(smooth))
     sinusoids = tuple(_sinusoid(number, smooth, flags, question.seed) for number in range(count))
     by_arm = (
@@ -95,10 +94,12 @@ def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
     return count if count >= max(_LEAST_FOURIER, 1.5 * needed) else 0
 
 
-def _products(numbers: Sequence[int], flags: Sequence[int]) -> list[tuple[int, int]]:
-    """Each number paired with a flag or another number, in the order in which the modifiers were listed."""
-    pairs = [*itertools.product(numbers, flags), *itertools.combinations(numbers, 2)]
-    return sorted(pairs, key=sum)
+def _products(terms: Sequence[BasisTerm]) -> list[tuple[int, int]]:
+    """The pairs of two modifiers' numbers or levels, in the order in which the modifiers were listed."""
+    sources = {at: term.source for at, term in enumerate(terms, 1) if term.kind in ("number", "level")}
+    return sorted(
+        ((a, b) for a, b in itertools.combinations(sources, 2) if sources[a] != sources[b]), key=sum
+    )
 
 
 def _sinusoid(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Sinusoid:

@@ -154,10 +154,10 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
 
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         psi[:, subgroups] = np.nan  # the detail holds their steps
-        psi = fill_unknown(psi, profiles.population)
+        unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
         (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
         errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
-        half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2])
+        half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2] + unshown)
         return list(map(around, effect + values @ fit.posterior.slope, half))
 
     return reading

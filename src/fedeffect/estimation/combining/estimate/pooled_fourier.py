@@ -107,6 +107,7 @@ class PooledFourierSums:
             own_error = replace(consensus, omitted=0.0).at(filled)[1]
             level = without - (theirs - curve.scaling.unit * curve.level)
             variances = variances + np.abs(their_error * their_error - own_error * own_error)
+        allowance = allowance + profiles.unshown(psi)
         effect, half = level + gaps, with_bias(Z_95, np.sqrt(error * error + variances), allowance)
         return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
 

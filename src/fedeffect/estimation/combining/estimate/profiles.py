@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
-from fedeffect.estimation.combining.estimate.hidden_levels import hidden_bias
+from fedeffect.estimation.combining.estimate.hidden_levels import hidden_bias, unshown_allowance
 from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.estimation.combining.estimate.types import Heterogeneity, Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
@@ -76,8 +76,9 @@ class Profiles:
         if site is not None:
             effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
             readings = [(effect, error, readings[0][2])]
+        unshown = self.unshown(psi)
         shown = [
-            list(map(around, effect, with_bias(Z_95, error, allowance)))
+            list(map(around, effect, with_bias(Z_95, error, allowance + unshown)))
             for effect, error, allowance in readings
         ]
         found = list(map(spanning, shown[0], shown[-1]))
@@ -88,6 +89,12 @@ class Profiles:
                 points += self.network.borrowing.effect[site] - dot(own.mix, self.regression) / own.mix[0]
             found = list(map(_pointing, found, points.tolist()))
         return list(map(self.network.possible, found))
+
+    def unshown(self, psi: Floats) -> Floats:
+        """Each row's allowance for the patients of a level that every site withholds."""
+        if not SEEN_POINTS.applies(self.network.request.method):
+            return np.zeros(len(psi))
+        return unshown_allowance(self.network.request, self.network.agreeing, psi)
 
     def patient_spread(self) -> float:
         """The SD, over patients, of the effect that their modifiers predict."""

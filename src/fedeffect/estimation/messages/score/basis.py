@@ -32,6 +32,8 @@ _TABLE_BITS = 10
 _PLACE = 2.0 ** (_TABLE_BITS - TURN_BITS)  # in the table of cosines, for each unit of phase
 _COSINE = np.rint(UNIT * cos(2 * math.pi * np.arange(1 << _TABLE_BITS) / (1 << _TABLE_BITS))).astype(np.int16)
 
+Pair = tuple[int, int]
+
 
 class Basis:
     def __init__(self, plan: BasisPlan, question: Question, encoding: Encoding) -> None:
@@ -46,6 +48,7 @@ class Basis:
         self.fourier = ModifierFeatures(plan.terms, encoding, plan.fourier, question.seed)
         self.covariates = sorted({term.source for term in plan.terms if term.kind != "subgroup"})
         self.flag_columns = [1 + at for at, term in enumerate(plan.terms) if term.kind != "number"]
+        self.flag_pairs = [pair for pair in plan.products if {*pair} <= {*self.flag_columns}]
         self.rests = {term.source: 1 + at for at, term in enumerate(plan.terms) if term.kind == "rest"}
         self._question, self._columns, self._subgroups = (
             question,
@@ -103,11 +106,19 @@ class Basis:
                 rest = rest & ~(codes[source] == level)
         return rest
 
-    def units(self, codes: Mapping[int, Codes], subgroups: Mask, levelled: Mapping[int, float]) -> Floats:
+    def units(
+        self,
+        codes: Mapping[int, Codes],
+        subgroups: Mask,
+        levelled: Mapping[int, float],
+        scarce: Mapping[Pair, Pair] | None = None,
+    ) -> Floats:
         """UNIT x psi, as (size, rows), in whole numbers.
 
-        A flag in `levelled` is replaced by the given constant, and does not shift the sinusoids. The Score
-        pass traces this function into its native loop.
+        A flag in `levelled` is replaced by the given constant, and does not shift the sinusoids. `scarce`
+        has, for two flags, values that too few patients have together. Their product is replaced by the sum
+        of flags that equals it for everyone else, so that it singles nobody out. The Score pass traces this
+        function into its native loop.
         """
         ones, scores = np.ones(subgroups.shape[1]), {}
         psi: list[NDArray[Any]] = [UNIT * ones]
@@ -122,7 +133,11 @@ class Basis:
             else:
                 psi.append(self.flag(column, codes, subgroups) * float(UNIT))
         for left, right in self.products:
-            psi.append(np.rint(np.clip(psi[left] * (1 / UNIT) * psi[right], -LARGEST, LARGEST)) + 0.0)
+            if scarce and (left, right) in scarce:
+                first, second = (1.0 - value for value in scarce[left, right])
+                psi.append(second * psi[left] + first * psi[right] - first * second * UNIT)
+            else:
+                psi.append(np.rint(np.clip(psi[left] * (1 / UNIT) * psi[right], -LARGEST, LARGEST)) + 0.0)
         for sinusoid in self.sinusoids:
             # The look-up rounds, so half a step is taken off to make it take the floor.
             place = ((sinusoid.phase + 0.5) * _PLACE - 0.5) * ones

@@ -79,9 +79,8 @@ class RowSums:
             return runs(values, rows["last"]) if "last" in rows else values
 
         effect = estimands.effect_scores(block, scores)
-        psi = basis.units(
-            dict(zip(basis.covariates, rows["codes"], strict=True)), block.subgroups, self._survey.levelled
-        )
+        codes = dict(zip(basis.covariates, rows["codes"], strict=True))
+        psi = basis.units(codes, block.subgroups, self._survey.levelled, self._survey.scarce)
         summed = estimands.effect_terms(block, scores, self._survey, by_patient)
         summed |= checks.support_terms(block, scores, self._census, by_patient, survival=bool(request.times))
         summed |= {

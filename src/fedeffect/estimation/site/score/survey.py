@@ -17,6 +17,7 @@ from fedeffect.estimation.disclosure.decisions import (
 from fedeffect.estimation.disclosure.noise import for_study
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.basis import Pair
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.cohort.encoder import FEW
@@ -39,6 +40,7 @@ class Survey:
     controls: tuple[bool, ...]
     controls_known: NDArray[np.float64]  # (2, controls): the share of each arm with the control recorded
     levelled: dict[int, float]  # basis columns to replace with a constant
+    scarce: dict[Pair, Pair]  # for two flags that have a product, values that too few patients have together
     cells: dict[str, list[int]]
 
 
@@ -50,9 +52,9 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
     sources = sorted({term.source for term in basis.terms if term.kind in ("level", "blank", "rest")})
     rests = [basis.flag_columns.index(column) for column in basis.rests.values()]  # they are often empty
 
-    def count(start: int, stop: int) -> tuple[Counts, Counts]:
+    def count(start: int, stop: int) -> tuple[Counts, Counts, Counts]:
         """By arm, flag and side: the patients with an outcome, and then the rows. Then, for each subgroup,
-        the patients with any row outside it."""
+        the patients with any row outside it. Then the patients with an outcome by each pair's values."""
         block = cohort.block(start, stop, sources)
         codes = {source: block.codes[source] for source in sources}
         marks = [*(basis.flag(column, codes, block.subgroups) for column in basis.flag_columns)]
@@ -65,16 +67,23 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
             np.cumsum(block.first.view(np.uint8)),
         )
         outside = [patients_among(~inside, places) for inside in block.subgroups]
-        return np.array([patients, rows], np.int64), np.array(outside, np.int64)
+        mark = dict(zip(basis.flag_columns, marks, strict=True))
+        pairs = [np.bincount((2 * mark[a] + mark[b])[counted], minlength=4) for a, b in basis.flag_pairs]
+        return (
+            np.array([patients, rows], np.int64),
+            np.array(outside, np.int64),
+            np.array(pairs, np.int64).reshape(-1, 4),
+        )
 
     tally = np.zeros((2, 2, flags + len(question.negative_controls), 2), np.int64)
-    outside = np.zeros(groups, np.int64)
+    outside, joint = np.zeros(groups, np.int64), np.zeros((len(basis.flag_pairs), 4), np.int64)
     spans = ((start, start + _ROWS) for start in range(0, cohort.rows if tally.size else 0, _ROWS))
     if not question.negative_controls:  # the first block is usually enough, so none is begun ahead
         workspace = replace(workspace, threads=1)
-    for counts, more in blocks.each_block(count, spans, workspace):
-        tally, outside = tally + counts, outside + more
-        if not question.negative_controls and (np.delete(tally[0], rests, 1) >= 2 * plenty).all():
+    for counts, more, pairs in blocks.each_block(count, spans, workspace):
+        tally, outside, joint = tally + counts, outside + more, joint + pairs
+        seen = np.append(np.delete(tally[0], rests, 1), joint)
+        if not question.negative_controls and (seen >= 2 * plenty).all():
             break
     (patients, rows), about = tally, (counted_by(question), question.derived or {})
     texts = [question.subgroups[name] for name in sorted(question.subgroups)]
@@ -100,17 +109,25 @@ def take_survey(request: ScoreRequest, cohort: EncodedCohort, limits: Limits, wo
         if not varies[at]:
             share = _rough_share(rows[:, at].sum(0) * enough, limits, name, about)
             levelled[column] = 1.0 if at < groups and whole[at] else share
+    scarce, crossed = dict[Pair, Pair](), list[int]()
+    for pair, counts in zip(basis.flag_pairs, joint, strict=True):
+        if levelled.keys().isdisjoint(pair):
+            enough = are_enough(counts, limits, "pair", [basis.names[column] for column in pair], about)
+            if enough.all():
+                crossed += counts.tolist()
+            else:
+                scarce[pair] = divmod(int(enough.argmin()), 2)
     controls = np.zeros(len(question.negative_controls), bool)
     for at, text in enumerate(question.negative_controls):
         controls[at] = are_enough(patients[:, flags + at, 0], limits, "control", text, about).all()
     cells = {
         "subgroups": patients[:, :groups][:, varies[:groups]].ravel().tolist(),
-        "flags": sides[varies].ravel().tolist(),
+        "flags": sides[varies].ravel().tolist() + crossed,
         "negative controls": patients[:, flags:, 0][:, controls].ravel().tolist(),
     }
     known = np.maximum(rows[:, flags:, 0], 1) / np.array(cohort.census.rows)[:, None]
     released, as_whole, shown = (tuple(each.tolist()) for each in (subgroups, whole, controls))
-    return Survey(released, as_whole, close, shown, known, levelled, cells)
+    return Survey(released, as_whole, close, shown, known, levelled, scarce, cells)
 
 
 def _can_form(condition: str, cohort: EncodedCohort) -> bool:
