@@ -13,7 +13,7 @@
 
 **A wrong turn.** The public port first refused a removed name outright. An old home from between a shrink and a new growth then refused the very message that tells it of the others.
 
-**The cost.** Each heartbeat carries the certificates, about 0.7 kB a coordinator. A member that was away cannot use a coordinator that has taken over a known address under a new name.
+**The cost.** Each heartbeat carries the certificates, about 0.7 kB a coordinator. A member that was away [could not use](replaced-at-same-address.md) a coordinator that had taken over a known address under a new name.
 
 **What remains.** A member or an old home that has not heard of the removal still trusts them.
 

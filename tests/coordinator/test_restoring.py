@@ -5,6 +5,7 @@ import shutil
 import signal
 import sqlite3
 import sys
+import time
 from contextlib import closing
 from functools import reduce
 from operator import xor
@@ -143,7 +144,7 @@ async def test_a_store_of_format_1_opens(authority, backup, tmp_path, way):
 
 
 async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, tmp_path):
-    async def nameless_backup(home, name):
+    async def nameless_backup(home, name, age_s=0):
         home_record.found(home)
         async with opened(home) as store:
             submitted = records.Submitted(
@@ -155,12 +156,13 @@ async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, 
                     records.encode(records.ParticipantList(participants={}))
                 ),
                 place=0,
-                time=0.0,
+                time=time.time() - age_s,
             )
-            await store.create(records.STUDIES + "first", records.encode(submitted))
             cache = LedgerCache(store, lambda *_: None)
             record = home_record.HomeRecord(home, SimpleNamespace(ledger=store, ledger_cache=cache))
             tasks = [asyncio.create_task(work) for work in (cache.follow(), record.run())]
+            await eventually(lambda: asyncio.sleep(0, any(home.path.glob("record/networks/[!.]*"))))
+            await store.create(records.STUDIES + "first", records.encode(submitted))
             await eventually(lambda: asyncio.sleep(0, any(home.path.glob("record/firsts/[!.]*"))))
             assert all(task.cancel() for task in tasks)
         ledger.back_up(ledger_folder(home), tmp_path / name, lambda *_: ledger.Origin())
@@ -174,6 +176,13 @@ async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, 
     for backup, adopt in [(ours, False), (theirs, True)]:
         home_record.restore(backup, home, adopt=adopt)
         shutil.rmtree(home.data)
+
+    older = await nameless_backup(
+        machine(network(tmp_path / "b"), tmp_path / "older-home"), "older", 3 * 86_400
+    )
+    with pytest.raises(ledger.LedgerError, match="another network"):
+        home_record.restore(older, new := machine(authority, tmp_path / "new"), adopt=False)
+    home_record.restore(ours, new, adopt=False)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing in such a backup names its authority")

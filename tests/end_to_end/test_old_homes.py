@@ -121,6 +121,7 @@ def test_an_old_home_hears_coordinators_that_it_had_removed_and_that_have_enroll
     copy_home(machines, "c1")
     grow(machines, "c2", "c3")
     machines.await_coordinators("c1", "c2", "c3")
+    Path("c1.old/network.toml").touch()  # as a plain copy would leave it
     put_back(machines, "c1")
     assert eventually(lambda: (ask(machines, "c1", "/v1/health")[1] or {}).get("replicas")) == 3
 

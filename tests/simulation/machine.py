@@ -115,6 +115,7 @@ class Run:
         self.files = Files(self)
         self.db = machine.db
         store = Store(machine.db, machine.db, mesh.token())
+        store.network = "ours"
         self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
         self.ledger.want(mesh.wanted, leaving=machine.leaving)
         mesh.tasks.spawn(self.ledger.start())

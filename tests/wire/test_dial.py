@@ -95,6 +95,23 @@ async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call
     assert not calls
 
 
+@pytest.mark.parametrize(("revision", "is_called"), [(0, True), (1, False)])
+async def test_a_member_who_was_away_calls_a_coordinator_that_has_joined_since(tmp_path, revision, is_called):
+    """The second list is of a member who has seen the coordinator removed again."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        old, new = (Replica(name, *listener.getsockname()) for name in ("old", "new"))
+        authority = Authority.create(tmp_path / "authority", first := Network("test", (old,), revision))
+        ann = authority.enrol(tmp_path / "ann", Identity("analyst", "ann"))
+        authority.keep_network(Network("test", first.coordinators).revised([new], ()))
+        home = authority.enrol(tmp_path / "new", Identity("coordinator", "new"))
+        await (runner := web.ServerRunner(web.Server(sound))).setup()
+        await web.SockSite(runner, listener, ssl_context=home.server_context()).start()
+        async with Dialler(ann, 60 if is_called else 0.3) as dialler:
+            (answer,) = await asyncio.gather(dialler.fetch(api.SITES), return_exceptions=True)
+        await runner.cleanup()
+    assert answer == b"whole" if is_called else isinstance(answer, Unreachable)
+
+
 async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(dial):
     dialler = await dial(slow, patience_s=2.5)
     assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"

@@ -64,8 +64,9 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         removed coordinator of the same name."""
         return self.since.get(f"{name}/joined", 0)
 
-    def generations(self) -> dict[str, int]:
-        return {name: self.joined(name) for name in self.by_name}
+    def admits(self, name: str, generation: int) -> bool:
+        """Whether a certificate is a listed coordinator's, or that of one who has joined since this list."""
+        return generation > self.revision or (name in self.by_name and generation >= self.joined(name))
 
     def revised(self, coordinators: Sequence[Replica], voters: Collection[str]) -> "Network":
         for one, other in combinations(coordinators, 2):

@@ -154,6 +154,10 @@ def credential(certificate: str | bytes) -> Credential:
     )
 
 
+def valid_from(certificate_pem: str) -> float:
+    return x509.load_pem_x509_certificate(certificate_pem.encode()).not_valid_before_utc.timestamp()
+
+
 def issuer_name(root_pem: str) -> str:
     """The `issuer` of whatever this root signs."""
     return _short_name(x509.load_pem_x509_certificate(root_pem.encode()).subject)

@@ -55,6 +55,8 @@ class Standing(Struct, frozen=True):
     """Those of the installed epoch. A store that names none takes them from its settings."""
     seals: tuple[str, ...] | None = None
     """The names of the epochs that it has sealed since it installed one, or None if it cannot say."""
+    native: bool = False
+    """Its ledger was begun under the present authority. One that was not may still be this network's."""
 
 
 class Heartbeat(Struct, frozen=True):
@@ -113,7 +115,7 @@ def sources(
         is_ahead = store.installed > theirs.installed and leads_to(theirs.timeline, store.timeline)
         is_witnessed = trusted or witnesses.keys() >= {*veterans, *needed(store, wanted)}
         if (names == own or is_ahead) and is_witnessed and not rivals(store, known, wanted):
-            found.append((trusted, len({*store.voters} & {*veterans}), store.installed, names))
+            found.append((trusted, store.native, len({*store.voters} & {*veterans}), store.installed, names))
     return max(found)[-1] if found else ()
 
 
@@ -140,7 +142,8 @@ def rivals(store: Standing, standings: Mapping[str, Standing], wanted: Collectio
     """The replicas with other voters whose history may be the network's, in place of this store's.
 
     A replica gives way to a store that descends from its own, or if its own voters have chosen another.
-    Failing that, more disks must lead to the store than could lead to its own, with all its absent voters.
+    Another network's gives way to a `native` one. Failing that, more disks must lead to the store than could
+    lead to its own, with all its absent voters.
     """
 
     def backers(of: Standing) -> int:
@@ -148,6 +151,8 @@ def rivals(store: Standing, standings: Mapping[str, Standing], wanted: Collectio
 
     def is_rival(name: str, other: Standing) -> bool:
         if other.voters == store.voters or other.restored or not other.installed:
+            return False
+        if store.native and other.timeline[:1] != store.timeline[:1]:
             return False
         if _precedes(name, other, store) or (store.trusted and other.timeline == store.timeline):
             return False

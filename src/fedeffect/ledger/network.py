@@ -97,7 +97,14 @@ class HttpTransport:
     def redirect(self, config: LedgerConfig) -> None:
         self.config = config
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
-        self.generations = {peer.name: peer.generation for peer in config.peers}
+        self._generations = {peer.name: peer.generation for peer in config.peers}
+
+    def is_current(self, held: Credential) -> bool:
+        """False for the key of a removed replica whose name is in use again."""
+        return held.generation >= self._generations.get(held.identity.name, 0)
+
+    def admits(self, held: Credential) -> bool:
+        return held.identity.name in self._urls and self.is_current(held)
 
     def _url(self, peer: str) -> str:
         if peer not in self._urls:
@@ -105,7 +112,7 @@ class HttpTransport:
         return self._urls[peer]
 
     async def call(self, peer: str, request: Request[T]) -> T:
-        if (key := (self._url(peer), self.generations[peer], request.bulky)) not in self._channels:
+        if (key := (self._url(peer), self._generations[peer], request.bulky)) not in self._channels:
             assert self._session is not None
             self._channels[key] = Channel(peer, f"{key[0]}/calls", self._session, self.tasks)
         return await self._channels[key].call(request)
@@ -160,7 +167,7 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
 
     async with pool(CONNECTIONS) as session, pool(PAGES_AT_ONCE) as bulk:
         transport = HttpTransport(config, files, session, bulk)
-        trust_only(context, lambda: transport.generations)
+        trust_only(context, transport.admits)
         try:
             yield transport
         finally:
@@ -174,8 +181,7 @@ async def listen(
     assert config.credentials is not None
 
     def admits(caller: Credential) -> bool:
-        name = caller.identity.name
-        return name in mesh.known and caller.generation >= transport.generations.get(name, 0)
+        return caller.identity.name in mesh.known and transport.is_current(caller)
 
     async def send_file(request: web.Request) -> web.StreamResponse:
         path = files.path(digest := request.match_info["digest"])

@@ -62,6 +62,7 @@ class LedgerNode(Replica):
         self, stack: AsyncExitStack, transport: HttpTransport, store: Store, disk: Volume, files: FileFolder
     ) -> None:
         config = transport.config
+        store.network = config.network
         mesh = Mesh(config.name, config.wanted, transport, SystemRandom(), config.veterans)
         stack.push_async_callback(mesh.tasks.close)
         super().__init__(mesh, store, disk, files, _arbiter(transport, mesh))

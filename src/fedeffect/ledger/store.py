@@ -47,6 +47,8 @@ class Store:
         self.ticket = ticket
         self.presumed: tuple[str, ...] = ()
         """The voters according to this replica's settings, for a store that names none."""
+        self.network = ""
+        """The name that a ledger would take if it were begun now."""
         ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
         self.gone = False
@@ -66,8 +68,17 @@ class Store:
         trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
         voters = origin.voters if origin.voters and not origin.restored else self.presumed
         seals = None if origin.restored else origin.seals
+        native = origin.timeline[:1] == (self.network,)
         return Standing(
-            self.ticket, self.sealed, installed, trusted, origin.timeline, origin.restored, voters, seals
+            self.ticket,
+            self.sealed,
+            installed,
+            trusted,
+            origin.timeline,
+            origin.restored,
+            voters,
+            seals,
+            native,
         )
 
     def progress(self) -> tuple[int, int, int]:

@@ -67,7 +67,9 @@ class Dialler:
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
         self._home, self._is_learning = home, False
         self._dial(home.network())
-        self._context = trust_only(home.client_context(), lambda: self._network.generations())
+        self._context = trust_only(
+            home.client_context(), lambda held: self._network.admits(held.identity.name, held.generation)
+        )
         self._mark, self._marked_at = KeptMark(home), -math.inf
         self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s

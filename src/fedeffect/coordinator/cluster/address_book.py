@@ -122,12 +122,15 @@ class AddressBook:
     def has_removed(self, held: pki.Credential) -> bool:
         """Whether its holder was once a coordinator, as far as this home or its records can tell, and is not.
 
-        A certificate that is newer than this home's list shows that the name has been admitted again.
+        A certificate of a later revision than this home's list shows that the name has been admitted again.
+        Those of 0.3.0 have only their dates to show it.
         """
         if held.generation < self.network.joined(held.identity.name):
             return True
         if held.identity.name in self._ledger.mesh.known or held.identity.name not in self._named:
             return False
+        if held.generation:
+            return held.generation <= self.network.revision
         return held.issued < (self._home.path / "network.toml").stat().st_mtime
 
     async def _follow(self) -> None:

@@ -28,7 +28,7 @@ async def tell_the_absent(
     calls: dict[str, asyncio.Task[None]] = {}
     timeout = aiohttp.ClientTimeout(total=CALL_S, sock_connect=CONNECT_S)
     # A home from before its name was added again must be told too, or it might serve alone.
-    context = trust_only(home.client_context(), lambda: dict.fromkeys(news().network.by_name, 0))
+    context = trust_only(home.client_context(), lambda held: held.identity.name in news().network.by_name)
     connector = aiohttp.TCPConnector(ssl=context)
 
     async def tell(url: str, tidings: api.Tidings) -> None:

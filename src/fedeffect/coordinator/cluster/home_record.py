@@ -22,6 +22,7 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
+from fedeffect.identity import pki
 from fedeffect.identity.addresses import Network
 from fedeffect.identity.home import Home, write_file
 from fedeffect.identity.revocations import marks_of, revocation_of
@@ -71,8 +72,8 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
         name = origin.timeline[0] if origin.timeline else own
         if not (origin.timeline or adopt or _may_be_ours(home, view)):
             raise ledger.LedgerError(
-                f"{backup} lacks this network's first study, so it is a backup of another network. "
-                "To put it in this one's place, add --adopt"
+                f"{backup} does not begin as this network did, so it is a backup of another network. "
+                "To put it in this one's place, or if this one has a new authority, add --adopt"
             )
         if name != own and (adopt or not (served / name).exists()):
             if not adopt and (served.exists() or origin.replicas == replicas):
@@ -89,9 +90,16 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
 
 
 def _may_be_ours(home: Home, view: ledger.View) -> bool:
-    """A study's record holds the moment of its submission, so no two networks share one."""
+    """A study's record holds the moment of its submission, so no two networks share one.
+
+    A new machine knows only that no caller was admitted before the authority's root was valid.
+    """
     firsts, studies = {path.name for path in _firsts(home).glob("*")}, view.keys(records.STUDIES)
-    return not (firsts and studies) or any(sha256(view.get(key) or b"") in firsts for key in studies)
+    values = (view.get(key) or b"" for key in studies)
+    if firsts and studies:
+        return any(sha256(value) in firsts for value in values)
+    began = pki.valid_from((home.keys / "coordinators.pem").read_text())
+    return all(records.decode_submitted(value).time >= began for value in values)
 
 
 def _firsts(home: Home) -> Path:
@@ -120,13 +128,14 @@ class HomeRecord:
                 await self._withdrawals.restate(self._ledger)
                 self._restated_at = min(self._restated_at, now())
                 self.restated.set()
-                view, order = await self._ledger_cache.sync(), self._ledger_cache.order
-                first = view.get(records.STUDIES + order[0].id) if order else None
+                await self._ledger_cache.sync()
                 break
             except ledger.Unavailable:
                 await asyncio.sleep(SAVE_EVERY_S)
-        await self._note_network(first)
+        await self._note_network(first := self._first_study())
         while True:
+            if first is None and (first := self._first_study()):
+                await self._note_network(first)
             await asyncio.sleep(SAVE_EVERY_S if await self._save() else RETRY_S)
 
     async def all_restated(self) -> None:
@@ -159,6 +168,10 @@ class HomeRecord:
             value = records.encode(revocation_of(serials, records.RESTATED))
             await self._ledger.create(records.REVOKED + sha256(value), value)
             log.warning("revoked again", extra={"serials": serials})
+
+    def _first_study(self) -> bytes | None:
+        order = self._ledger_cache.order
+        return self._ledger_cache.view.get(records.STUDIES + order[0].id) if order else None
 
     async def _note_network(self, first: bytes | None) -> None:
         def write(path: Path) -> None:
