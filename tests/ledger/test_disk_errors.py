@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import shutil
 import threading
 from contextlib import closing
 
@@ -53,6 +54,18 @@ async def test_a_file_whose_sync_failed_counts_only_once_it_is_written_again(tmp
             assert await folder.secure([digest]) == []
             assert folder.path(digest).stat().st_ino not in linux.lost
             assert folder.path(digest).read_bytes() == b"request"
+
+
+async def test_a_doubt_outlasts_a_restart_after_the_files_folder_was_deleted(tmp_path, linux):
+    with closing(FileFolder(tmp_path / "files")) as first:
+        shutil.rmtree(tmp_path / "files")
+        await first.examine()
+        with pytest.raises(Unavailable):
+            await first.secure([digest := await first.put(b"request")])
+    linux.is_failing = False
+    with closing(FileFolder(tmp_path / "files")) as folder:
+        assert await folder.secure([digest]) == []
+        assert folder.path(digest).stat().st_ino not in linux.lost
 
 
 async def test_a_second_sync_at_the_same_moment_does_not_miss_the_failure(tmp_path, linux):

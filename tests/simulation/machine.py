@@ -56,7 +56,8 @@ class Machine:
         records, files = image or self._blank
         self.db.deserialize(records)
         self.files, self.unflushed, self.rolled_back = dict(files), set(), True
-        self.called_clean, self.doubted, self.uncommitted = set(), Folder(), None
+        self.called_clean, self.uncommitted, self.doubted.exists = set(), None, False
+        self.doubted.clear()
 
     def vanish(self):
         """The data folder is deleted. A running replica still has its database open."""
@@ -211,14 +212,23 @@ class Run:
 class Folder(set):
     """The names of some empty files."""
 
+    exists = False
+
     def mkdir(self, exist_ok):
-        pass
+        self.exists = True
+
+    def _touch(self, name):
+        if not self.exists:
+            raise FileNotFoundError
+        self.add(name)
 
     def iterdir(self):
         return [self / name for name in self]
 
     def __truediv__(self, name):
-        return SimpleNamespace(name=name, touch=lambda: self.add(name), unlink=lambda **_: self.discard(name))
+        return SimpleNamespace(
+            name=name, touch=lambda: self._touch(name), unlink=lambda **_: self.discard(name)
+        )
 
 
 class Files:

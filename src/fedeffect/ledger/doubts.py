@@ -32,6 +32,7 @@ class Doubts:
             self._doubted.update(digests)
             for digest in digests:
                 with suppress(OSError):
+                    self._folder.mkdir(exist_ok=True)  # it may have been deleted with the files
                     (self._folder / digest).touch()
             raise
         finally:

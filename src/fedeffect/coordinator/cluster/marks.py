@@ -5,7 +5,7 @@ mark that names the latest record whose loss would matter, and members send thei
 
     marks/ERA/secret   seals the marks, so that a member can neither read one nor make one up
     marks/ERA/notice   goes with each mark, for a ledger that has gone back to before the secret was made
-    marks/ERA/lost     a mark named a record or an era that has gone, so nobody serves
+    marks/ERA/lost/HASH     a mark whose record has gone, so nobody serves while the ledger lacks that
     marks/ERA/RANK/notice   that of an era that has gone, which the next restore must outrank
 
 A restore begins a new era, in which the marks of earlier ones mean nothing.
@@ -26,6 +26,7 @@ from fedeffect.coordinator.cluster.eras import Eras, era_in
 from fedeffect.coordinator.services.series import SERIES
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.exact.message import sha256
 from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.wire.api import Revocation
@@ -54,7 +55,8 @@ class Marks:
         self._prefix, self._notice = "", b""
         self._cipher: AESSIV | None = None
         self._checked: LRUCache[str, bool] = LRUCache(CHECKED_MARKS)
-        self._position, self._latest, self._is_lost = 0, "", False
+        self._position, self._latest = 0, ""
+        self._lost: set[_Mark] = set()
 
     async def check(self, text: str | None) -> None:
         """Raises `Unavailable` if this mark, or any other, has shown a loss."""
@@ -74,7 +76,9 @@ class Marks:
     def latest(self) -> str:
         """The mark for an answer, if this era has one. Raises `Unavailable` once a loss is known."""
         if self._cipher and (view := self._ledger_cache.view).position > self._position:
-            self._is_lost |= view.get(self._prefix + "lost") is not None
+            reported = (msgpack.decode(value, type=_Mark) for _, value in view.scan(self._prefix + "lost/"))
+            # An old disk may have missed a record, and have reported that as it caught up with the others.
+            self._lost = {mark for mark in (*self._lost, *reported) if not mark.is_in(view)}
             for key, value in view.newest_since(self._position):
                 if key == self._prefix + "notice":
                     break
@@ -84,7 +88,7 @@ class Marks:
                     self._latest = (sealed + b"." + self._notice).decode()
                     break
             self._position = view.position
-        if self._is_lost:
+        if self._lost:
             raise Unavailable(LOST)
         return self._latest
 
@@ -100,7 +104,7 @@ class Marks:
                 await self._ledger_cache.sync()
             await self._eras.note(era_in(notice))
             if self._cipher is None or self._prefix != prefix:
-                self._prefix, self._cipher, self._position, self._is_lost = prefix, AESSIV(secret), 0, False
+                self._prefix, self._cipher, self._position, self._lost = prefix, AESSIV(secret), 0, set()
                 self._notice, self._latest = notice, ""
         return self._cipher
 
@@ -109,7 +113,7 @@ class Marks:
             return
         if view.get(mark.key) is None and mark.key in view.added_since(0):
             view.lacks(mark.key)  # only this store's index has lost it
-        await self._stop(mark.key, mark.voters)
+        await self._stop(mark)
 
     async def _judge_era(self, notice: bytes) -> None:
         """A mark of another secret is harmless only if a restore has since ended its era."""
@@ -120,15 +124,16 @@ class Marks:
         own = era_in(self._notice)
         if notice != self._notice and (era.rank > own.rank or era.name == own.name):
             await self._ledger.create(f"{self._prefix}{era.rank}/notice", notice)
-            await self._stop(f"marks/{era.name}/notice", era.voters)
+            await self._stop(_Mark(f"marks/{era.name}/notice", fingerprint_of(notice), era.voters))
 
-    async def _stop(self, key: str, voters: int) -> None:
-        if voters < self._ledger.mesh.majority:
+    async def _stop(self, mark: _Mark) -> None:
+        if mark.voters < self._ledger.mesh.majority:
             log.error("a member was served by an old disk alone; look for `set-aside-*` in the data folders")
             return
-        log.error(LOST, extra={"record": key})
-        self._is_lost = True
-        await self._ledger.create(self._prefix + "lost", key.encode())
+        log.error(LOST, extra={"record": mark.key})
+        self._lost.add(mark)
+        self._position = 0  # so that `latest` looks for it in the present view
+        await self._ledger.create(f"{self._prefix}lost/{sha256(value := msgpack.encode(mark))}", value)
 
 
 def _matters(key: str, value: bytes) -> bool:
