@@ -7,4 +7,7 @@ and a thousand held polls are always ending. Nothing was lost. The earlier line,
 
 **The fix** (`wire/draining.py`). The three servers wait for their own calls, and cancel the rest, before aiohttp's wait begins.
 
-**Test:** `test_a_busy_server_stops_without_an_error`, which holds up the loop past both moments.
+**A second one.** `test_a_rolling_restart_under_load_fails_no_call_and_no_study` then failed once, with "Future exception was never retrieved". A stop cancelled each job's task and killed its worker,
+but left the job's future, which took the worker's death for an error. It is now cancelled too.
+
+**Tests:** `test_a_busy_server_stops_without_an_error`, which holds up the loop past both moments, and `test_a_pool_that_is_closed_in_the_middle_of_a_job_logs_no_error`.

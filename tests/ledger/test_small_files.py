@@ -35,8 +35,9 @@ async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, 
         theirs.path(damaged).write_bytes(b"damagex")
         batches, read_small = [], theirs.read_small
         monkeypatch.setattr(theirs, "read_small", lambda *given: batches.append(given) or read_small(*given))
+        mesh = Mesh(holder.name, [asker.name], None, Random(0))
         async with (
-            network.listen(holder, holder.peers[0], Mesh(holder.name, [asker.name], None, Random(0)), theirs),
+            network.listen(holder, holder.peers[0], mesh, network.HttpTransport(holder, theirs), theirs),
             network.dial(asker, ours) as transport,
         ):
             asked = [damaged, "0" * 64, *sound]

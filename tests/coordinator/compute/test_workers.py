@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import gc
 import os
 import signal
 import subprocess
@@ -137,3 +138,16 @@ def test_workers_start_though_the_folder_that_the_node_was_started_in_has_gone(t
     (folder := tmp_path / "clone").mkdir()
     command = [sys.executable, "-c", STARTS_IN_A_LOST_FOLDER]
     assert subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=120).stdout == "7\n"
+
+
+async def test_a_pool_that_is_closed_in_the_middle_of_a_job_logs_no_error(caplog):
+    pool = pools.ProcessPool(1)
+    await pool.run(os.getpid)
+    job = asyncio.create_task(pool.run(time.sleep, 60))
+    await asyncio.sleep(0.2)
+    pool.close()
+    await asyncio.wait([job])
+    del job
+    await asyncio.sleep(1)
+    gc.collect()
+    assert not caplog.records

@@ -59,12 +59,14 @@ class _Worker:
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
         result = asyncio.wrap_future(self._executor.submit(job, *arguments))
         idle_looks = 0
-        while not (await asyncio.wait([result], timeout=LOOK_S))[0]:
-            idle_looks = 0 if self._is_working() else idle_looks + 1
-            if idle_looks == IDLE_LOOKS:
-                result.cancel()
-                raise _Hung
-        return result.result()
+        try:
+            while not (await asyncio.wait([result], timeout=LOOK_S))[0]:
+                idle_looks = 0 if self._is_working() else idle_looks + 1
+                if idle_looks == IDLE_LOOKS:
+                    raise _Hung
+            return result.result()
+        finally:
+            result.cancel()  # or the end of its worker would be logged as an error
 
     def end(self) -> None:
         """Kills the process. Jobs have no effect until a stage is written, so nothing is lost."""
