@@ -32,6 +32,15 @@ def answer(request, site, table, limits, workspace):
     return real(request, site, table, limits, workspace)
 e.answer = answer
 """
+READS_ONE_STUDY_SLOWLY = """
+import time, fedeffect.site.tasks.responder as r
+def slowly(request, real=r._study_of):
+    r._study_of = real
+    print("reading", file=sys.stderr, flush=True)
+    time.sleep(1.5)
+    return real(request)
+r._study_of = slowly
+"""
 DIES_AT = """
 import os, fedeffect.site.node, fedeffect.site.release.release_log as log
 real = log.ReleaseLog.append
@@ -255,6 +264,16 @@ async def test_held_studies_wait_for_the_hospital(site):
 
     site.script.post("yes", first_step(question(cohort="age > 50")), round=1)
     assert (await until(lambda: operator.held_studies(site.home.path)))[0].question.cohort == "age > 50"
+
+
+async def test_held_studies_are_listed_as_they_came_though_the_first_is_slow_to_read(site):
+    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nhold = true")
+    site.start(READS_ONE_STUDY_SLOWLY)
+    site.script.post("first", PROFILE)
+    await until(lambda: "reading" in (site.folder / "stderr").read_text())
+    site.script.post("second", PROFILE)
+    await until(lambda: len(operator.held_studies(site.home.path)) == 2)
+    assert [held.study for held in operator.held_studies(site.home.path)] == ["first", "second"]
 
 
 async def test_a_withdrawn_site_is_silent_and_keeps_no_rows_until_it_rejoins(site):

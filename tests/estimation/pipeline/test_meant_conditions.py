@@ -139,14 +139,26 @@ def test_patients_with_no_part_of_an_outcome_recorded_are_merely_lost():
     assert reasons(network(lost, lost), **BINARY | {"outcome": EITHER}) == {}
 
 
-def test_dates_held_as_digits_are_not_subtracted():
+@pytest.mark.parametrize(
+    "study",
+    [
+        {"cohort": "left - came <= 30"},
+        {"cohort": "LEAST(left, came) - born > 300"},
+        {"cohort": "last - first <= 30", "derived": {"last": "COALESCE(left, came)", "first": "came"}},
+    ],
+)
+def test_dates_held_as_digits_are_not_subtracted(study):
     def dated(random, _):
         came = np.datetime64("2024-01-01") + random.integers(0, 300, ROWS)
         days = {"came": came, "left": came + random.integers(0, 60, ROWS), "born": came - 20_000}
         return {name: np.char.replace(day.astype(str), "-", "").astype(float) for name, day in days.items()}
 
     sites = network(dated, dated)
-    assert "YYYY-MM-DD" in reasons(sites, cohort="left - came <= 30")["site_0"]
+    reason = reasons(sites, **study)["site_0"]
+    assert "YYYY-MM-DD" in reason
+    assert not any(map(str.isdigit, reason)), "a site would withhold it"
+    year = {"new_year": "FLOOR(came / 10000) * 10000"}
+    assert reasons(sites, cohort="came - new_year < 700", derived=year) == {}
     assert reasons(sites, cohort="FLOOR((came - born) / 10000) >= 18 AND left > came") == {}
 
 

@@ -34,6 +34,14 @@ def test_a_womens_hospital_is_in_the_subgroup_of_women():
     assert not refused(found) and not found.subgroups["women"].omitted
 
 
+@pytest.mark.parametrize("cohort", ["male IS NOT NULL", "male IN (0, 1)", "male = 1 OR age >= 30"])
+def test_a_sex_of_zeros_is_not_trusted_in_a_cohort_of_both_sexes(cohort):
+    sites = among_general(Mix())
+    sites["site_0"]["male"] = 0 * sites["site_0"]["male"]
+    found = estimate(sites, cohort=cohort)
+    assert "site_0" in refused(found) or "lacking_columns" in repr(found)
+
+
 def test_ages_in_months_are_still_refused():
     sites = among_general(Mix())
     sites["site_0"]["age"] *= 12

@@ -1,6 +1,6 @@
 """Studies that wait for the hospital's own decision."""
 
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -31,12 +31,13 @@ class Approvals:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    def ask(self, task: Task, question: Question, *, over_budget: bool = False) -> Decision | None:
+    def ask(
+        self, task: Task, question: Question, since: datetime, *, over_budget: bool = False
+    ) -> Decision | None:
         """An approval covers passing the budget only if the hospital was shown that."""
         names = (task.study, canonical_json(question).decode())
-        since = datetime.now(UTC).isoformat(timespec="seconds")
         with self._database.transaction() as database:
-            row = *names, task.owner, task.title, since
+            row = *names, task.owner, task.title, since.isoformat()
             database.execute("INSERT OR IGNORE INTO approvals VALUES (?, ?, ?, ?, ?, NULL)", row)
             if (
                 over_budget
@@ -60,8 +61,8 @@ class Approvals:
     def held(self) -> list[HeldStudy]:
         """The studies that wait, which then count as shown to the hospital."""
         rows = self._database.rows(
-            "SELECT study, analyst, title, since, question, (study, question) IN over_budget FROM approvals "
-            "WHERE decision IS NULL ORDER BY rowid"
+            "SELECT study, analyst, title, strftime('%Y-%m-%dT%H:%M:%S+00:00', since), question, "
+            "(study, question) IN over_budget FROM approvals WHERE decision IS NULL ORDER BY since, rowid"
         )
         with self._database.transaction() as database:
             database.executemany(

@@ -8,6 +8,7 @@ import json
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from datetime import UTC, datetime
 from functools import lru_cache, partial
 
 from msgspec import UNSET
@@ -161,7 +162,7 @@ class Responder:
 
         `aside` is entered for any computing that may overlap with another task.
         """
-        question, pin, extract = None, task.pin, None
+        question, pin, extract, came = None, task.pin, None, datetime.now(UTC)
         try:
             request = Message.decode(body)
             with aside():
@@ -173,7 +174,7 @@ class Responder:
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
                 asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
-                self._await_approval(task, question, over_budget=over_budget)
+                self._await_approval(task, question, came, over_budget=over_budget)
             snapshot = self._pins.snapshot(task, secret := self._home.pin_secret())
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
             extract = extract_of(snapshot, secret)
@@ -252,8 +253,11 @@ class Responder:
         self.cores.rest(0)
         drop_copies(self._home)
 
-    def _await_approval(self, task: api.Task, question: Question, *, over_budget: bool = True) -> None:
-        if (decision := self.approvals.ask(task, question, over_budget=over_budget)) != "approved":
+    def _await_approval(
+        self, task: api.Task, question: Question, since: datetime | None = None, *, over_budget: bool = True
+    ) -> None:
+        since = since or datetime.now(UTC)
+        if (decision := self.approvals.ask(task, question, since, over_budget=over_budget)) != "approved":
             raise _Rejected if decision else Held
 
     def _answer_or_refusal(

@@ -14,7 +14,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR, is_sex, least_factor
+from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR, least_factor
 from fedeffect.estimation.messages.cohort.conventions import (
     NAMEABLE,
     Clock,
@@ -31,6 +31,7 @@ from fedeffect.estimation.planning.cohort.answering_blanks import agree_filled
 from fedeffect.estimation.planning.cohort.bound import least_share
 from fedeffect.estimation.planning.cohort.consensus import typical_of
 from fedeffect.estimation.planning.cohort.numeral_text import as_numbers
+from fedeffect.estimation.planning.cohort.one_sex import columns_of_one_sex
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.maths import coarse
 from fedeffect.study.codes import as_number
@@ -96,7 +97,7 @@ def agree_conventions(
         if measured.get(column) == "outcome" or is_ordered or column in computed:
             found += filter(None, [Positive.among(column, [*numbers.values()])])
     # A hospital that treats one sex belongs in a cohort of that sex. Otherwise it may be zeros.
-    selecting = {column for role, column in uses(question) if role == "cohort" and is_sex(column)}
+    selecting = columns_of_one_sex(question, registered)
     found += filter(
         None, map(registered.recorded, sorted({column for _, column in uses(question)} - selecting))
     )

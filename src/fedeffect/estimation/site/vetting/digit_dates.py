@@ -1,5 +1,7 @@
 """Refuses sums of dates that are held as numbers such as 20240131, from which the next day is 70 away."""
 
+from functools import cache
+
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import is_enough
@@ -7,13 +9,14 @@ from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.profile.sample import PatientSample
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Mask
-from fedeffect.study.formulas import ColumnReference, Operation, nodes
+from fedeffect.study.formulas import ColumnReference, Formula, Operation, nodes
 from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas
 
 _YEARS = 1880, 2100
 _LEAST_SHARE = 0.9  # of the values, but for codes for never, such as 0 or 99991231; a judgement
 _A_YEAR = 10_000.0
+_CHOOSING = ("least", "greatest", "coalesce")
 
 
 def check(question: Question, sample: PatientSample, limits: Limits) -> None:
@@ -24,7 +27,7 @@ def check(question: Question, sample: PatientSample, limits: Limits) -> None:
             least = _LEAST_SHARE * np.count_nonzero((values > 0) & (values < _YEARS[1] * _A_YEAR))
             if is_enough(dated, limits, "digit dates", column, least=least):
                 raise NotEstimable(
-                    f"Column {column!r} seems to hold dates as numbers, such as 20240131, whose differences "
+                    f"Column {column!r} seems to hold dates as numbers, as YYYYMMDD, whose differences "
                     "are not days. Save them as YYYY-MM-DD."
                 )
 
@@ -34,12 +37,27 @@ def _summed(question: Question) -> set[str]:
     derived = formulas(question)
     operations = {node for each in derived.values() for node in nodes(each) if isinstance(node, Operation)}
     years = {each.operands[0] for each in operations if (each.operator, each.operands[-1]) == ("/", _A_YEAR)}
-    return {
-        operand.name
+
+    @cache
+    def choices(formula: Formula) -> frozenset[Formula]:
+        """What its value may be, once derived columns and choices between values are looked through."""
+        if isinstance(formula, ColumnReference) and formula.name in derived:
+            return choices(derived[formula.name])
+        if isinstance(formula, Operation) and formula.operator in _CHOOSING:
+            return frozenset().union(*map(choices, formula.operands))
+        return frozenset([formula])
+
+    sums = (
+        [term for operand in each.operands for term in choices(operand)]
         for each in operations - years
-        if each.operator in "+-" and not any(isinstance(operand, Operation) for operand in each.operands)
-        for operand in each.operands
-        if isinstance(operand, ColumnReference) and operand.name not in derived
+        if each.operator in "+-"
+    )
+    return {  # a sum with other arithmetic in it may be taking the date apart
+        term.name
+        for terms in sums
+        if not any(isinstance(term, Operation) for term in terms)
+        for term in terms
+        if isinstance(term, ColumnReference)
     }
 
 
