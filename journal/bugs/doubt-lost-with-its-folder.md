@@ -6,4 +6,6 @@
 
 **The fix.** The folder is made when a note is written.
 
-**Test:** `test_a_doubt_outlasts_a_restart_after_the_files_folder_was_deleted`, on real files.
+**Test:** `test_a_doubt_outlasts_a_restart_after_the_files_folder_was_deleted`, on real files. The 1,000 schedules then passed.
+
+**The scenario** runs the production `Doubts` over simulated files, and its mutant `failed-sync-retried`, which is 0.3.0's rule, fails 6 of 20 schedules. `changing-studies` adds studies, changing voters and a removal; 600 schedules of it passed.

@@ -29,7 +29,7 @@ Stores keep their format: the seals are a new field of the origin, and a fork's 
 
 **Tests.** `tests/simulation/test_wrong_disks.py` forces each race by holding back one replica's seals. Of its first 17 cases, 15 fail on 0.3.0. The simulator has a new scenario, `grown`, which 0.3.0 fails in 18 of 30 schedules,
 and `tests/ledger/voters_model.py` searches every order of growth with the production rules. `tests/end_to_end/test_old_homes.py` has the real processes.
-The promise check has four new faults. Under `lone-folder`, 0.3.0 gave 7,248 reports of loss; six episodes of the four kinds now gave none. Neither it nor the simulator has failed syncs.
+The promise check has four new faults. Under `lone-folder`, 0.3.0 gave 7,248 reports of loss; six episodes of the four kinds now gave none. It has no failed syncs; [the simulator now has](doubt-lost-with-its-folder.md).
 
 ## What went wrong on the way
 
@@ -42,7 +42,7 @@ The promise check has four new faults. Under `lone-folder`, 0.3.0 gave 7,248 rep
 ## The cost
 
 - A cold start during a growth waits for the newcomers: 30 s, or until they are started if the voters are two or four.
-- A newcomer that is started on another network's folder stops a lone coordinator, until it is stopped. One store against one is a tie.
+- A newcomer that is started on another network's folder stops a lone coordinator, until it is stopped. One store against one is a tie. [That was mended later](newcomer-folder-stops-lone.md).
 - A set-aside store takes the room of the records once more. Its files are hard links. Nothing deletes it.
 
 **What remains.** A lone coordinator's old home that nobody can reach cannot know that the network grew: see [old-disk-from-before-growing](old-disk-from-before-growing.md). The model has three replicas
