@@ -53,6 +53,21 @@ def test_a_profile_outside_the_cohort_has_no_effect_however_that_is_written(tmp_
     assert [*map(bool, found)] == [True, False, True]
 
 
+def test_a_flag_that_is_tested_in_quotes_may_be_spelt_true_and_false(tmp_path):
+    bundle = bundle_of("dm", derived={"dm": "diabetes = '1'"})
+    spelt = predict(tmp_path, bundle, "diabetes", "True", "False")
+    assert spelt == predict(tmp_path, bundle, "diabetes", 1, 0) and spelt[0] != spelt[1]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [pd.DataFrame([[50, 60]], columns=["age", "age"]), pd.DataFrame({"age": [50, "old"]})],
+)
+def test_a_frame_with_a_doubled_or_mixed_column_is_refused_by_name(frame):
+    with pytest.raises(profiles.PredictionError, match="age"):
+        with_effects(bundle_of("age"), frame, None)
+
+
 def test_a_date_may_be_a_modifier_and_bound_the_cohort(tmp_path):
     bundle = bundle_of("came", cohort="came >= '2022-03-01'")
     assert [*map(bool, predict(tmp_path, bundle, "came", "2022-06-01", "2022-02-22"))] == [True, False]

@@ -144,6 +144,13 @@ async def test_a_refusals_count_has_noise_that_only_adds_and_refusals_are_charge
     assert 5 < k < 20
 
 
+async def test_refusals_that_no_patient_could_have_changed_cost_nothing(site):
+    site.start()
+    for k in range(30):
+        rare = first_step(question(cohort=f"n = 400 AND age < {200 + k}"))
+        assert (await site.script.ask(f"s{k}", rare)).refusal.cohort_rows == 0
+
+
 async def test_with_a_site_secret_a_guess_at_the_table_cannot_be_tested_on_the_pin(site):
     site.start()
     plain = (await site.script.ask("s", PROFILE)).parts["pin"]

@@ -13,7 +13,7 @@ import pyarrow as pa
 from fedeffect.client.profiles import answers, causes, needed
 from fedeffect.console import tables
 from fedeffect.estimation.combining.bundle import Bundle
-from fedeffect.estimation.combining.estimate.assemble import intervals_of
+from fedeffect.estimation.combining.estimate.assemble import PredictionError, intervals_of
 from fedeffect.estimation.combining.estimate.types import (
     Attrition,
     Balance,
@@ -149,9 +149,12 @@ def of_series(series: Series) -> pd.DataFrame:
 def with_effects(bundle: Bundle, profiles: pd.DataFrame, site: str | None) -> pd.DataFrame:
     wanted = needed(bundle)
     read = profiles[[name for name in profiles if fold(str(name)) in wanted]]
-    table = pa.Table.from_pandas(
-        read.reset_index(drop=True), preserve_index=True
-    )  # so it always has a column
+    try:  # the index is kept so that it always has a column
+        table = pa.Table.from_pandas(read.reset_index(drop=True), preserve_index=True)
+    except (ValueError, TypeError) as error:
+        raise PredictionError(
+            f"Each column of the profiles needs its own name, and one type: {error}"
+        ) from None
     answered = answers(bundle, table, site)
     for cause in causes(answered):
         warnings.warn(cause, stacklevel=3)

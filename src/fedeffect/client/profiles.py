@@ -48,7 +48,9 @@ def _coded(request: ScoreRequest) -> set[str]:
     quoted = {
         test.column
         for _, test in every_test(question)
-        if test.constants and test.is_of_text and not re.match(LOOKS_LIKE, str(test.constants[0]))
+        if test.is_of_text
+        and not set(test.constants) <= {"0", "1"}  # a flag, which may be spelt true and false
+        and not re.match(LOOKS_LIKE, str(test.constants[0]))
     }
     quoted -= {name for _, name in operands(question)} | {
         each.name for each in columns if isinstance(each, Number)

@@ -37,7 +37,7 @@ IDLE_S = 600.0  # before an idle child is ended; a judgement, between its memory
 
 _LOOK_EVERY_S = 0.02
 
-Refused = tuple[str, int | None]
+Refused = tuple[str, int | None, bool]
 
 
 class _Shared(ctypes.Structure):
@@ -161,7 +161,7 @@ def _reply(
         with checkpoints.watched(_checkpoint, lambda: _shared.room_bytes):
             return answers.answer(Message.decode(request), site, table, limits, workspace)
     except NotEstimable as refusal:
-        return str(refusal), refusal.cohort_rows
+        return str(refusal), refusal.cohort_rows, refusal.is_foregone
     except Exception:
         return None
     finally:

@@ -275,6 +275,8 @@ class Responder:
             return self._answer(task, pin, request, snapshot, policy, workspace, aside)
         except (NotEstimable, StudyError) as error:
             reason, rows = str(error), error.cohort_rows if isinstance(error, NotEstimable) else None
+            if isinstance(error, NotEstimable) and error.is_foregone:  # it tells nothing, so it is free
+                return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
         header, study = header_of(request), _study_of(request)
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), limits]))

@@ -88,7 +88,8 @@ class Census(Struct, frozen=True):
         """
         few = f"It needs {limits.min_cell}, and at random a few more."
         if not is_enough(self.eligible_patients, limits, "eligible", self.about):
-            raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0)
+            is_foregone = self.eligible_patients + 1 < limits.min_cell
+            raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
         if not are_enough(self.patients, limits, "arms", self.about).all():
             reason = (
                 f"The site has only one arm, or too few patients with a recorded outcome in an arm. {few}"
