@@ -97,3 +97,17 @@ def test_a_withdrawal_spends_a_rejoining_that_the_network_never_saw(network, tmp
     shutil.copytree(tmp_path / "image", home)
     network.restart("county")
     eventually((home / "withdrawn").exists)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the network does not know a site's policy")
+def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network, tmp_path):
+    def status(seed):
+        study = write_study(tmp_path / "s.toml", seed=seed, coverage={"min_patient_share": 0.5})
+        sites = network.json("submit", study, "--wait")["sites"]
+        return next(site["status"] for site in sites if site["site"] == "county")
+
+    image = copy_of_home(network, tmp_path / "image")
+    (network.home_of("county") / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    denied = status(1)
+    go_back_to(network, image)
+    assert (denied, status(2)) == ("declined", "declined")

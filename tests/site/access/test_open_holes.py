@@ -12,6 +12,7 @@ from fedeffect.exact.message import Message
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Release
 from fedeffect.site.database import Database
+from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import FOR_ONE, ROWS, answered, hospital, in_turn
@@ -60,6 +61,12 @@ def test_many_extracts_do_not_average_a_registrations_noise_away(tmp_path):
 def test_the_sums_for_fitting_have_noise():
     request, exact = Header(step="fit", question=question()).request(), Message({}, {"gradient": np.ones(3)})
     assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
+
+
+@pytest.mark.xfail(strict=True, reason="they are only rounded, so each step has an exact edge")
+def test_the_seconds_that_a_site_reports_have_noise():
+    below, above = ({coarse_s(seconds) for _ in range(50)} for seconds in (0.999_999, 1.000_001))
+    assert below & above
 
 
 @pytest.mark.xfail(strict=True, reason="an arm counts as closed only where it has nobody at all")

@@ -253,6 +253,32 @@ async def test_a_blocked_query_stops_neither_a_begun_study_nor_a_signal(server, 
         await until(lambda: site.process.poll() == 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a query runs while its task has the site's turn"
+)
+async def test_a_slow_query_holds_up_no_begun_study(server, tmp_path):
+    execute(
+        server,
+        "CREATE TABLE delay AS SELECT 0 AS seconds",
+        "CREATE TABLE slow AS SELECT n % 70 AS age, 'a' AS ward, n AS lab, n % 2 AS drug, n % 3 = 0 AS died "
+        "FROM generate_series(1, 600) n",
+    )
+    query = "SELECT slow.* FROM slow, (SELECT pg_sleep(seconds) FROM delay) delayed"
+    async with Hospital(tmp_path) as site:
+        site.home.settings_file.write_text(f"[source]\npostgres = '{server}'\nquery = '{query}'\n")
+        site.start()
+        first = await site.script.ask("s", first_step(question()))
+        execute(server, "UPDATE delay SET seconds = 600")
+        site.script.post("t", first_step(question(seed=1)))
+        await until(lambda: is_sleeping(server))
+        again = asyncio.create_task(site.script.ask("s", first_step(question()), 1, pin=first.parts["pin"]))
+        answered, _ = await asyncio.wait([again], timeout=10)
+        again.cancel()
+        site.process.terminate()
+        await until(lambda: not is_sleeping(server))
+        assert answered
+
+
 def is_sleeping(server):
     with dbapi.connect(server) as connection, connection.cursor() as cursor:
         cursor.execute("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
