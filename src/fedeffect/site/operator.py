@@ -133,7 +133,8 @@ def _decide(home: Path, study: str, decision: Decision) -> None:
             return
         if study in approvals.waiting():
             raise NotFound(
-                f"The study {study!r} now asks another question. Read it with `fedeffect site held`."
+                f"The study {study!r} now asks another question, or passes the budget. "
+                "Read it with `fedeffect site held`."
             )
         raise NotFound(f"No study {study!r} is waiting for approval at this site.")
 

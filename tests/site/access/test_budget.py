@@ -28,6 +28,7 @@ from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.series import parse_series
+from fedeffect.wire import api
 from tests.estimation.pipeline import wards
 from tests.site.harness import Hospital, question, until
 
@@ -377,3 +378,18 @@ def test_a_clock_that_steps_back_does_not_turn_the_budget_off(monkeypatch):
     assert answered(in_turn({})[:6], ledger=ledger) == 6
     monkeypatch.setattr(time, "time", lambda: now)
     assert answered(in_turn(FOR_ONE)[:20], ledger=ledger) <= 4
+
+
+def test_an_upgrade_does_not_charge_again_what_the_old_record_holds(tmp_path):
+    campaign, now = in_turn(FOR_ONE), time.time()
+    old = Database(tmp_path / "site.sqlite")
+    assert answered(campaign[:2], ledger=Budget(old)) == 2
+    for table in ("accounted", "accounted_until"):  # which release 0.3.0 lacks
+        old.change(f"DROP TABLE IF EXISTS {table}")
+    old.close()
+    ledger, asked = Budget(Database(tmp_path / "site.sqlite")), (replace(question(), **x) for x in campaign)
+    told = [
+        api.AnsweredStudy(str(k), "ann", msgspec.to_builtins(next(asked)), now, "estimate") for k in range(2)
+    ]
+    ledger.recover(told, Policy())
+    assert 2 + answered(campaign[2:], ledger=ledger) == answered(campaign)

@@ -46,6 +46,9 @@ class Approvals:
                 database.execute(
                     f"UPDATE approvals SET decision = NULL {_ONE} AND decision = 'approved'", names
                 )
+                database.execute(
+                    f"UPDATE OR REPLACE shown SET question = '' {_ONE}", names
+                )  # now out of date
         return self._database.value(f"SELECT decision FROM approvals {_ONE}", *names)
 
     def is_approved(self, study: str, question: Question) -> bool:

@@ -82,10 +82,14 @@ class Budget:
         self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", study, durable=False)
 
     def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
-        """Charges each recent study that this record has not seen, at the most that it could have cost."""
+        """Charges each recent study that this record has not seen, at the most that it could have cost.
+
+        A record from before `accounted` had seen every study up to its last charge.
+        """
+        since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until"))
         for each in studies:
             is_seen = self._database.value("SELECT 1 FROM accounted WHERE study = ?", each.study)
-            if not is_seen and each.submitted > time.time() - WINDOW_S:
+            if not is_seen and each.submitted > since:
                 question = msgspec.convert(each.definition, Study).question()
                 entry: tuple[Asked, float] = question, _most(question, policy, each.answer == "dry_run")
                 if each.answer == "refusal":
