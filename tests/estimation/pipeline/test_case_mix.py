@@ -33,6 +33,15 @@ def test_a_higher_risk_among_like_patients_is_no_excuse():
     assert entry(estimate, "site_0").status == "discordant"
 
 
+@pytest.mark.parametrize("miscounted", [-1.5, 2.2])
+def test_a_difference_that_does_not_bear_on_the_risk_is_no_excuse(miscounted):
+    sites = {f"site_{at}": hospital(at, 100_000, miscounted=miscounted * (at == 0)) for at in range(6)}
+    for at, site in enumerate(sites.values()):
+        site["insured"] = 1.0 * (np.arange(100_000) % 10 < (2 if at else 8))
+    estimate = run(sites, **BINARY, covariates=["score", "insured"]).estimate
+    assert entry(estimate, "site_0").status == "discordant"
+
+
 def test_a_site_with_more_patients_who_have_both_flags_is_not_discordant():
     def site(at, rows, share):
         random = np.random.default_rng([4, at])

@@ -96,6 +96,7 @@ def test_a_cohort_with_a_few_outside_a_subgroup_stands_for_it():
         derived("1e6 * hiv * (n = 700)", outcome="x"),
         derived("1 / (1e-3 + ABS(n - 700) + 1 - hiv)", outcome="x"),
         derived("treated + 2 * hiv", outcome="x", cohort="hiv = 0 OR n = 700"),
+        derived("treated + 2 * hiv * (n = 700)", outcome="x", cohort="n / 29 > FLOOR(n / 29)"),
         {"outcome": "hiv", "cohort": "n / 29 > FLOOR(n / 29)"},
     ],
     ids=repr,
@@ -167,3 +168,36 @@ def test_a_site_with_no_costly_event_is_not_sure_of_no_effect():
     found = run(sites).estimate
     empty = [entry(found, name) for name, columns in sites.items() if not columns["days"].any()]
     assert empty and all(covers(site.own, -200) for site in empty)
+
+
+def long_stays():
+    """The drug prevents rare long stays, which takes 0.4 days off the mean."""
+    sites, random = wards(*[2500] * 16), np.random.default_rng(2)
+    for columns in sites.values():
+        is_long = random.random(2500) < np.where(columns["treated"], 0.001, 0.005)
+        columns["days"] = 1.0 + random.poisson(3, 2500) + is_long * random.gamma(10, 10, 2500)
+        columns["years"] = 1 + random.random(2500) / 100
+    return sites
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        derived("LEAST(days, 5000)", outcome="x"),
+        derived("days / GREATEST(years, 0.01)", outcome="x"),
+        {"outcome": "x", "covariates": ["y"], "derived": {"x": "days + years", "y": "age + years"}},
+        {"cohort": "days > 0 OR age >= 65"},
+    ],
+    ids=["a cap", "a divisor", "a covariate", "a criterion"],
+)
+def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
+    found = run(long_stays(), **changes).estimate.effect
+    assert covers(found, -0.4) and found.high - found.low < 0.8
+
+
+def test_a_cohorts_noise_does_not_follow_the_costs_of_other_patients():
+    sites = wards(3000, 3000)
+    for columns in sites.values():
+        columns["days"] *= np.where(columns["diabetes"], 1, 1000)
+    found = run(sites, **derived("GREATEST(days, 0)", outcome="x", cohort="diabetes = 1")).estimate
+    assert found.standard_error < 0.25

@@ -87,3 +87,15 @@ def test_no_site_is_set_aside_over_labs_that_it_never_orders_and_that_confound_l
     estimate = run(sites, covariates=["age", *LABS], features=None).estimate
     assert not set_aside(estimate) and covers(estimate.effect, -400)
     assert estimate.effect.high - estimate.effect.low < 8 * estimate.standard_error
+
+
+@pytest.mark.parametrize("seed", [2, 9, 13])
+def test_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside_by_chance(seed):
+    random, rows, sites = np.random.default_rng(seed), 20_000, {}
+    for at in range(6):
+        age = random.normal(65, 12, rows).round()
+        old, transplant = (age - 65) / 12, 1.0 * (random.random(rows) < 0.15 * (at < 3))
+        treated = 1.0 * (random.random(rows) < expit(0.5 * old + 1.5 * transplant))
+        died = 1.0 * (random.random(rows) < expit(0.7 * old + 1.4 * transplant - 0.5 * treated - 1.5))
+        sites[f"s{at}"] = {"treated": treated, "died": died, "age": age, "transplant": transplant}
+    assert not set_aside(run(sites, **BINARY, covariates=["age", "transplant"], features=None).estimate)

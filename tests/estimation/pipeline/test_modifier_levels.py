@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.combining.estimate.types import Omission
 from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.study.memory import MemoryTable
@@ -164,3 +165,14 @@ def test_a_product_of_flags_does_not_single_out_a_few_patients(few):
     finished = run(network([3000], flags, lambda c: 1.0), EXACT, covariates=names, modifiers=names)
     gram = read_summary(ScoreRequest.read(finished.request), finished.summaries["site_0"]).basis.gram
     assert gram.shape == (4, 4) and np.linalg.matrix_rank(gram, tol=0.01) == 3
+
+
+def test_a_site_whose_modifier_is_on_another_scale_does_not_shift_the_curve():
+    def troponin(random, rows, at):
+        return {"kind": random.lognormal(2 + 3 * (at == 2), 1.5, rows)}
+
+    finished = by_kind(network([4000] * 6, troponin, lambda c: np.log(c["kind"]) / 2 - 1))
+    assert {site.status for site in finished.estimate.sites} == {"included"}
+    assert all(covers(effect, np.log(value) / 2 - 1) for value, effect in curve(finished).items())
+    assert Omission("modifiers.kind", ("site_2",)) in finished.estimate.omissions
+    assert finished.predict(MemoryTable.of({"kind": np.array([150.0])}), "site_2") == [None]

@@ -7,6 +7,7 @@ from scipy.special import expit
 from fedeffect.estimation.messages.nuisance.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
+from tests.estimation.pipeline.test_chosen_patient import long_stays
 from tests.estimation.pipeline.wards import covers, joined, run
 
 
@@ -79,3 +80,12 @@ def test_a_rare_outcome_has_an_interval_near_the_oracles():
 @known("they cost up to five more rounds, and remove only part of the bias")
 def test_fourier_features_adjust_for_confounding_by_default():
     assert Design.of(studied(network(0, linear, (2000,) * 2)).request).fourier
+
+
+@known("a divisor near zero could be aimed at one patient, so the noise cannot follow it")
+def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full():
+    sites = long_stays()
+    for columns in sites.values():
+        columns["pace"] = 1 / columns["days"]
+    found = run(sites, outcome="x", derived={"x": "1 / GREATEST(pace, 0.0001)"}).estimate
+    assert covers(found.effect, -0.4)

@@ -86,3 +86,5 @@ SICKER_PATIENTS = MethodChange(4)
 """A site is not discordant if it has the others' odds ratio, at a risk that its covariates can explain."""
 CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
+OFF_SCALE = MethodChange(4)
+"""A site that has a numeric modifier on a scale of its own is left out of curves and profiles."""

@@ -150,6 +150,8 @@ def effects_or_causes(
     if function is None:
         return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
     place = None if site is None else network.names.index(site)
+    if place is not None and (off_scale := network.sums[place].off_scale):
+        return [f"Column {off_scale[0]!r} is not on the network's scale at this site."] * len(psi)
     with threadpool_limits(1):  # on a busy machine, BLAS's threads can wait for one another for minutes
         finer = refined(function, psi, network.request.basis.codes(profiles), place)
     effects = [fine or coarse for fine, coarse in zip(finer, function.at(psi, place), strict=True)]

@@ -2,7 +2,7 @@
 
 One odds ratio is a larger difference in risk among sicker patients, whether or not the study names a modifier
 that shows who they are. But a site that records the outcome in another way has another risk too, and is at
-fault. So a risk counts only as far as the site's covariates differ from the others'.
+fault. So a risk counts only as far as the site differs in covariates that move the risk at the other sites.
 """
 
 from collections.abc import Sequence
@@ -11,14 +11,15 @@ import numpy as np
 
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.evidence import Flags
-from fedeffect.estimation.messages.cohort.encoding import Encoding
-from fedeffect.estimation.messages.score.baseline_terms import column_terms, term_count
-from fedeffect.exact.linalg import matvec
+from fedeffect.estimation.messages.cohort.encoding import Encoding, Number
+from fedeffect.estimation.messages.score.baseline_terms import column_terms
+from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, floats, logit, total
 
-_STEEPEST = 2.0
-"""The most log odds of the outcome for each standard deviation of the covariates, by judgement. A risk score
-that steep has an area under the curve of about 0.9."""
+# These are judgements, between replacing a sound site and excusing a faulty one.
+_SLACK = 1.5  # times what the covariates explain, since they seldom show all of how sick patients are
+_SURE = 2.0  # standard errors, within which a covariate's bearing on the risk is put down to noise
+_LEAST_VARIANCE = 0.005  # so that a value which next to no other site has does not count without limit
 _LEAST_RISK = 1e-6
 
 
@@ -27,25 +28,44 @@ def by_odds_ratio(encoding: Encoding, sites: Sequence[SiteSums], usual: Flags) -
     shares = usual * np.array([site.rows for site in sites], float)
     shares /= total(shares)
     risks = np.array([site.everyone.arms for site in sites])
-    common = logit(np.clip(matvec(risks.T, shares), _LEAST_RISK, 1 - _LEAST_RISK))
+    pooled = np.clip(matvec(risks.T, shares), _LEAST_RISK, 1 - _LEAST_RISK)
+    common = logit(pooled)
     # The arms' mean is the site's level, since a bias in the effect hardly moves it.
     shift = total(logit(np.clip(risks, _LEAST_RISK, 1 - _LEAST_RISK)) - common) / 2
-    most = _STEEPEST * _distances(encoding, sites, shares)
+    slopes = _bearings(len(encoding.columns), sites, shares) / (dot(pooled, 1 - pooled) / 2)
+    most = _SLACK * matvec(_distances(encoding, sites, shares), slopes)
     control, treated = (1 / (1 + exp(-common - np.r_[0.0, np.clip(shift, -most, most)][:, None]))).T
     return (treated - control)[1:] - (treated - control)[0]
 
 
+def _bearings(covariates: int, sites: Sequence[SiteSums], shares: Floats) -> Floats:
+    """The standard deviation of the risk that is due to each covariate, by the usual sites' ablations."""
+    found, weights = np.zeros((covariates, len(sites))), np.zeros(len(sites))
+    for at, site in enumerate(sites):
+        if site.ablations is not None:
+            found[:, at], weights[at] = site.ablations[len(site.ablations) - covariates :, 2], shares[at]
+    weights /= max(float(total(weights)), 1e-100)
+    mean = matvec(found, weights)
+    noise = matvec(np.square(found - mean[:, None]), weights * weights)
+    return np.sqrt(np.maximum(mean * np.abs(mean) - _SURE * _SURE * noise, 0.0))
+
+
 def _distances(encoding: Encoding, sites: Sequence[SiteSums], shares: Floats) -> Floats:
-    """How far each site's covariates lie from the usual, in standard deviations. It is 0 without Table 1."""
-    means, known = np.zeros((2, len(sites), term_count(encoding)))
+    """(site, covariate): the gap to the usual sites, in their standard deviations; 0 without Table 1."""
+    distances = np.zeros((len(sites), len(encoding.columns)))
     for index, terms in enumerate(column_terms(encoding)):
-        part, unit = (terms.filled, 2.0) if terms.levels else (slice(terms.start, terms.start + 1), 1.0)
+        means, known = np.zeros((len(sites), terms.whole.stop - terms.start)), np.zeros(len(sites))
         for at, site in enumerate(sites):
             if site.baseline is not None and site.baseline.comparable[index]:
-                known[at, part] = 1.0
-                means[at, part] = unit * matvec(
-                    site.baseline.means[0, :, part].T, floats(site.arm_rows) / site.rows
-                )
-    centre = matvec(means.T, shares) / np.maximum(matvec(known.T, shares), 1e-100)
-    apart = known * (matvec(known.T, shares) > 0) * (means - centre)
-    return np.sqrt(total(apart * apart))
+                arms = floats(site.arm_rows) / site.rows
+                means[at], known[at] = matvec(site.baseline.means[0, :, terms.whole].T, arms), 1.0
+        if not (weights := known * shares).any():
+            continue
+        weights /= total(weights)
+        centre = matvec(means.T, weights)
+        variances = centre.copy()  # a level's, as in a chi-square
+        if isinstance(terms.column, Number):
+            variances[:2] = dot(weights, means[:, 1] - np.square(means[:, 0])), np.inf
+        squares = np.square(means - centre) / np.maximum(variances, _LEAST_VARIANCE)
+        distances[:, index] = known * np.sqrt(total(squares))
+    return distances

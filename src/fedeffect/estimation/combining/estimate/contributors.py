@@ -79,11 +79,16 @@ class Contributors:
         borrowing = borrow(stacked)
         discordance = judge(borrowing, effects := [site.everyone for site in ordered])
         usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
-        if SICKER_PATIENTS.applies(request.method) and is_risk and usual.any() and not usual.all():
-            rows = usual * stacked.rows
-            by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
-            by_risk = by_odds_ratio(request.encoding, ordered, usual) - by_modifiers
-            discordance = judge(borrowing, effects, by_risk)
+        if SICKER_PATIENTS.applies(request.method) and usual.any() and not usual.all():
+            rows, by_mix = usual * stacked.rows, np.zeros(len(names))
+            if is_risk:
+                by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
+                by_mix = by_odds_ratio(request.encoding, ordered, usual) - by_modifiers
+            # A modifier on a scale of its own may mean patients unlike any others, who could have any effect.
+            is_off_scale = [bool(site.off_scale) for site in ordered]
+            discordance = judge(
+                borrowing, effects, np.where(is_off_scale, stacked.own - borrowing.implied, by_mix)
+            )
         if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
             # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()

@@ -166,12 +166,19 @@ def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
         np.where(far_out, 1.0, expit(size * (gaps - size / 2) / doubt)).tolist()
         for size in (sizes, np.maximum(sizes - by_mix[suspects], 0.0))
     )
-    weighed = list(lacks)
-    for at, chance, possible, gap in zip(suspects.tolist(), chances, least, gaps.tolist(), strict=True):
+    weighed, noises = list(lacks), (_FAR_OUT * np.sqrt(doubt)).tolist()
+    for at, chance, possible, gap, noise in zip(suspects, chances, least, gaps.tolist(), noises, strict=True):
         lack, fading = weighed[at], min(2 * math.sqrt(possible), 1.0)
         assert lack is not None
         allowance = max(lack.allowance * fading, min(gap, lack.allowance))
-        weighed[at] = replace(lack, bias=chance * lack.bias, allowance=allowance, uneven=lack.uneven * fading)
+        # If the site shows that it lacks the bias, the rest of its allowance is mostly its gap's noise.
+        weighed[at] = replace(
+            lack,
+            bias=chance * lack.bias,
+            allowance=allowance,
+            uneven=lack.uneven * fading,
+            by_chance=lack.by_chance + (1 - possible) * noise,
+        )
     return weighed
 
 

@@ -61,9 +61,14 @@ class Profiles:
             hidden = hidden_bias(network.request.basis, network.agreeing, pooled_curve(agreeing))
             agreeing = replace(agreeing, bias=np.vstack([agreeing.bias, hidden]))
         mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
-        curves = [pooled_curve(agreeing).through(mixes / mixes[0], headline.estimate)]
+        own = np.array([site.everyone.estimate for site in network.sums])
+        level = _on_scale(
+            network, headline.estimate, np.where(network.discordant, network.borrowing.implied, own)
+        )
+        curves = [pooled_curve(agreeing).through(mixes / mixes[0], level)]
         if network.discordant.any():
-            curves.append(pooled_curve(everyone).through(mixes / mixes[0], network.everyone.estimate))
+            level = _on_scale(network, network.everyone.estimate, own)
+            curves.append(pooled_curve(everyone).through(mixes / mixes[0], level))
         arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
         regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
         population = everyone if EVERYONES_CURVES.applies(network.request.method) else agreeing
@@ -112,6 +117,12 @@ def heterogeneity(network: Contributors, profiles: Profiles | None) -> Heterogen
     if degrees == 0:
         return Heterogeneity(None, 0, None, spread)
     return Heterogeneity(statistic, degrees, chi2_tail(statistic, degrees), spread)
+
+
+def _on_scale(network: Contributors, mean: float, effects: Floats) -> float:
+    """The network's mean effect, less the part of the sites that have a modifier on a scale of their own."""
+    apart = np.array([site.rows * bool(site.off_scale) for site in network.sums]) / network.everyone.rows
+    return float((mean - dot(apart, effects)) / (1 - total(apart))) if apart.any() else mean
 
 
 def _pointing(found: Interval, point: float) -> Interval:

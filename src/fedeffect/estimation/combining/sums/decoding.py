@@ -17,6 +17,7 @@ from fedeffect.estimation.combining.sums.types import (
 from fedeffect.estimation.messages import layout
 from fedeffect.estimation.messages.gaps import shares_of
 from fedeffect.estimation.messages.layout import MASKED
+from fedeffect.estimation.messages.methods import OFF_SCALE
 from fedeffect.estimation.messages.request import CURVE_POINTS, ScoreRequest
 from fedeffect.estimation.messages.score import legacy, moments
 from fedeffect.estimation.messages.score import summary as at
@@ -113,11 +114,21 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         tally_noise=float(arrays.get("tally_noise", [0.0])[0]),
         at_risk=arrays.get("at_risk"),
     )
+    if OFF_SCALE.applies(request.method) and (off_scale := _off_scale(request, sums.checks)):
+        sums = replace(sums, basis=None, fourier=None, off_scale=off_scale)
     if not released["sensitivity"]:
         return sums
     if not noisy:
         return replace(sums, sensitivity=legacy.sensitivity(arrays["sensitivity"], outcome.scale))
     return replace(sums, sensitivity=_sensitivity(arrays["sensitivity"], everyone, outcome.scale))
+
+
+def _off_scale(request: ScoreRequest, checks: Checks) -> tuple[str, ...]:
+    """Other units cannot be told from other patients, so nobody knows whom such a site's sums are for."""
+    numbers = (
+        request.question.covariates[term.source] for term in request.basis.terms if term.kind == "number"
+    )
+    return tuple(name for name in numbers if name in checks.odd_columns)
 
 
 def _baseline(summary: Message) -> Baseline:

@@ -137,4 +137,5 @@ class SiteSums:
     tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows
     tally_noise: float = 0.0  # the variance of the noise in each of those counts of events
     at_risk: Floats | None = None  # see `disclosure.counts.at_risk`
+    off_scale: tuple[str, ...] = ()  # numeric modifiers that are on a scale of its own; it then has no basis
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

@@ -1,9 +1,10 @@
 """Whether a study could shape its continuous outcome for a chosen patient, and how far that could go.
 
-Both answers come from the question and from whole columns, so no chosen patient's value changes them.
+Both answers come from the question and from plain columns, so no chosen patient's value changes them.
 """
 
 from collections.abc import Callable
+from typing import Literal
 
 import numpy as np
 
@@ -18,51 +19,75 @@ from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
 
+_Extent = Literal["any", "likely", "median"]
+
 
 def is_shaped(question: Question) -> bool:
     """Whether the outcome's formula could pick out a patient, or the rest of the study could leave one
     patient as the only one whose outcome the models do not foresee."""
     derived = formulas(question)
     own, degree = sources([question.outcome], derived), _degree(ColumnReference(question.outcome), derived)
-    cohort = conjuncts(condition_of(question, question.cohort)) if question.cohort else ()
     covariates = [sources([name], derived) for name in question.described]
-    mixed = [each for each in (*(sources(names(c), derived) for c in cohort), *covariates) if len(each) > 1]
+    others = [each for each in covariates if len(each) > 1 or degree > 1]
+    return degree > _MOST_DEGREE or _chooses_by_outcome(question) or any(own & each for each in others)
+
+
+def _chooses_by_outcome(question: Question) -> bool:
+    """Whether the treatment reads one of the outcome's columns, or a criterion mixes one with another."""
+    derived = formulas(question)
+    cohort = conjuncts(condition_of(question, question.cohort)) if question.cohort else ()
+    mixed = [each for c in cohort if len(each := sources(names(c), derived)) > 1]
     treatment = sources(names(condition_of(question, question.treatment)), derived)
-    others = [treatment, *mixed, *(covariates if degree > 1 else ())]
-    return degree > _MOST_DEGREE or any(own & each for each in others)
+    return any(sources([question.outcome], derived) & each for each in (treatment, *mixed))
 
 
-def outcome_range(question: Question, table: Table, measure: Callable[[Typed], Range]) -> Range:
-    """Bounds on the outcome, for any patient. `measure` gives a plain formula's range over the whole table.
+def outcome_ranges(
+    question: Question, table: Table, measure: Callable[[Typed, Question | None], tuple[Range, float]]
+) -> tuple[Range, Range]:
+    """Bounds on the outcome for any patient, and the range that its columns make likely, or NaN if unknown.
 
-    A formula with no bounds, such as a quotient of differences, is given those of its largest part.
+    `measure` gives a plain formula's range and median, over the whole table or a study's cohort. The likely
+    range is the cohort's, unless that could be aimed, with each divisor at its median and no operand blank. A
+    formula with no bounds, such as a quotient of differences, is given those of its largest part.
     """
-    derived, measured = formulas(question), [0.0]
+    derived, measured = formulas(question), dict[tuple[Formula, bool], tuple[Range, float]]()
+    cohort = question if question.cohort and not _chooses_by_outcome(question) else None
 
-    def bounds(formula: Formula, computed: Typed) -> Range:
+    def bounds(formula: Formula, computed: Typed, extent: _Extent) -> Range:
         if isinstance(formula, Condition):
             return Range(0.0, 1.0)
         if _degree(formula, derived) <= _MOST_DEGREE:
-            measured.extend(found := measure(computed))
-            return found
+            among = None if extent == "any" else cohort
+            if (key := (formula, among is None)) not in measured:
+                measured[key] = measure(computed, among)
+            found, median = measured[key]
+            return Range(median, median) if extent == "median" else found
         if isinstance(formula, ColumnReference):
-            return bounds(derived[formula.name], computed)
+            return bounds(derived[formula.name], computed, extent)
         assert isinstance(formula, Operation)
         if formula.operator in COMPARISONS:
             return Range(0.0, 1.0)
-        parts = list(map(bounds, formula.operands, typed_operands(formula, table.kinds.__getitem__)))
+        extents = [extent] * len(formula.operands)
+        if formula.operator == "/" and extent == "likely":
+            extents[1] = "median"
+        parts = list(map(bounds, formula.operands, typed_operands(formula, table.kinds.__getitem__), extents))
         if formula.operator == "sqrt":
             return Range(*np.sqrt(np.maximum(parts[0], 0.0)))
         ends = [*range_of(formula.operator, parts)]
-        if formula.operator in ("least", "greatest"):  # an operand stands alone where the others are blank
+        if formula.operator in ("least", "greatest") and extent == "any":
+            # An operand stands alone where the others are blank.
             varying = [part for part in parts if part.low < part.high]
             ends += [end for part in parts if len(varying) > 1 or part not in varying for end in part]
         return Range(np.fmin.reduce(ends), np.fmax.reduce(ends))
 
     outcome = ColumnReference(question.outcome)
-    found = bounds(outcome, typed(outcome, table.kinds.__getitem__))
-    largest = np.fmax.reduce(np.abs(measured))
-    return found if np.isfinite(found).all() else Range(-largest, largest)
+    computed = typed(outcome, table.kinds.__getitem__)
+    found, likely = bounds(outcome, computed, "any"), bounds(outcome, computed, "likely")
+    largest = np.fmax.reduce(np.abs([0.0, *(end for ends, _ in measured.values() for end in ends)]))
+    return (
+        found if np.isfinite(found).all() else Range(-largest, largest),
+        likely if np.isfinite(likely).all() else Range(np.nan, np.nan),
+    )
 
 
 def _degree(formula: Formula, derived: Formulas, *, divides: bool = False) -> float:

@@ -10,16 +10,17 @@ for them. There the fence is *fixed*: its reach is set without those patients, a
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.decisions import always_enough, counted_by, margins
+from fedeffect.estimation.disclosure.decisions import always_enough, counted_by, margins, patients_among
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Outcome
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.cohort.selection import first_rows, select
-from fedeffect.estimation.site.cohort.shaped_outcomes import is_shaped, outcome_range
+from fedeffect.estimation.site.cohort.shaped_outcomes import is_shaped, outcome_ranges
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
@@ -100,24 +101,39 @@ def cohort_fence(question: Question, sample: PatientSample, limits: Limits, work
     bulk = distances[limits.min_cell + past_cell - 1 :]
     if len(bulk) and not is_shaped(question):
         return Fence.of(median, distances)
-    low, high = outcome_range(question, table, lambda part: _range(part, table, workspace))
-    reach = min(max(high - median, median - low, 0.0), _gap(bulk) * bulk[0] if len(bulk) else LARGEST_OUTCOME)
+    enough = limits.min_cell + int(margins(1, limits, "range", about)[0])
+    ranges = outcome_ranges(question, table, partial(_range, table, enough, workspace))
+    bound, likely = (max(0.0, high - median, median - low) for low, high in ranges)
+    # The bulk's tail says nothing of a rare, far kind of outcome. The outcome's columns do.
+    reach = min(bound, max(_gap(bulk) * bulk[0], likely) if len(bulk) else LARGEST_OUTCOME)
     key = None if Noise(limits).is_off else hash64("blur", limits.secret, about)
     return Fence(median, _rounded_up(reach), _rounded_up(bulk[0]) if len(bulk) else 0.0, key)
 
 
-def _range(part: Typed, table: Table, workspace: Workspace) -> Range:
-    """A plain formula's range over the whole table, without a lone extreme patient."""
+def _range(
+    table: Table, enough: int, workspace: Workspace, part: Typed, cohort: Question | None
+) -> tuple[Range, float]:
+    """A plain formula's range, without a lone extreme patient, and its median.
+
+    They are the whole table's, unless `enough` patients of a `cohort` differ from its median.
+    """
 
     def values(start: int, stop: int) -> Floats:
         with np.errstate(all="ignore"):
             found = np.broadcast_to(part.values(table, start, stop), min(stop, table.rows) - start)
-        return np.where(np.abs(found) < LARGEST_OUTCOME, found, np.nan)
+        kept = select(cohort, table, start, stop).kept if cohort else True
+        return np.where(kept & (np.abs(found) < LARGEST_OUTCOME), found, np.nan)
 
-    leading = in_order(values(0, CHECKED_PATIENTS))
-    median = float(leading[len(leading) // 2]) if len(leading) else 0.0
-    distances, ends = _furthest(values, median, table, 0, workspace)
-    return Range(*Fence.of(median, distances).top_coded(ends))
+    leading = values(0, CHECKED_PATIENTS)
+    ordered = in_order(leading)
+    median = float(ordered[len(ordered) // 2]) if len(ordered) else 0.0
+    distances, ends = _furthest(values, median, table, enough, workspace)
+    if (
+        cohort
+        and min(len(distances), patients_among(~np.isnan(leading), table.keys(0, len(leading)))) < enough
+    ):
+        return _range(table, enough, workspace, part, None)
+    return Range(*Fence.of(median, distances).top_coded(ends)), median
 
 
 def _furthest(
