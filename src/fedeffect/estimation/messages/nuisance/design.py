@@ -78,6 +78,7 @@ class Design:
     fourier: FourierFeatures | None = None
     offers: NDArray[np.int16] = field(default_factory=lambda: np.zeros((0, 2), np.int16))
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
+    counts: tuple[Term, ...] = field(default=(), kw_only=True)  # likewise, its counts of rare flags
 
     @staticmethod
     @lru_cache(maxsize=1)
@@ -141,12 +142,12 @@ class Design:
     def terms(self) -> list[Term]:
         heads = self.columns.terms if isinstance(self.columns, DeepColumns) else []
         shared = arrange(self.columns, self.ladders, heads + self.learned, min(self.plan.learned // 4, 96))
-        return [*shared, *self.own]
+        return [*shared, *self.own, *self.counts]
 
     @cached_property
     def prior(self) -> Prior:
         weak = {term for term, worth in zip(self.learned, self.worth, strict=True) if not worth}
-        return prior_of(self.columns, self.terms, weak)
+        return prior_of(self.columns, self.terms, weak, self.counts)
 
     @cached_property
     def used(self) -> list[Index]:

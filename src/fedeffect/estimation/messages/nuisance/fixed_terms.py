@@ -28,7 +28,9 @@ from fedeffect.exact.maths import Floats
 
 _MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
 _AHEAD = 16  # learned terms that are placed before any interaction with the arm
-_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _GROUPS = range(MAIN + 1, MAIN + 9)
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _COUNT, _GROUPS = range(
+    MAIN + 1, MAIN + 10
+)
 _SPREAD = {
     FREE: 3.0,
     MAIN: 0.2,
@@ -39,6 +41,7 @@ _SPREAD = {
     _WEAK: 0.07,
     _ARM_LINEAR: 0.06,
     _ARM_OTHER: 0.02,
+    _COUNT: 2.0,
 }
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
@@ -91,8 +94,13 @@ def used_by(model: Model, columns: DesignColumns, terms: Sequence[Term]) -> Inde
     return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
 
 
-def prior_of(columns: DesignColumns, terms: Sequence[Term], weak: Container[Term] = ()) -> Prior:
-    group = np.array([_WEAK if term in weak else _group(columns, term) for term in terms], np.intp)
+def prior_of(
+    columns: DesignColumns, terms: Sequence[Term], weak: Container[Term] = (), counts: Container[Term] = ()
+) -> Prior:
+    groups = (
+        _COUNT if term in counts else _WEAK if term in weak else _group(columns, term) for term in terms
+    )
+    group = np.fromiter(groups, np.intp)
     spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
     return Prior(group, spread * spread)
 

@@ -17,6 +17,7 @@ from fedeffect.estimation.site.nuisance.likelihood import CALIBRATION_ROWS, Like
 from fedeffect.estimation.site.nuisance.merging import with_merged
 from fedeffect.estimation.site.nuisance.newton import Descent, Fit, fit
 from fedeffect.estimation.site.nuisance.predictor import Predictor
+from fedeffect.estimation.site.nuisance.rare_flags import counts_of_rare_flags
 from fedeffect.estimation.site.nuisance.rows import Cohort
 from fedeffect.estimation.site.search import local
 from fedeffect.exact.maths import Floats
@@ -32,6 +33,8 @@ def correct(request: Message, cohort: Cohort, is_unplanned: bool = False) -> Pre
     """The network's search says nothing of a site that `is_unplanned`. If its own finds no term, the reach
     is that of its own rows, so that a small site's residuals are tested for what is left."""
     design = Design.of(request)
+    counts = counts_of_rare_flags(design.columns, _indicator_shares(design.columns, cohort), cohort.rows)
+    design = replace(design, counts=counts) if counts else design
     predictor = _corrected(
         replace(design, reach=min(design.reach, cohort.rows)) if is_unplanned else design, cohort
     )
