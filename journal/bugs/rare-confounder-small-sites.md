@@ -24,4 +24,4 @@ It also overfitted a site of 12 rows, so a site now frees one effect for each 20
 
 **Cost.** At 4,800 rows the SE is 2 to 10% larger.
 
-**Open.** A flag that one patient a site has cannot be learned there, nor sent. Twenty strong ones left 6 SE: `test_open_biases.py`. One term for "any rare flag" was not tried.
+**Open.** A flag that one patient a site has cannot be learned there, nor sent. Twenty strong ones left 6 SE, until [their count got a term](count-of-rare-flags.md).

@@ -31,3 +31,9 @@ def test_a_covariate_that_confounds_only_at_small_sites_is_adjusted_for_there():
         columns["treated"], columns["died"] = 1.0 * (np.random.default_rng(at).random((2, 400)) < chances)
     own = [site.own.estimate for site in studied(sites).estimate.sites if site.rows < 1000]
     assert abs(np.mean(own)) < 3 * np.std(own) / np.sqrt(len(own))
+
+
+def test_flags_that_one_patient_a_site_has_are_adjusted_for():
+    flags = {f"rare_{at}": 0.002 for at in range(20)}
+    sites = network(0, lambda c: 4 * sum(c[flag] for flag in flags), (200,) * 40, -1.5, -3.2, **flags)
+    assert abs(mean_error([studied(sites, features=4).estimate])) < 2

@@ -32,11 +32,14 @@ def test_a_shape_beyond_the_search_is_covered():
     assert covers(studied(network(0, wave, (3000,) * 2)).estimate.effect, 0)
 
 
-@known("no site may send its sums, and none can learn from one patient")
-def test_flags_that_one_patient_a_site_has_are_adjusted_for():
-    flags = {f"rare_{at}": 0.002 for at in range(20)}
-    sites = network(0, lambda c: 4 * sum(c[flag] for flag in flags), (200,) * 40, -1.5, -3.2, **flags)
-    assert errors(studied(sites, features=4)) < 2
+@known("no site may send their sums, and their count says nothing")
+def test_rare_flags_that_point_both_ways_are_adjusted_for():
+    flags = {f"rare_{at}": 0.01 for at in range(30)}
+
+    def severity(c):
+        return 1.5 * sum((-1) ** at * c[flag] for at, flag in enumerate(flags))
+
+    assert errors(studied(network(0, severity, (200,) * 40, -1.0, -2.2, **flags), features=4)) < 2
 
 
 @known("a site of 100 rows seldom has the patients to show the bar")

@@ -1,7 +1,7 @@
 """One term for all the flags that only a few of a site's patients have.
 
 No site may send such a flag's sums, and none can learn its coefficient from so few. But rare conditions
-mostly point one way, so their count can be learned, as in a comorbidity index. The term never leaves the site.
+mostly point one way, so their count can be learned, as in a comorbidity index. It never leaves the site.
 """
 
 import numpy as np
