@@ -68,6 +68,21 @@ async def test_a_doubt_outlasts_a_restart_after_the_files_folder_was_deleted(tmp
         assert folder.path(digest).stat().st_ino not in linux.lost
 
 
+async def test_a_doubt_outlasts_a_read_that_fails_once(tmp_path, linux, monkeypatch):
+    def fail_once(*_, **__):
+        monkeypatch.delattr(files, "open")
+        raise OSError(errno.EIO, "Input/output error")
+
+    with closing(FileFolder(tmp_path)) as folder:
+        with pytest.raises(Unavailable):
+            await folder.secure([digest := await folder.put(b"request")])
+        linux.is_failing = False
+        monkeypatch.setattr(files, "open", fail_once, raising=False)
+        assert await folder.secure([digest]) == [digest]
+        assert await folder.secure([digest]) == []
+        assert folder.path(digest).stat().st_ino not in linux.lost
+
+
 async def test_a_second_sync_at_the_same_moment_does_not_miss_the_failure(tmp_path, linux):
     with closing(FileFolder(tmp_path)) as folder:
         digest = await folder.put(b"request")

@@ -3,6 +3,7 @@
 from tests.simulation import (
     growth_scenario,
     ledger_scenarios,
+    list_scenario,
     resize_scenario,
     restore_scenario,
     study_scenario,
@@ -17,6 +18,7 @@ SCENARIOS = {
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
     "resize": (resize_scenario.resize, (5,)),
+    "lists": (list_scenario.lists, (5,)),
     "grown": (growth_scenario.grown, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
     "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),

@@ -41,6 +41,7 @@ class Machine:
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.arbiter_broken = self.hung = False
         self.wanted, self.veterans, self.leaving = (), (), ()
+        self.listed_in = ""
         self.failing_syncs, self.doubted = set(), Folder()
         self.called_clean = set()
         """Files whose failed sync has been reported. As on Linux, another passes and writes nothing."""
@@ -118,7 +119,7 @@ class Run:
         store = Store(machine.db, machine.db, mesh.token())
         store.network = "ours"
         self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
-        self.ledger.want(mesh.wanted, leaving=machine.leaving)
+        self.ledger.want(mesh.wanted, leaving=machine.leaving, listed_in=machine.listed_in)
         mesh.tasks.spawn(self.ledger.start())
         self.world.on_boot(self)
 
@@ -267,6 +268,7 @@ class Files:
 
     def _rewrite(self, digest):
         self._machine.called_clean.discard(digest)
+        return True
 
     def _sync(self, digests):
         machine = self._machine

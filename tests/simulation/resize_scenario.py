@@ -53,7 +53,7 @@ class Operator:
         self._sizes = sizes = self.random.choice([(3, 3, 4, 5), (3, 3, 4, 5), (1, 2, 3, 5)])
         world.majority, world.spare_disks = sizes[0] // 2 + 1, sizes[0] // 2
 
-    def _draw(self):
+    def draw(self):
         return tuple(sorted(self.random.sample(list(self.world.machines), self.random.choice(self._sizes))))
 
     def _count_changes(self, run, event):
@@ -61,20 +61,20 @@ class Operator:
             self.world.tally["changes of voters installed"] += 1
 
     async def found(self):
-        found(self.world, founders := self._draw())
+        found(self.world, founders := self.draw())
         await until_voting(self.world, founders, 5)
         self.world.event_hooks.append(self._count_changes)
 
     async def change_minds(self):
         while True:
-            wanted = self._draw()
+            wanted = self.draw()
             for machine in self.random.sample(self.machines, len(self.machines)):
                 await asyncio.sleep(self.random.choice([0, 0, 0.3]))
                 tell(machine, wanted)
             await asyncio.sleep(self.random.uniform(1, 8))
 
     async def settle(self):
-        last = self._draw()
+        last = self.draw()
         for machine in self.machines:
             tell(machine, last)
         await until_voting(self.world, last, 40)

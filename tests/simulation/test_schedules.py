@@ -21,7 +21,7 @@ def test_the_promises_hold(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("scenario", ["failed-syncs", "changing-studies"])
+@pytest.mark.parametrize("scenario", ["failed-syncs", "changing-studies", "lists"])
 def test_the_promises_hold_when_syncs_fail_and_voters_change(scenario, seed):
     assert run_schedule(scenario, seed)["virtual ms"] > 0
 

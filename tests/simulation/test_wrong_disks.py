@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedeffect.ledger import Unavailable
 from tests.simulation.catalogue import run_schedule
 from tests.simulation.ledger_scenarios import Clients, eventually
 from tests.simulation.resize_scenario import found, until_voting
@@ -137,6 +138,25 @@ def test_an_old_disk_that_has_served_alone_gives_way_and_keeps_what_it_wrote(pow
         a.crash()
         a.load(a.set_aside[0])
         assert a.value("forked") == b""
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_write_that_was_begun_on_a_wrong_history_does_not_reach_the_right_one():
+    async def scenario(world):
+        _, alone = await grown(world)
+        a, b, _ = world.machines.values()
+        world.event_hooks.clear()
+        world.network.cut.update((one, other) for one in THREE for other in THREE if "a" in (one, other))
+        a.veterans = ONE
+        swap(a, alone)
+        await eventually(world, a, lambda run: run.ledger.create("forked", b""), 40)
+        await a.run.ledger.view()
+        world.network.cut.clear()
+        await until_voting(world, THREE, 20)
+        with pytest.raises(Unavailable, match="afresh"):
+            await a.run.ledger.create("follows from forked", b"")
+        assert await b.run.ledger.get("follows from forked") is None
 
     simulate(scenario, 0, sizes=(3,))
 

@@ -8,7 +8,7 @@ from typing import get_args
 from urllib.parse import urlsplit
 
 import click
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
@@ -214,7 +214,7 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
         while True:
             health: api.Health = client.call(api.COORDINATORS)
             if not health.leaving and health.coordinator in after.by_name:
-                Authority(authority).keep_network(replace(after, leaving=()))
+                Authority(authority).keep_network(after.left_with(()))
                 return note(f"Stop {', '.join(names)}, and destroy the keys.")
             if time.monotonic() > give_up:
                 first = f"Start {', '.join(health.joining)} first. " if health.joining else ""

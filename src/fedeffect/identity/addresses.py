@@ -76,13 +76,19 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         since = {
             r.name: self.since.get(r.name, 0) if r in self.coordinators else revision for r in coordinators
         }
-        before = (*self.coordinators, *self.leaving)
-        leaving = tuple(r for r in before if r.name in voters and r.name not in names)
+        before = (*self.coordinators, *(r for r in self.leaving if r.name in voters))
+        leaving = tuple(r for r in before if r.name not in names)  # a newcomer may be getting its vote
         staying = {*self.by_name, *voters}
         for replica in (*coordinators, *leaving):
             if joined := self.joined(replica.name) if replica.name in staying else revision:
                 since[f"{replica.name}/joined"] = joined
         return Network(self.name, tuple(coordinators), revision, since, leaving)
+
+    def left_with(self, leaving: tuple[Replica, ...]) -> "Network":
+        """The same list, once all but these have left."""
+        names = {replica.name for replica in (*self.coordinators, *leaving)}
+        since = {key: at for key, at in self.since.items() if key.partition("/")[0] in names}
+        return msgspec.structs.replace(self, since=since, leaving=leaving)
 
     def updated(self, later: "Network") -> "Network":
         """Takes in a later revision. An unchanged address keeps its local form, which may be a proxy's."""

@@ -17,17 +17,20 @@ class Doubts:
         self._in_hand: set[str] = set()
 
     @contextmanager
-    def syncing(self, digests: Collection[str], rewrite: Callable[[str], None]) -> Iterator[None]:
-        """Surrounds a sync of these files. Only one runs on a file, as only one would hear of its failure."""
+    def syncing(self, digests: Collection[str], rewrite: Callable[[str], bool]) -> Iterator[set[str]]:
+        """Surrounds a sync of these files. Only one runs on a file, as only one would hear of its failure.
+
+        It gives those that stay in doubt, since `rewrite` has said that it could not read them.
+        """
         with self._turn:
             self._turn.wait_for(lambda: self._in_hand.isdisjoint(digests))
             self._in_hand.update(digests)
         try:
             for digest in self._doubted.intersection(digests):
-                rewrite(digest)
-                (self._folder / digest).unlink(missing_ok=True)
-                self._doubted.discard(digest)
-            yield
+                if rewrite(digest):
+                    (self._folder / digest).unlink(missing_ok=True)
+                    self._doubted.discard(digest)
+            yield self._doubted.intersection(digests)
         except OSError:
             self._doubted.update(digests)
             for digest in digests:

@@ -251,7 +251,7 @@ class FileFolder:
         self._unreadable.discard(digest)
         sync_path(self.path(digest).parent)
 
-    def _rewrite(self, digest: str) -> None:
+    def _rewrite(self, digest: str) -> bool:
         if (content := self._read(digest)) is not None:
             draft = self._draft()
             try:
@@ -259,11 +259,12 @@ class FileFolder:
                 self._replace(draft, digest)
             finally:
                 draft.discard()
+        return digest not in self._unreadable
 
     async def secure(self, digests: Collection[str]) -> list[str]:
         def sync_files(page: Sequence[str]) -> list[str]:
-            with self._doubts.syncing(page, self._rewrite):
-                return self._unsound(page, sync=True)
+            with self._doubts.syncing(page, self._rewrite) as doubted:
+                return [*doubted, *self._unsound([d for d in page if d not in doubted], sync=True)]
 
         def sync_shelves(shelves: Sequence[str]) -> list[str]:
             for shelf in shelves:

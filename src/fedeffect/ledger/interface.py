@@ -100,7 +100,10 @@ class Ledger(Protocol):
 
     @property
     def has_retracted(self) -> bool:
-        """Whether it has dropped a record that a view of this run held, on leaving a wrong history."""
+        """Whether it has dropped a record that a view of this run held, on leaving a wrong history.
+
+        It then takes no write until it is opened again.
+        """
 
     async def create(
         self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()

@@ -313,6 +313,10 @@ class Replica:
         return (await self._patiently(partial(self._create, record))).value
 
     async def _create(self, proposal: Record, term: Term) -> Record:
+        if self.has_retracted:
+            raise Unavailable(
+                "it is starting afresh, as this write may rest on records that it has set aside"
+            )
         record = term.held(proposal.key)
         if record is None:
             if not proposal.key.startswith(RELEASE):  # a release is how space comes back

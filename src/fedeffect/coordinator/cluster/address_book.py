@@ -27,6 +27,7 @@ from fedeffect.coordinator.cluster.home_record import (
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.waiting import now
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home, write_file, write_toml
@@ -35,6 +36,10 @@ from fedeffect.ledger.membership import SILENCE_S, Greet
 from fedeffect.wire import api
 
 log = logging.getLogger(__name__)
+
+LINGER_S = 5.0
+"""A newcomer that is called off may still get its vote, in an epoch that was already proposed. So it counts
+as leaving for this long, which is a judgement."""
 
 _LOCAL_FAULTS = OSError, HomeError, ledger.LedgerError
 
@@ -91,6 +96,7 @@ class AddressBook:
         self._turn = asyncio.Lock()
         self.network = home.network()
         self._named = {*self._noted, *_names(self.network)}
+        self._adopted_at = now()
         self._recalled = 0
         """The revision up to which every list's names are in `_named`."""
 
@@ -132,6 +138,10 @@ class AddressBook:
         if held.generation:
             return held.generation <= self.network.revision
         return held.issued < (self._home.path / "network.toml").stat().st_mtime
+
+    def lingering(self) -> set[str]:
+        is_recent = now() < self._adopted_at + LINGER_S
+        return {replica.name for replica in self.network.leaving if is_recent} - self._noted
 
     async def _follow(self) -> None:
         while True:
@@ -211,7 +221,7 @@ class AddressBook:
         async with self._turn:
             network = await asyncio.to_thread(self._home.learn, later)
             await self._ledger.redirect(ledger_config(self._home, self._settings))
-            self.network = network
+            self.network, self._adopted_at = network, now()
             self._named |= _names(network)
         try:
             check_certificate(self._home)
@@ -222,10 +232,10 @@ class AddressBook:
         """Forgets those who lost their votes in an epoch that has served. A restore waits for the rest."""
         async with self._turn:
             if (
-                leaving := tuple(r for r in self.network.leaving if r.name in voters)
+                leaving := tuple(r for r in self.network.leaving if r.name in {*voters, *self.lingering()})
             ) != self.network.leaving:
                 with suppress(OSError):  # the next look tries again
-                    network = msgspec.structs.replace(self.network, leaving=leaving)
+                    network = self.network.left_with(leaving)
                     await asyncio.to_thread(write_toml, self._home.path / "network.toml", network)
                     await self._ledger.redirect(ledger_config(self._home, self._settings))
                     self.network = network

@@ -131,6 +131,8 @@ class HomeRecord:
                 await self._ledger_cache.sync()
                 break
             except ledger.Unavailable:
+                if self._ledger.has_retracted:
+                    raise ledger.HistoryChanged from None
                 await asyncio.sleep(SAVE_EVERY_S)
         await self._note_network(first := self._first_study())
         while True:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedeffect.coordinator.async_cache import AsyncCache
@@ -208,7 +209,8 @@ class Handlers:
         """Reads the latest list first, so that a change of coordinators shows as soon as it
         is acknowledged."""
         await self._book.try_latest()
-        return await self._network.coordinators()
+        health = await self._network.coordinators()
+        return replace(health, leaving=tuple(sorted({*health.leaving, *self._book.lingering()})))
 
     async def _tell(self, call: Call) -> None:
         await self._book.hear(await call.body(api.Tidings))

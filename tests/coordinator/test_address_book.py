@@ -1,0 +1,36 @@
+"""A growth that is called off just as a newcomer gets its vote."""
+
+import pytest
+
+from fedeffect import ledger
+from fedeffect.coordinator.cluster import address_book, home_record
+from fedeffect.coordinator.settings import Settings
+from fedeffect.identity.addresses import Replica
+from fedeffect.wire import api
+from tests.coordinator.test_restoring import machine, network
+
+
+@pytest.mark.parametrize("gets_its_vote", [False, True])
+async def test_a_newcomer_that_is_called_off_keeps_its_address_until_it_can_get_no_vote(
+    tmp_path, monkeypatch, gets_its_vote
+):
+    async def redirect(config):
+        dialled[:] = [peer.name for peer in config.peers]
+
+    home_record.found(home := machine(network(tmp_path), tmp_path / "home"))
+    monkeypatch.setattr(address_book, "LINGER_S", 600)
+    alone, dialled = home.network().coordinators, []
+    home.learn(home.network().revised([*alone, Replica("c1", "127.0.0.2")], ["c0"]))
+    async with ledger.open_ledger(
+        ledger.LedgerConfig(folder=home_record.ledger_folder(home), name="c0")
+    ) as store:
+        monkeypatch.setattr(store, "redirect", redirect)
+        book = address_book.AddressBook(home, Settings(), store)
+        await book.change(api.Change(revision=1, coordinators=alone))
+        for _ in range(2):
+            await book.latest()
+        assert (dialled, book.lingering()) == (["c0", "c1"], {"c1"})
+
+        monkeypatch.setattr(address_book, "LINGER_S", 0)
+        await book._retire(["c0", "c1"] if gets_its_vote else ["c0"])
+        assert (dialled, book.lingering()) == (["c0", "c1"] if gets_its_vote else ["c0"], set())
