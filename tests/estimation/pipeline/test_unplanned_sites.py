@@ -1,9 +1,15 @@
 """The models and checks were made without a late site. Its version must still hold the truth."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.messages.cohort.conventions import site_mark
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.planning.fit_cohort import next_step
+from fedeffect.local import inprocess
 from tests.estimation.pipeline.test_late_sites import EFFECT, errors
 from tests.estimation.pipeline.wards import entry, run
 
@@ -28,6 +34,22 @@ def early(count=3):
 def test_a_late_site_finds_its_own_confounding(rows):
     found = run(early() | {"late": site(rows, 9, ruled=True)}, {"late": ["late"]}, **COVARIATES).estimate
     assert abs(entry(found, "late").own.estimate - EFFECT) < 3 * 2.3 / np.sqrt(rows)
+
+
+def test_a_site_that_misses_any_one_round_is_unplanned(monkeypatch):
+    steps = []
+
+    def noting(step, summaries):
+        steps.append((step, summaries))
+        return next_step(step, summaries)
+
+    monkeypatch.setattr(inprocess, "next_step", noting)
+    run({f"site_{at}": site(3000, at) for at in range(4)}, **COVARIATES)
+    assert {step.name for step, _ in steps} == {"profile", "map", "fit"}
+    for step, summaries in steps:
+        gone, *others = summaries
+        then = next_step(replace(step, asked=(*summaries,)), {name: summaries[name] for name in others})
+        assert header_of(then.request).unplanned == (site_mark(gone),)
 
 
 def test_a_late_site_finds_its_own_pattern_of_missing_outcomes():

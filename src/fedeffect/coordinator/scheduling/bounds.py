@@ -41,7 +41,8 @@ class Bounder:
         roster = components.ledger_cache.roster
         numbers = {site: roster.entry(site).number for site in sites}
         try:
-            work = roster.bounding(active.study.question(), sites, active.participants)
+            earlier = await roster.superseded(active.participants, components.ledger)
+            work = roster.bounding(active.study.question(), sites, active.participants, earlier)
             active.take_bounds(await components.compute.aside(active.submitted.owner, work), numbers)
             components.gossip.health_monitor.got_through(active.id)
         except Exception as error:

@@ -39,6 +39,8 @@ LATE_GATHER_S = 5.0
 """A late answer waits this long for any others, so that they share one version."""
 SIGHTING_S = 2.0
 """A returning site's answer may reach this coordinator so long before word that it is online."""
+SECOND_PLAN_WAIT_S = 10.0
+"""A round of a second plan is open for at least this long before it is given up for sites that have gone."""
 CLOCK_DOUBT_S = 3600.0
 """A study is watched for this long before the calendar may close it, in case the calendar is wrong."""
 BACKLOG = 3
@@ -49,6 +51,15 @@ Action = Callable[[], Awaitable[None]]
 
 def _is_resting(active: ActiveStudy, looked_at: float, time: float) -> bool:
     return time < looked_at + LOOK_AT_A_SITE_S * len(active.silent)
+
+
+def _is_stranded(active: ActiveStudy) -> bool:
+    """Whether a second plan waits in vain: no site that answered the first, and has yet to now, is able."""
+    return (
+        active.stage.first_plan is not None
+        and active.seen + SECOND_PLAN_WAIT_S < active.weighed_at
+        and not any(active.participants[site].first_score for site in active.able)
+    )
 
 
 class Driver:
@@ -147,7 +158,9 @@ class Driver:
     def _expects_more(self, active: ActiveStudy, time: float) -> bool:
         if active.silent and _is_resting(active, active.expected_at, time):
             return True
-        sites = active.silent - self._withdrawn(active) - self._outdated(active) - self._behind
+        sites = active.silent - self._withdrawn(active) - self._outdated(active)
+        if active.published or not active.stage.replanned:  # a second plan is for the very sites that lag
+            sites -= self._behind
         expects = active.stragglers.expects_any(sites, self._components.presence, time)
         active.expected_at = time if expects else -math.inf
         return expects
@@ -181,7 +194,7 @@ class Driver:
         basis = active.basis(self._components.ledger_cache.roster)
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
         if verdict.action == "wait":
-            return None
+            return partial(self._components.stages.end, active) if _is_stranded(active) else None
         stage, answers, presence = active.stage, active.answers_on(basis), self._components.presence
         may_replan = stage.round is not None and stage.round.final and not stage.replanned
         if may_replan and rounds.is_worth_replanning(active.participants, answers, stage.missed_planning):
@@ -190,7 +203,7 @@ class Driver:
                 s for s, answer in answers.items() if answer.summary and not presence.is_online(s, time)
             ]
             if not unseen:
-                return partial(self._components.stages.replan, active, answers)
+                return partial(self._components.stages.replan, active, answers, verdict)
             if all(time - presence.last_moved(site) < SIGHTING_S for site in unseen):
                 return None
         return self._advance(active, verdict.reason)

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round
+from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round, Stage
 from fedeffect.estimation.messages.protocol import NonContributor
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
@@ -122,13 +122,29 @@ def close(participants: Participants, answers: Mapping[str, Answer]) -> Particip
 
 
 def with_unfit(participants: Participants) -> Participants:
-    """Notes the refusals of a closed Profile round that rest on a site's rows, and so hold for good."""
+    """Notes the refusals of a closed round that rest on a site's rows, and so hold for good."""
     return {
         site: replace(each, unfit=refusal)
         if each.pin and each.answer and (refusal := each.answer.refusal) and refusal.status == "not_estimable"
         else each
         for site, each in participants.items()
     }
+
+
+def standing_answers(stage: Stage, participants: Participants) -> dict[str, Answer]:
+    """The answers that a Score round opens with. Their sites are not asked.
+
+    A refusal of the first Score round stands unless its site took part in planning again.
+    """
+    if stage.round is None or not stage.round.final:
+        return {}
+    answers, missed = {}, set(stage.missed_planning)
+    for site, each in participants.items():
+        if each.unfit:
+            answers[site] = Answer(refusal=each.unfit)
+        elif (first := each.first_score) and (stage.resumed or (first.refusal and site in missed)):
+            answers[site] = first
+    return answers
 
 
 def is_worth_replanning(

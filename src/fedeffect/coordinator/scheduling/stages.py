@@ -22,10 +22,10 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
 from fedeffect.coordinator.state.records import (
     Answer,
+    FirstPlan,
     ParticipantList,
     Participants,
     Round,
-    SiteMembership,
     Stage,
 )
 from fedeffect.coordinator.state.roster import Roster, standing_of
@@ -66,12 +66,39 @@ class Stages:
             plan = await self._first(active, msgspec.json.decode(listed, type=ParticipantList).participants)
             await self._open(active, active.submitted.participant_list, plan)
 
-    async def replan(self, active: ActiveStudy, answers: Mapping[str, Answer]) -> None:
-        """Go back from Score to Profile, for sites that missed the planning. Each keeps its table."""
-        participants = rounds.close(active.participants, answers)
-        async with self._failing(active):
+    async def replan(
+        self, active: ActiveStudy, answers: Mapping[str, Answer], verdict: rounds.Verdict
+    ) -> None:
+        """Go back from Score to Profile, for sites that missed the planning. Each keeps its table.
+
+        The Score round's answers are kept, so that the study can still publish from them.
+        """
+        assert active.stage.round is not None
+        closed = rounds.close(active.participants, answers)
+        participants = {site: replace(each, first_score=each.answer) for site, each in closed.items()}
+        first = FirstPlan(active.stage.round, active.stage.missed_planning)
+        try:
             plan = await self._first(active, participants)
-            await self._open(active, await self._put_uncounted(participants), plan, replanned=True)
+        except (ComputeError, StudyError):
+            await self._resume(active, first, participants)
+            return
+        stage = await self._opening(active, await self._put_uncounted(participants), plan)
+        stage = replace(stage, replanned=True, first_plan=first if verdict == rounds.CLOSE else None)
+        await self.write(active.id, active.number, stage, rounds.summaries(participants))
+
+    async def _resume(self, active: ActiveStudy, first: FirstPlan, participants: Participants) -> None:
+        """Open the first plan's Score round again, with the answers that it had."""
+        stage = Stage(
+            format=PROTOCOL,
+            state="pending",
+            participant_list=await self._put_participant_list(participants),
+            age_s=_age_s(active),
+            round=replace(first.round, number=active.number + 1),
+            missed_planning=first.missed_planning,
+            replanned=True,
+            resumed=True,
+        )
+        await self.write(active.id, active.number, stage)
 
     async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
@@ -91,10 +118,10 @@ class Stages:
             elif round.number >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
-                files, missed = (
-                    rounds.summaries(participants),
-                    {*active.stage.missed_planning, *rounds.missed(round, participants)},
-                )
+                files, missed = rounds.summaries(participants), rounds.missed(round, participants)
+                if round.asked is None:  # the planner learns who missed a round from who was asked
+                    round = replace(round, asked=tuple(sorted({*files, *missed})))
+                missed.update(active.stage.missed_planning)
                 wider = None
                 if round.step == "profile":
                     participants = rounds.with_unfit(participants)
@@ -112,12 +139,10 @@ class Stages:
     ) -> EncodedStep:
         """The Profile round, planned from the registration of the table that each participant will score."""
         registered = self._roster.among(participants)
-        if earlier := self._roster.superseded(participants):
-            view, sites = await self._ledger.view_of(records.SITES), dict(registered.sites)
+        if earlier := await self._roster.superseded(participants, self._ledger):
+            sites = dict(registered.sites)
             for site in earlier.keys() & sites.keys():
-                sites[site] = standing_of(
-                    msgspec.json.decode(view.get(earlier[site]) or b"", type=SiteMembership)
-                )
+                sites[site] = standing_of(earlier[site])
             registered = RegisteredSites(sites)
         question = active.study.question()
         return await self._compute.first(
@@ -130,9 +155,7 @@ class Stages:
         If that changes what the round should have asked, its answers are void. It is opened again, and the
         result is None.
         """
-        plan = await self._first(
-            active, participants, [s for s, each in participants.items() if not each.answer]
-        )
+        plan = await self._first(active, participants, rounds.missed(round, participants))
         if not round.request.startswith(sha256(plan.request)):
             await self._open(active, await self._put_uncounted(participants), plan)
             return None
@@ -162,7 +185,19 @@ class Stages:
             await self.end(active, str(error))
 
     async def end(self, active: ActiveStudy, reason: str | None = None) -> None:
-        """Fail a pending study, or close a published one, whose versions all stand."""
+        """Fail a pending study, or close a published one, whose versions all stand.
+
+        A study that has a first plan to return to does that. What the second found wrong with a site's rows
+        still holds.
+        """
+        stage = active.stage
+        if stage.first_plan and stage.round and stage.format == PROTOCOL and not active.published:
+            participants = rounds.close(active.participants, active.answers)
+            if stage.round.counts_cohorts:
+                participants = rounds.with_unfit(participants)
+            log.info("second plan given up", extra={"study": active.id, "reason": reason})
+            await self._resume(active, stage.first_plan, participants)
+            return
         await self.write(
             active.id,
             active.number,
@@ -180,14 +215,17 @@ class Stages:
     async def write(
         self, study: str, after: int, stage: Stage, summaries: Mapping[str, str] | None = None
     ) -> bool:
-        """Try for the stage after number `after`, and say whether this one won."""
+        """Try for the stage after number `after`, and say whether this one won.
+
+        A version keeps its `summaries` for good, and any other stage for as long as the study is pending.
+        """
         files, working_files = [stage.participant_list], []
         if stage.round is not None and stage.state == "pending":
-            working_files = [stage.round.request, stage.round.memo]
+            working_files = [stage.round.request, stage.round.memo, *(summaries or {}).values()]
+        elif stage.round is not None and summaries is not None:
+            files += [stage.round.request, *summaries.values()]
         if stage.result is not None:
             files.append(stage.result)
-        if stage.round is not None and summaries is not None:
-            files += [stage.round.request, *summaries.values()]
         value = records.encode(stage)
         won = (
             await self._ledger.create(records.stage_key(study, after + 1), value, files, working_files)
@@ -208,26 +246,27 @@ class Stages:
         return won
 
     async def _open(
-        self,
-        active: ActiveStudy,
-        participant_list: str,
-        plan: EncodedStep,
-        missed: Collection[str] = (),
-        *,
-        replanned: bool = False,
+        self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
     ) -> None:
+        await self.write(
+            active.id, active.number, await self._opening(active, participant_list, plan, missed)
+        )
+
+    async def _opening(
+        self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
+    ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final)
-        stage = Stage(
+        return Stage(
             format=PROTOCOL,
             state="pending",
             participant_list=participant_list,
             age_s=_age_s(active),
             round=round,
             missed_planning=tuple(sorted(missed)),
-            replanned=replanned or active.stage.replanned,
+            replanned=active.stage.replanned,
+            first_plan=active.stage.first_plan if active.stage.format == PROTOCOL else None,
         )
-        await self.write(active.id, active.number, stage)
 
     async def _publish(
         self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing
@@ -296,9 +335,10 @@ class Stages:
 
     async def _put_uncounted(self, participants: Participants) -> str:
         """The list for another Profile round, in which what the sites have told of their cohorts is void."""
+        earlier = await self._roster.superseded(participants, self._ledger)
         return await self._put_participant_list(
             {
-                site: replace(self._roster.uncounted(site, each), unfit=None)
+                site: replace(self._roster.uncounted(site, each, earlier.get(site)), unfit=None)
                 for site, each in participants.items()
             }
         )

@@ -10,6 +10,7 @@ from itertools import pairwise
 
 import msgspec
 
+from fedeffect.coordinator.scheduling.rounds import standing_answers
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -75,6 +76,12 @@ async def _in_study(
 ) -> list[api.ReceivedAnswer]:
     found: list[tuple[Round, Answer | None]] = []
     stages = [records.decode_stage(value) for _, value in view.scan(f"{records.STAGES}{line.id}/")]
+    carried: set[int] = set()  # rounds that opened with the site's answer to an earlier one
+    for stage in stages:
+        if stage.round and stage.replanned and stage.state == "pending":
+            listed = await ledger_cache.participants(stage.participant_list)
+            if site in standing_answers(stage, listed):
+                carried.add(stage.round.number)
     for opening, closing in pairwise(stages):
         if opening.round and closing.participant_list != opening.participant_list:
             participant = (await ledger_cache.participants(closing.participant_list)).get(site)
@@ -83,6 +90,8 @@ async def _in_study(
         found.append((active.stage.round, active.answers.get(site)))
     sent: dict[tuple[int, str | None], api.ReceivedAnswer] = {}
     for round, answer in found:
+        if round.number in carried:
+            continue
         if answer and (answer.summary or answer.pin):  # any other may be the coordinators' own stand-in
             sent[round.number, answer.summary] = api.ReceivedAnswer(
                 study=line.id,

@@ -50,10 +50,8 @@ class ActiveStudy:
                 for site, participant in participants.items()
                 if participant.answer is not None
             }
-        elif stage.round and stage.round.final:
-            self.answers = {
-                site: Answer(refusal=each.unfit) for site, each in participants.items() if each.unfit
-            }
+        else:
+            self.answers = rounds.standing_answers(stage, participants)
         asked = (
             {site: participants[site].rows for site in rounds.asked(stage.round, participants)}
             if stage.round

@@ -106,6 +106,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Names the registration of the table that its pin stands for."""
     unfit: Refusal | None = None
     """Why that table cannot contribute, if Profile found so. Score then asks the site nothing."""
+    first_score: Answer | None = None
+    """Its answer to the Score round after which the study was planned again."""
 
 
 Participants = dict[str, Participant]
@@ -133,6 +135,13 @@ class Round(msgspec.Struct, frozen=True):
         return self.final or self.step == "profile"
 
 
+class FirstPlan(msgspec.Struct, frozen=True):
+    """A Score round that met the coverage rule, and which the study left to be planned again."""
+
+    round: Round
+    missed_planning: tuple[str, ...]
+
+
 class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """`age_s` is the time since submission that coordinators have seen pass, on their own timers.
 
@@ -153,6 +162,10 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
     replanned: bool = False
     """It has gone back from Score to Profile, which a study does once at most."""
+    first_plan: FirstPlan | None = None
+    """What it returns to, if it cannot publish from the second."""
+    resumed: bool = False
+    """It has returned to that, and the sites' `first_score` answers stand."""
 
     def ended(self, state: State, reason: str | None = None) -> "Stage":
         return msgspec.structs.replace(self, state=state, reason=reason, closed=True)

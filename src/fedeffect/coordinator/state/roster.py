@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
 
@@ -22,6 +22,7 @@ from fedeffect.estimation.planning.cohort.bound import most_rows
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.revocations import marks_of
+from fedeffect.ledger import Ledger
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import selection_of
@@ -185,9 +186,11 @@ class Roster:
             site: self.uncounted(site, Participant(0)) for site in self.members() if question.includes(site)
         }
 
-    def uncounted(self, site: str, participant: Participant) -> Participant:
-        """The participant at the size of its latest table."""
-        member = self.sites[site]
+    def uncounted(
+        self, site: str, participant: Participant, pinned: SiteMembership | None = None
+    ) -> Participant:
+        """The participant at the size of the earlier table that it is `pinned` to, or else of its latest."""
+        member = pinned or self.sites[site]
         rows, date = (
             _most_table_rows(member),
             participant.extract_date if participant.pin else member.extract_date,
@@ -195,15 +198,22 @@ class Roster:
         return replace(participant, rows=rows, table_rows=rows, extract_date=date)
 
     def bounding(
-        self, question: Question, sites: Collection[str], participants: Participants
+        self,
+        question: Question,
+        sites: Collection[str],
+        participants: Participants,
+        earlier: Mapping[str, SiteMembership],
     ) -> Callable[[], Participants]:
-        """Work for any thread. It gives each site an upper bound on the cohort in its latest table.
+        """Work for any thread. It gives each site an upper bound on the cohort in its latest table, or in
+        the `earlier` one that it is pinned to.
 
         Cohorts and absences recur, so the bounds are kept. A new one usually takes a millisecond.
         """
         registered = self.among(participants)
-        wholes = {site: self.uncounted(site, participants[site]) for site in sites}
+        wholes = {site: self.uncounted(site, participants[site], earlier.get(site)) for site in sites}
         latest = {site: (self._standing[site], self.sites[site].pairs, self._bounds[site]) for site in sites}
+        for site in earlier.keys() & latest.keys():
+            latest[site] = standing_of(earlier[site]), earlier[site].pairs, LRUCache(1)
 
         def work() -> Participants:
             selection, bounded = selection_of(question), {}
@@ -228,13 +238,17 @@ class Roster:
             self._registered[members] = RegisteredSites({site: self._standing[site] for site in members})
         return self._registered[members]
 
-    def superseded(self, participants: Participants) -> dict[str, str]:
-        """For each participant that is pinned to an earlier table, the key of that table's registration."""
-        return {
+    async def superseded(self, participants: Participants, ledger: Ledger) -> dict[str, SiteMembership]:
+        """For each participant that is pinned to an earlier table, that table's registration."""
+        keys = {
             site: self._tables[site, each.table]
             for site, each in participants.items()
             if each.table not in (None, self.sites[site].table) and (site, each.table) in self._tables
         }
+        if not keys:
+            return {}
+        view = await ledger.view_of(records.SITES)
+        return {s: msgspec.json.decode(view.get(key) or b"", type=SiteMembership) for s, key in keys.items()}
 
     async def keep_ready(self) -> None:
         """Once registrations pause, work out what studies will ask. At 1,000 sites that takes seconds."""

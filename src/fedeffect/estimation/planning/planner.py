@@ -70,24 +70,28 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     """The round after `step`. Any of the sites asked may be missing from `summaries`, or all of them."""
     if step.final:
         raise ValueError("No round follows the Score round.")
-    header = header_of(step.request)
+    header = _with_unplanned(step, summaries)
     if header.step == "bridge":
         return _score(header, bridge_pooling.pooled(step.request, summaries))
     if header.encoding is not None:
         if not header.sure and (sure := sure_models(step.request, step.memo)):
             header = replace(header, sure=sure, by_two=are_two(step.memo))
-        if step.name == "map":
-            silent = {site_mark(site) for site in step.asked or () if site not in summaries}
-            header = replace(header, unplanned=tuple(sorted({*header.unplanned, *silent})))
         header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
         summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, rounds.advance(step.request, step.memo, summaries))
     return begin(*profiled(step, summaries))
 
 
+def _with_unplanned(step: Step, summaries: Mapping[str, Message]) -> Header:
+    """The closed round's header. A site is unplanned once any round has asked it in vain."""
+    header = header_of(step.request)
+    silent = {site_mark(site) for site in step.asked or () if site not in summaries}
+    return replace(header, unplanned=tuple(sorted({*header.unplanned, *silent})))
+
+
 def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
     """The header once the Profile round has closed, and the cohort's size at each site that answered."""
-    header = header_of(step.request)
+    header = _with_unplanned(step, summaries)
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     read = {site: read_profile(summaries[site]) for site in sorted(summaries)}
     for conversion in standing.conversions:
@@ -100,7 +104,8 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )
-    header = replace(header, unplanned=tuple(sorted(site_mark(each.site) for each in standing.unheard)))
+    unplanned = {*header.unplanned, *(site_mark(each.site) for each in standing.unheard)}
+    header = replace(header, unplanned=tuple(sorted(unplanned)))
     header = replace(header, subgroup_columns=standing.subgroup_columns)
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))

@@ -1,0 +1,130 @@
+"""Planning again must never cost a study the answer that it already had. All times here are virtual."""
+
+import asyncio
+
+import pytest
+
+from fedeffect.coordinator.compute.interface import ComputeError
+from fedeffect.wire import api
+from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score
+from tests.coordinator.scheduling.test_coverage import FIVE, ONE_ARM
+from tests.coordinator.toy import ToyCompute
+
+SITES = FIVE | {"s1": {"rows": 3000}, "s3": {"rows": 3000}}
+DECLINED = api.Refusal(status="declined", reason="Its table has gone.")
+
+
+async def waiting_for_s3(net, sites=SITES):
+    """A study that is planned again once s3 starts."""
+    await net.start(sites, tidy_every_s=2)
+    net.sites["s3"].stop()
+    await waiting_in_score(net, study := await net.analyst.submit("k"), "s3")
+    return study
+
+
+async def in_second_plan(net, study, step="profile"):
+    for each in ("profile", step):
+        await net.analyst.until(study, lambda status, each=each: status.progress.step == each)
+
+
+@pytest.mark.parametrize("refusal", [ONE_ARM, DECLINED])
+def test_a_second_plan_does_not_wait_for_a_site_that_had_refused(simulated, refusal):
+    @simulated
+    async def _(net):
+        study = await waiting_for_s3(net, SITES | {"s5": {"rows": 100, "refusal": refusal}})
+        net.sites["s5"].stop()
+        net.sites["s3"].start()
+        status = await net.analyst.until(study)
+        assert (status.state, status.closed, status.missed_planning) == ("published", True, ("s5",))
+        assert statuses(await net.analyst.result(study)) == {"s5": refusal.status}
+
+
+@pytest.mark.parametrize("step", ["profile", "fit"])
+@pytest.mark.parametrize("fault", ["declines", "leaves", "holds"])
+def test_a_study_publishes_from_its_first_plan_if_the_second_loses_a_site(simulated, fault, step):
+    @simulated
+    async def _(net):
+        study, site = await waiting_for_s3(net), net.sites["s1"]
+        site.took_s = 0.4
+        net.sites["s3"].start()
+        await in_second_plan(net, study, step)
+        if fault == "leaves":
+            site.stop()
+        site.refusal, site.holds = DECLINED, fault == "holds"
+        status = await net.analyst.until(study)
+        assert (status.state, status.closed, status.missed_planning) == ("published", True, ("s3",))
+        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
+        received = await net.analyst.call(lambda c: c.sites.received("s3", api.Enquiry()))
+        scored = [answer.summary for answer in received.answers if answer.note == "score"]
+        assert len(scored) == len(set(scored)) > 0
+
+
+@pytest.mark.parametrize("job", ["first", "next"])
+def test_a_study_publishes_from_its_first_plan_if_the_second_cannot_be_made(simulated, monkeypatch, job):
+    async def failing(*arguments):
+        raise ComputeError("singular")
+
+    @simulated
+    async def _(net):
+        study = await waiting_for_s3(net)
+        with monkeypatch.context() as patch:
+            patch.setattr(ToyCompute, job, failing)
+            net.sites["s3"].start()
+            assert (await net.analyst.until(study)).state == "published"
+
+
+def test_a_site_that_the_second_plan_finds_unfit_is_not_published_from_the_first(simulated):
+    @simulated
+    async def _(net):
+        study = await waiting_for_s3(net)
+        net.sites["s1"].refusal = ONE_ARM
+        net.sites["s3"].start()
+        status = await net.analyst.until(study)
+        assert status.state == "failed" and ONE_ARM.reason in status.reason
+
+
+def test_a_pinned_site_counts_at_the_table_that_it_is_pinned_to(simulated):
+    @simulated
+    async def _(net):
+        study, site = await waiting_for_s3(net), net.sites["s2"]
+        rows, site.rows, site.refusal = site.rows, 90_000, DECLINED
+        await site.register()
+        net.sites["s3"].start()
+        assert (await net.analyst.until(study)).state == "published"
+        assert [each["rows"] for each in (await net.analyst.result(study))["bystanders"]] == [rows]
+
+
+def test_studies_that_are_planned_again_together_wait_for_every_site_that_is_working(simulated):
+    @simulated
+    async def _(net):
+        await net.start({name: site | {"took_s": 0.5} for name, site in SITES.items()})
+        net.sites["s3"].stop()
+        studies = [await net.analyst.submit(f"k{at}") for at in range(6)]
+        for study in studies:
+            await waiting_in_score(net, study, "s3")
+        await asyncio.sleep(1)
+        net.sites["s3"].start()
+        assert [(await net.analyst.until(study)).missed_planning for study in studies] == [()] * 6
+
+
+def test_the_planner_is_told_of_a_site_that_declined_a_round(simulated, monkeypatch):
+    unheard, in_vain = set(), {}
+
+    async def first(self, question, registered=None, dry_run=False, analyst="", first=ToyCompute.first):
+        unheard.update(registered.unheard if registered else ())
+        return await first(self, question)
+
+    async def following(self, round, summaries, following=ToyCompute.next):
+        in_vain[round.step] = {*(round.asked or ())} - summaries.keys()
+        return await following(self, round, summaries)
+
+    monkeypatch.setattr(ToyCompute, "first", first)
+    monkeypatch.setattr(ToyCompute, "next", following)
+
+    @simulated
+    async def _(net):
+        await net.start(
+            SITES | {"s4": {"rows": 100, "refusal": ONE_ARM}, "s5": {"rows": 100, "refusal": DECLINED}}
+        )
+        assert (await net.analyst.until(await net.analyst.submit("k"))).missed_planning == ("s5",)
+        assert (unheard, in_vain) == ({"s5"}, {"profile": {"s5"}, "map": set(), "fit": {"s5"}})
