@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.cohort.profile_summary import Profile
 from fedeffect.estimation.planning.cohort.consensus import typical_of
+from fedeffect.estimation.planning.cohort.derived_scale import as_number
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.derived import sources
 from fedeffect.study.model import Question
@@ -66,10 +67,12 @@ def conversions(question: Question, registered: RegisteredSites) -> Iterator[Con
 
 
 def _described(question: Question, site: RegisteredSite, column: str) -> Description:
-    """Where the site has registered no description, one that says only how often the column may be blank."""
+    """Where the site has registered no description, one that may say only how often the column is blank."""
     if column in (derived := formulas(question)):
-        parts = [_described(question, site, name) for name in sources([column], derived)]
-        share = max((part.blanks / max(part.patients, 1) for part in parts), default=0.0)
-        return Description(Kind.BLANK, site.rows, round(share * site.rows))
+        parts = {name: _described(question, site, name) for name in sources([column], derived)}
+        share = max((part.blanks / max(part.patients, 1) for part in parts.values()), default=0.0)
+        blanks = round(share * site.rows)
+        number = as_number(column, derived, parts, site.rows, blanks)
+        return number or Description(Kind.BLANK, site.rows, blanks)
     is_lacking = site.columns is not None and column not in site.columns
     return site.description(column) or Description(Kind.BLANK, site.rows, site.rows if is_lacking else 1)
