@@ -7,18 +7,28 @@ much as every call that ended before it began, and nothing that nobody had asked
 import bisect
 import itertools
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
 from benchmarks.promises.calls import progress
-from benchmarks.promises.estimates import Counts
+from benchmarks.promises.estimates import COUNT_NOISE, SIGMAS, Counts
 from benchmarks.promises.record import NO_ANSWER, Call, Record, Seen
 
 ALLOWED = {"submit": {409, 429}, "cancel": {409}}
 SHORTEST_QUEUE = 400
 SURE_ARM, REFUSAL_NOISE = 21, 10
 """From docs/privacy.md: the arm that no noisy threshold refuses, and the most rows added to a refusal."""
+_SHORTFALL = re.compile(
+    r"The coverage rule cannot be met: the sites that can contribute hold (?P<hold>[\d.]+)% of patients, "
+    r"and it needs (?P<needs>[\d.]+)%\.(?P<causes>( [\w-]+(, [\w-]+)*: .+))"
+)
+_CAUSE = re.compile(r" ([\w-]+(?:, [\w-]+)*): (.+?)(?= [\w-]+(?:, [\w-]+)*: |$)")
+_SMALL_ARM = re.compile(
+    r"The site has only one arm, or too few patients with a recorded outcome in an arm\. "
+    r"It needs \d+, and at random a few more\."
+)
 
 
 def never_stale(record: Record) -> Iterator[str]:
@@ -92,17 +102,28 @@ def one_ending(record: Record) -> Iterator[str]:
 
 
 def _is_hidden_by_noise(seen: Seen, rule: dict[str, Any] | None, truth: Counts) -> bool:
-    """Whether it failed only since sites with a truly small arm refused, and count at their upper bounds."""
-    head, _, causes = (seen.reason or "").partition("%. ")
-    if seen.state != "failed" or "the sites that can contribute hold" not in head:
+    """Whether it failed only since sites refused for a truly small arm, and count at their upper bounds.
+
+    The share that it states, rounded down, must break the rule and be one that the noise can give.
+    """
+    if seen.state != "failed" or not (found := _SHORTFALL.fullmatch(seen.reason or "")):
         return False
-    small = {name for name, arm in truth.smaller_arm.items() if arm < SURE_ARM and truth.cohort.get(name)}
-    if any(name in causes for name in truth.cohort.keys() - small if truth.cohort[name]):
+    refused = set[str]()
+    for names, reason in _CAUSE.findall(found["causes"]):
+        for name in names.split(", "):
+            if _SMALL_ARM.fullmatch(reason) and truth.smaller_arm.get(name, SURE_ARM) < SURE_ARM:
+                refused.add(name)
+            elif truth.cohort.get(name) != 0:
+                return False
+    total, needed = sum(truth.cohort.values()), (rule or {}).get("min_patient_share", 0.8)
+    covered = total - sum(truth.cohort[name] for name in refused)
+    most, stated = total + REFUSAL_NOISE * len(refused), float(found["hold"]) / 100
+    if covered >= needed * most or not math.isclose(float(found["needs"]), 100 * needed):
         return False
-    refused = [name for name in small if name in causes]
-    covered = sum(rows for name, rows in truth.cohort.items() if name not in refused)
-    most = sum(truth.cohort.values()) + REFUSAL_NOISE * len(refused)
-    return covered < (rule or {}).get("min_patient_share", 0.8) * most
+    counted = sum(rows > 0 for name, rows in truth.cohort.items() if name not in refused)
+    slack = min(SIGMAS * COUNT_NOISE * math.sqrt(counted), covered)  # summaries' counts have noise too
+    least, greatest = (covered - slack) / (most - slack), (covered + slack) / (total + slack)
+    return stated < needed and least - 0.001 < stated <= greatest
 
 
 def every_study_ends(record: Record, truth: list[Counts]) -> Iterator[str]:

@@ -13,4 +13,9 @@ The check's premise, that every rule posed can be met, had become false.
 **Fix.** The workload, timing and seed are unchanged. The check now takes the true counts, and accepts a failure only if every site that it names truly has under 21 patients in an arm, and ten more rows at each
 breaks the rule. Giving that question a larger cohort also passed, but would have changed the workload, and left no site with a small arm.
 
+**The first exception was too wide.** A model tester of the promises under faults showed, with `check_excuses.py`, that it read neither why the small site refused nor the share stated. It excused a
+lost table, an unexpected fault and a lack of memory, and shares of 3% and 95%. Now each site named must give the small-arm reason, word for word, unless it truly has no eligible patient. The rule stated must be
+the one posed, and the share must be below it, and be what the true counts give with 0 to 10 more rows for each refusal, and the noise that `coverage_is_honoured` allows on
+the other sites' counts. A first try left out that noise, and so rejected the real 78.8%.
+
 **Test.** `test_a_study_may_fail_only_where_the_noise_on_a_small_arms_refusal_breaks_its_rule`.

@@ -386,19 +386,32 @@ def test_an_absent_site_widens_the_range_unless_it_truly_has_nobody(rows):
     assert len(verdict.violations(record, truth)["absences_are_marked"]) == rows
 
 
+SMALL_ARM = (
+    "The site has only one arm, or too few patients with a recorded outcome in an arm. "
+    "It needs 11, and at random a few more."
+)
+
+
 @pytest.mark.parametrize(
-    ("refusing", "rows", "arm", "is_excused"),
+    ("causes", "rows", "arm", "share", "is_excused"),
     [
-        ("small", 2245, 20, True),
-        ("small", 2235, 20, False),
-        ("small", 2245, 21, False),
-        ("mid, small", 2245, 20, False),
+        (f"small: {SMALL_ARM}", 2245, 20, "79.9", True),
+        (f"small: {SMALL_ARM}", 2235, 20, "79.9", False),
+        (f"small: {SMALL_ARM}", 2245, 21, "79.9", False),
+        (f"mid, small: {SMALL_ARM}", 2245, 20, "79.9", False),
+        (f"small: {SMALL_ARM} mid: It has withdrawn from the network.", 2245, 20, "79.9", False),
+        ("small: The site met an unexpected fault, which its own log locates.", 2245, 20, "79.9", False),
+        ("small: The study needs more memory than the site allows.", 2245, 20, "79.9", False),
+        *((f"small: {SMALL_ARM}", 2245, 20, share, False) for share in ("3", "79.5", "80", "95")),
     ],
 )
 def test_a_study_may_fail_only_where_the_noise_on_a_small_arms_refusal_breaks_its_rule(
-    refusing, rows, arm, is_excused
+    causes, rows, arm, share, is_excused
 ):
-    reason = f"the sites that can contribute hold 79.9% of patients, and it needs 80%. {refusing}: Too few."
+    reason = (
+        f"The coverage rule cannot be met: the sites that can contribute hold {share}% of patients, "
+        f"and it needs 80%. {causes}"
+    )
     lines = add(call("show", 0, "rival", replace(seen("rival", "failed"), reason=reason)))(sound())
     truth = [Counts(ROWS | {"small": rows}, TRUTH[0].subgroups, {"big": 900, "mid": 900, "small": arm})]
     assert (not verdict.violations(Record.of(lines.values()), truth)["every_study_ends"]) == is_excused
