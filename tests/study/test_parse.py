@@ -42,6 +42,7 @@ def test_a_parsed_study_parses_to_itself():
         ({"modifiers": ["agee"]}, "Did you mean 'age'"),
         ({"features": 5000}, "4,096"),
         ({"outcome_type": "survival"}, "follow_up"),
+        ({"outcome_type": "survival", "follow_up": {"time": "age", "horizon": 1e300}}, "up to 1e"),
         ({"coverage": {"min_site_share": 80}}, "from 0 to 1"),
         ({"subgroups": {f"s{i}": "age > 1" for i in range(33)}}, "0 to 32"),
         ({"proxies": {"treatment": ["age"], "outcome": ["w"]}}, "both a proxy and a covariate"),

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
+LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
 IDENTIFIER = "patient_id"
 
 OutcomeType = Literal["binary", "continuous", "survival"]

@@ -1,6 +1,5 @@
 """Turns a study file into a checked Study, without reference to any site."""
 
-import math
 from collections import Counter
 from pathlib import Path
 
@@ -9,7 +8,15 @@ from msgspec.structs import replace
 
 from fedeffect.study.derived import check_derived, sources
 from fedeffect.study.grammar import folded_condition
-from fedeffect.study.model import IDENTIFIER, Coverage, Proxies, SiteChoice, Study, StudyError
+from fedeffect.study.model import (
+    IDENTIFIER,
+    LONGEST_HORIZON,
+    Coverage,
+    Proxies,
+    SiteChoice,
+    Study,
+    StudyError,
+)
 from fedeffect.study.nesting import check_fit_cohort
 from fedeffect.study.roles import (
     check_conditions,
@@ -142,8 +149,8 @@ def _check_follow_up(study: Study) -> None:
         raise StudyError('outcome_type = "survival" and a [follow_up] section need each other.')
     if follow_up is None:
         return
-    if not 0 < follow_up.horizon < math.inf:
-        raise StudyError("`follow_up.horizon` must be a positive number.")
+    if not 0 < follow_up.horizon <= LONGEST_HORIZON:
+        raise StudyError(f"`follow_up.horizon` must be a positive number, up to {LONGEST_HORIZON:g}.")
     if (follow_up.treatment_time is None) != (follow_up.landmark is None):
         raise StudyError("`follow_up.treatment_time` and `follow_up.landmark` need each other.")
     if follow_up.landmark is not None and not 0 <= follow_up.landmark < follow_up.horizon:
