@@ -12,6 +12,10 @@ _watch: ContextVar[tuple[Callable[[], None], Callable[[], float]]] = ContextVar(
 )
 
 
+class OverLimit(MemoryError):
+    """The work needs more memory than the site allows. Any other MemoryError belongs to the machine."""
+
+
 @contextmanager
 def watched(checkpoint: Callable[[], None], room_bytes: Callable[[], float]) -> Iterator[None]:
     token = _watch.set((checkpoint, room_bytes))
@@ -31,8 +35,8 @@ def room_bytes() -> float:
 
 
 def claim(size_bytes: int) -> None:
-    """Call it before making an array that grows faster than a study's width. Raises MemoryError."""
+    """Call it before making an array that grows faster than a study's width. Raises OverLimit."""
     if size_bytes >= _LEAST_CLAIM_BYTES:
         check()
         if size_bytes > room_bytes():
-            raise MemoryError
+            raise OverLimit

@@ -7,7 +7,10 @@ import pytest
 
 from fedeffect.coordinator.cluster import gossip
 from fedeffect.coordinator.compute.interface import WorkersKeepDying
+from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.coordinator.state.roster import Roster
 from fedeffect.ledger import Unavailable
+from fedeffect.ledger.membership import Membership
 from fedeffect.wire import api
 from tests.coordinator.toy import ToyCompute
 
@@ -34,6 +37,40 @@ def test_a_coordinator_without_workers_is_named_and_the_others_do_its_work(simul
         assert (await other.run.coordinator.network.health()).sick == {victim.name: victim.run.compute.fault}
         with pytest.raises(Unavailable, match="cannot start a worker"):
             await victim.run.coordinator.network.health()
+
+
+def once(monkeypatch, owner, name, error):
+    real, errors = getattr(owner, name), [error]
+
+    def call(*arguments):
+        if errors:
+            raise errors.pop()
+        return real(*arguments)
+
+    monkeypatch.setattr(owner, name, call)
+    return errors
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "error"),
+    [
+        (LedgerCache, "participants", RuntimeError("can't start new thread")),
+        (Roster, "keep_ready", OSError(24, "Too many open files")),
+        (Membership, "_watch", MemoryError()),
+    ],
+)
+def test_a_passing_shortage_leaves_every_coordinator_serving(simulated, monkeypatch, owner, name, error):
+    errors = once(monkeypatch, owner, name, error)
+
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        runs = [machine.run for machine in net.world.machines.values()]
+        study = await net.analyst.submit("k")
+        await asyncio.sleep(10)
+        assert not errors
+        for run in runs:
+            await run.coordinator.components.ledger_cache.current(study)
 
 
 def test_a_retry_that_keeps_failing_shows_its_cause_until_it_gets_through(simulated):

@@ -36,11 +36,13 @@ from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
 from fedeffect.identity.home import Home
 from fedeffect.logs import log_as_json
+from fedeffect.threads import Threads, bound_starts
 from fedeffect.wire.draining import draining_runner
 
 log = logging.getLogger(__name__)
 
 MAX_WORKERS = 7  # by default: the cores of an 8-core machine, less one for the event loop
+LOOP_THREADS = 12  # for what the event loop hands off; Python's own number for eight cores
 DRAIN_S = 0.1
 """How long a stop waits for calls in hand. It is short, since long polls would not end, and any call that is
 cut off is made again."""
@@ -58,6 +60,7 @@ def serve(path: Path) -> None:
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     _keep_pauses_short()
+    bound_starts()
     me = home.network().coordinator(identity.name)
     run_despite_full_disk(home, lambda: uvloop.run(_until_signalled(home, me, settings)))
 
@@ -73,6 +76,7 @@ def _keep_pauses_short() -> None:
 
 
 async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
+    asyncio.get_running_loop().set_default_executor(Threads(LOOP_THREADS, "loop"))
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)

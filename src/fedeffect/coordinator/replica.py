@@ -22,6 +22,7 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerLog, Ans
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger
+from fedeffect.ledger.shortages import despite_shortages
 
 
 class Coordinator:
@@ -65,9 +66,9 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.components.ledger_cache.follow())
             group.create_task(self._driver.run())
-            group.create_task(keep_tidy(self.components))
-            group.create_task(keep_ages(self.components))
-            group.create_task(self.components.ledger_cache.roster.keep_ready())
+            group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
+            group.create_task(despite_shortages(lambda: keep_ages(self.components)))
+            group.create_task(despite_shortages(self.components.ledger_cache.roster.keep_ready))
             group.create_task(self.gossip.run(self.components.ledger_cache.is_over))
 
     def _on_stage(self, before: ActiveStudy | None, after: ActiveStudy | None) -> None:

@@ -13,7 +13,6 @@ import os
 import shutil
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from io import FileIO
 from itertools import count
@@ -31,6 +30,7 @@ from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, log, pages
+from fedeffect.threads import Threads
 
 S = TypeVar("S")
 T = TypeVar("T")
@@ -107,8 +107,8 @@ class FileFolder:
         shutil.rmtree(self._drafts, ignore_errors=True)
         self._drafts.mkdir(parents=True)
         make_shelves(folder)
-        self._threads = ThreadPoolExecutor(THREADS, "ledger-files")
-        self._readers = ThreadPoolExecutor(4, "ledger-reads")  # or a read would queue behind the syncs
+        self._threads = Threads(THREADS, "ledger-files")
+        self._readers = Threads(4, "ledger-reads")  # or a read would queue behind the syncs
         self._naming, self._numbers = Lock(), count()
         self._fresh: LRUCache[str, bytes] = LRUCache(FRESH_BYTES, lambda content: len(content) + 256)
         self._unwritten: dict[str, bytes] = {}

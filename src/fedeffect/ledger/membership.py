@@ -13,6 +13,7 @@ from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Disk, Request
+from fedeffect.ledger.shortages import despite_shortages
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
 
@@ -83,7 +84,7 @@ class Membership:
 
     def start(self) -> None:
         self._mesh.tasks.spawn(self._mesh.with_each(lambda: self._mesh.known, self._listen))
-        self._mesh.tasks.spawn(self._watch())
+        self._mesh.tasks.spawn(despite_shortages(self._watch))
 
     # Heartbeats
 
@@ -130,7 +131,7 @@ class Membership:
 
     async def _listen(self, name: str) -> None:
         try:
-            await self._keep_greeting(name)
+            await despite_shortages(lambda: self._keep_greeting(name))
         finally:
             self.heard.pop(name, None)
             self._expected_by.pop(name, None)

@@ -20,6 +20,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
 from fedeffect.ledger.rows import StoreView
 from fedeffect.ledger.seams import Disk, Files
+from fedeffect.ledger.shortages import despite_shortages
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Fetch, Put, Tail, Term
@@ -72,12 +73,12 @@ class Replica:
         await self.copies.take_stock()
         self.membership.start()
         for work in (
-            self._follow(),
-            self._examine_disk(),
-            self.copies.replenish_forever(),
-            self.copies.scrub_forever(),
+            self._follow,
+            self._examine_disk,
+            self.copies.replenish_forever,
+            self.copies.scrub_forever,
         ):
-            self.mesh.tasks.spawn(work)
+            self.mesh.tasks.spawn(despite_shortages(work))
 
     def want(
         self,

@@ -4,7 +4,6 @@ import asyncio
 import os
 import shutil
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -14,6 +13,7 @@ from fedeffect.ledger.backup import set_aside
 from fedeffect.ledger.folder import REACHED, RECORDS
 from fedeffect.ledger.interface import DiskFull
 from fedeffect.ledger.store import Store
+from fedeffect.threads import Threads
 
 T = TypeVar("T")
 
@@ -32,9 +32,9 @@ class Volume:
     def __init__(self, folder: Path, store: Store) -> None:
         self._store, self._ballast = store, folder / "ballast"
         self._inodes = {path: path.stat().st_ino for path in (folder / RECORDS, folder / f"{RECORDS}-wal")}
-        self._thread = ThreadPoolExecutor(1, "ledger-store")
-        self._copier = ThreadPoolExecutor(1, "ledger-aside")
-        self._noter = ThreadPoolExecutor(1, "ledger-reached")
+        self._thread = Threads(1, "ledger-store")
+        self._copier = Threads(1, "ledger-aside")
+        self._noter = Threads(1, "ledger-reached")
         self._folder, self._reached = folder, reached.Writer(folder / REACHED)
 
     def close(self) -> None:

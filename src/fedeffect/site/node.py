@@ -32,10 +32,12 @@ from fedeffect.site.tasks.responder import Responder
 from fedeffect.site.tasks.scheduler import Scheduler
 from fedeffect.site.tasks.worker import Worker
 from fedeffect.site.troubles import PASSING_FAULTS, TROUBLE, trouble_of
+from fedeffect.threads import Threads, bound_starts
 from fedeffect.wire import api
 from fedeffect.wire.dial import Dialler
 from fedeffect.wire.endpoint import Rejected
 
+LOOP_THREADS = 6  # for the event loop's waits on the disk; Python's own number for two cores
 TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
@@ -53,6 +55,7 @@ def serve(path: Path) -> None:
     log_as_json("site", home.credential().identity.name, "info")
     memory.keep_between_blocks()
     memory.settle()
+    bound_starts()
     events = Events()
     if port := home.settings().metrics_port:
         events.serve_metrics(port)
@@ -132,6 +135,7 @@ class SiteNode:
             return None
 
     async def run_until_signalled(self) -> None:
+        asyncio.get_running_loop().set_default_executor(Threads(LOOP_THREADS, "loop"))
         running = asyncio.create_task(self._run())
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, running.cancel)

@@ -1,5 +1,6 @@
 """The faults that a site waits out, and the one word that the network is told of each."""
 
+import errno
 import sqlite3
 
 import msgspec
@@ -16,9 +17,10 @@ class MachineFault(Exception):
     """Stands for an unexpected error that another try may not meet. That one's text may quote a patient."""
 
 
-PASSING_FAULTS = (OSError, sqlite3.Error, TableError, MachineFault)
-"""Faults that a site waits out and never turns into a refusal: a full disk, or a table that is out of reach
-or half copied."""
+PASSING_FAULTS = (OSError, sqlite3.Error, TableError, MachineFault, MemoryError)
+"""Faults that a site waits out and never turns into a refusal: a full disk, a machine short of memory, or a
+table that is out of reach or half copied."""
+_SHORTAGES = (errno.EAGAIN, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAULTS)
 """The errors after which the node tries again. Any other is a bug, and stops it."""
@@ -29,7 +31,7 @@ def trouble_of(error: BaseException) -> api.Trouble | None:
     also makes a table fail to load."""
     if _is_full(error):
         return "disk_full"
-    if isinstance(error, MachineFault):
+    if isinstance(error, MachineFault | MemoryError) or getattr(error, "errno", None) in _SHORTAGES:
         return "machine"
     if isinstance(error, PolicyError):
         return "policy"

@@ -1,6 +1,7 @@
 """A site's second process: it gives the node's own bytes, and losing it costs only time."""
 
 import os
+import threading
 
 import psutil
 import pytest
@@ -92,6 +93,21 @@ async def test_a_task_that_is_no_longer_wanted_does_not_hold_up_the_next(site, b
             Workspace(tmp_path, 1, unwanted),
             spare=False,
         )
+    request = first_step(question()).request
+    assert busy.answer(request, SITE, snapshot, Limits(), Workspace(tmp_path), spare=False).summary.arrays
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+@pytest.mark.parametrize("refused", ["_ExecutorManagerThread", "QueueFeederThread"])
+async def test_the_node_does_the_task_if_the_pool_lacks_a_thread(site, busy, tmp_path, monkeypatch, refused):
+    snapshot, real = Snapshots(tmp_path / "snapshots", site.home.source()).current(), threading.Thread.start
+
+    def start(thread):
+        if refused in (thread.name, type(thread).__name__):
+            raise RuntimeError("can't start new thread")
+        real(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start)
     request = first_step(question()).request
     assert busy.answer(request, SITE, snapshot, Limits(), Workspace(tmp_path), spare=False).summary.arrays
 

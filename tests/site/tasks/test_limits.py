@@ -26,6 +26,25 @@ def answer(*arguments):
     return real(*arguments)
 e.answer = answer
 """
+NO_MEMORY_WHILE_TOLD = """
+import {module} as m
+real = m.{name}
+def short(*arguments):
+    if pathlib.Path(sys.argv[1], "told").exists():
+        {shortage}
+    return real(*arguments)
+m.{name} = short
+"""
+NO_THREAD_STARTS_ONCE_RUNNING = """
+import threading, fedeffect.site.node as node
+real = node.SiteNode._run
+def refuse(_):
+    raise RuntimeError("can't start new thread")
+def run(self):
+    threading.Thread.start = refuse
+    return real(self)
+node.SiteNode._run = run
+"""
 SEED_1_IS_KILLED = """
 import os, fedeffect.estimation.site.answers as e, fedeffect.site.tasks.memory as memory
 real, kills = e.answer, pathlib.Path(sys.argv[1], "kills")
@@ -65,6 +84,36 @@ async def test_a_fault_of_the_machine_is_reported_and_waited_out(site):
     told.unlink()
     assert (await site.script.answer("s")).route == "summary"
     assert "RuntimeError" in site.events and "Jane" not in site.events
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [("fedeffect.estimation.site.answers", "answer"), ("fedeffect.site.tasks.memory", "give_back")],
+)
+async def test_a_machine_short_of_memory_is_waited_out(site, module, name):
+    (told := site.home.path / "told").touch()
+    site.start(NO_MEMORY_WHILE_TOLD.format(module=module, name=name, shortage="raise MemoryError"))
+    site.script.post("s", first_step(question()))
+    await until(lambda: any(b'"machine"' in c.body or c.refusal for c in site.script.sent("poll", "refuse")))
+    told.unlink()
+    assert (await site.script.answer("s")).route == "summary"
+
+
+async def test_an_array_beyond_the_limit_is_declined_even_if_the_machine_refuses_it_first(site):
+    (site.home.path / "told").touch()
+    shortage = "__import__('numpy').empty(1 << 58)"
+    site.start(
+        NO_MEMORY_WHILE_TOLD.format(
+            module="fedeffect.estimation.site.answers", name="answer", shortage=shortage
+        )
+    )
+    assert "more memory" in (await site.script.ask("s", first_step(question()))).refusal.reason
+
+
+async def test_a_site_that_can_start_no_more_threads_carries_on(site):
+    site.home.policy_file.write_text(ALLOW_ALL + "cores = 1")
+    site.start(NO_THREAD_STARTS_ONCE_RUNNING)
+    assert (await site.script.ask("s", first_step(question()))).route == "summary"
 
 
 @pytest.mark.parametrize("for_memory", [True, False])

@@ -21,6 +21,7 @@ from fedeffect.coordinator.cluster.presence import Account, Presence, Sightings
 from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, Request, Unavailable
+from fedeffect.ledger.shortages import SHORTAGES
 
 BEAT_S = 0.25
 """The longest that a peer's long poll is held."""
@@ -256,7 +257,7 @@ class Gossip:
                     self.name, [ballot.entry for ballot in ballots], [] if peer == self.name else summaries
                 )
                 votes = await self._mesh.ask(peer, claim, CLAIM_S)
-            except Unavailable:
+            except (Unavailable, *SHORTAGES):
                 pass
             finally:  # also if the peer has just left the network
                 for ballot, vote in zip(ballots, votes, strict=True):

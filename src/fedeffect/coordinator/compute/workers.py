@@ -7,7 +7,6 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
 
@@ -25,6 +24,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.faults import is_inherent
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.study.model import Question, StudyError
+from fedeffect.threads import Threads
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -54,7 +54,7 @@ class Workers:
         )
         self._estimates: AsyncCache[bytes] = AsyncCache(ESTIMATE_CACHE_BYTES, len)
         self._deaths: TTLCache[str, int] = TTLCache(SIZES_CACHED, DEATHS_REMEMBERED_S)
-        self._threads = ThreadPoolExecutor(ANALYSTS_AT_ONCE, "aside")
+        self._threads = Threads(ANALYSTS_AT_ONCE, "aside")
         self._lanes: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     @property

@@ -7,7 +7,6 @@ skipped.
 import asyncio
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import groupby
 from operator import attrgetter
@@ -19,6 +18,7 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.disk import sync_path
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
+from fedeffect.threads import Threads
 
 
 class FileAnswerLog:
@@ -63,7 +63,7 @@ class BackgroundAnswerLog(FileAnswerLog):
 
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
-        self._thread = ThreadPoolExecutor(1, "answer-log")
+        self._thread = Threads(1, "answer-log")
         self._unwritten: deque[AnswerEntry] = deque()
         self._is_due = False
 

@@ -207,21 +207,24 @@ class LedgerCache:
         self.changed.wake(study)
 
     async def _open(self, study: str, submitted: Submitted, number: int, stage: Stage) -> None:
+        """Readers wait for this, so no error may end it."""
         seen = now()
         while True:
             try:
                 participants = await self.participants(stage.participant_list)
+                before = self.active.get(study)
+                definition = before.study if before else msgspec.json.decode(submitted.study, type=Study)
+                active = ActiveStudy(study, submitted, definition, number, stage, participants, seen)
+                if before is not None:
+                    active.follow(before)
                 break
             except (Unavailable, MissingFile) as error:
                 log.debug("cannot read a participant list yet", extra={"study": study, "cause": str(error)})
                 await asyncio.sleep(RETRY_S)
-        before = self.active.get(study)
-        definition = before.study if before else msgspec.json.decode(submitted.study, type=Study)
-        active = self.active[study] = ActiveStudy(
-            study, submitted, definition, number, stage, participants, seen
-        )
-        if before is not None:
-            active.follow(before)
+            except Exception:
+                log.exception("cannot open a study yet", extra={"study": study})
+                await asyncio.sleep(LOAD_WAIT_S)
+        self.active[study] = active
         del self._loading[study]
         self._on_stage(before, active)
         self.changed.wake(study)

@@ -14,9 +14,11 @@ import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 
 from fedeffect.coordinator.components import SITES_A_PASS
 from fedeffect.coordinator.waiting import now
+from fedeffect.ledger.shortages import despite_shortages
 from fedeffect.ledger.tasks import Tasks
 
 log = logging.getLogger(__name__)
@@ -48,8 +50,8 @@ class ConnectionAcceptor:
         try:
             for listener in listeners:
                 listener.setblocking(False)
-                self._tasks.spawn(self._accept(listener))
-            self._tasks.spawn(self._probe(*listeners[0].getsockname()[:2]))
+                self._tasks.spawn(despite_shortages(partial(self._accept, listener)))
+            self._tasks.spawn(despite_shortages(partial(self._probe, *listeners[0].getsockname()[:2])))
             yield
         finally:
             await self._tasks.close()

@@ -3,13 +3,14 @@
 import os
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from contextvars import copy_context
 from functools import partial
 from typing import Any, TypeVar
 
 from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.threads import Threads
 
 Result = TypeVar("Result")
 Item = TypeVar("Item")
@@ -20,7 +21,7 @@ Span = tuple[int, int]
 BLOCK_ROWS = 32_768
 BLOCK_VALUES = 1 << 22
 
-_idle: defaultdict[int, list[ThreadPoolExecutor]] = defaultdict(list)
+_idle: defaultdict[int, list[Threads]] = defaultdict(list)
 os.register_at_fork(after_in_child=_idle.clear)
 
 
@@ -54,12 +55,12 @@ def each_block(
 
 
 @contextmanager
-def _borrowed(threads: int, running: Collection[Future[Result]]) -> Iterator[ThreadPoolExecutor]:
+def _borrowed(threads: int, running: Collection[Future[Result]]) -> Iterator[Threads]:
     """Threads outlive a pass, as starting them takes as long as a short one: journal/small-runs.md."""
     try:
         pool = _idle[threads].pop()
     except IndexError:
-        pool = ThreadPoolExecutor(threads)
+        pool = Threads(threads)
     try:
         yield pool
     finally:

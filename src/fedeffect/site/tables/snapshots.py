@@ -7,7 +7,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Collection, Iterator, Mapping
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -29,6 +29,7 @@ from fedeffect.sources.source import Source, TableError, TableLocked
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
+from fedeffect.threads import Threads
 
 _MANIFEST = "manifest.json"
 # These three are judgements.
@@ -166,7 +167,7 @@ class Snapshots:
         if version in self._checked and folder.exists():
             return self._checked[version]
         try:
-            with ThreadPoolExecutor(self._threads) as pool:
+            with Threads(self._threads) as pool:
                 return self._checked.setdefault(version, Snapshot(folder, each=pool.map))
         except Damaged:
             return None
@@ -220,7 +221,7 @@ class Snapshots:
         for _ in range(_ATTEMPTS):
             with (
                 tempfile.TemporaryDirectory(dir=self._folder) as parent,
-                ThreadPoolExecutor(self._threads) as pool,
+                Threads(self._threads) as pool,
             ):
                 scratch = Scratch(Path(parent) / "snapshot")
                 scratch.folder.mkdir()

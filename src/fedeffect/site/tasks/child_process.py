@@ -30,6 +30,7 @@ from fedeffect.site.events import Events
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned
 from fedeffect.study.table import Table
+from fedeffect.threads import bound_starts
 
 LEAST_ROWS = 100_000
 """At a smaller site, starting a process would take longer than the task (journal/site-node.md)."""
@@ -104,8 +105,11 @@ class Offloader:
         shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.table_cache)
         shared.stop, shared.crowded, shared.room_bytes = False, True, checkpoints.room_bytes()
         reply = self._pool.submit(_reply, task, *lent)
+        manager: Any = self._pool._executor_manager_thread
         try:
             while not wait([reply], _LOOK_EVERY_S).done:
+                if not manager.is_alive():  # as when it cannot start a thread
+                    raise RuntimeError("the pool would never reply")
                 memory.children.update([shared.pid] if shared.pid else [])
                 workspace.checkpoint()
                 shared.crowded, shared.room_bytes = workspace.crowded(), checkpoints.room_bytes()
@@ -121,7 +125,8 @@ class Offloader:
         if pool:
             for child in multiprocessing.active_children():
                 child.kill()
-            pool.shutdown()
+            with suppress(RuntimeError):  # its thread never began
+                pool.shutdown()
             memory.children.clear()
 
 
@@ -139,6 +144,7 @@ def _begin(shared: Any, release: str) -> None:
     threadpoolctl.threadpool_limits(1)
     memory.keep_between_blocks()
     memory.settle()
+    bound_starts()
     threading.Thread(target=_exit_with_node, daemon=True).start()
 
 

@@ -3,11 +3,14 @@
 import ctypes
 import gc
 import io
+import math
 import mmap
 import os
 import re
 from contextlib import suppress
 from pathlib import Path
+
+from fedeffect.checkpoints import OverLimit
 
 MB = 1 << 20
 
@@ -31,6 +34,14 @@ def _private_pages(process: int) -> int:
     except (FileNotFoundError, ProcessLookupError):
         return 0
     return resident - shared
+
+
+def is_over_limit(error: MemoryError, limit_mb: int) -> bool:
+    """Whether the site's limit would have stopped the work, even on a machine with memory to spare."""
+    shape, dtype = getattr(error, "shape", ()), getattr(error, "dtype", None)  # of the array that NumPy lacks
+    return isinstance(error, OverLimit) or (
+        dtype is not None and math.prod(shape) * dtype.itemsize > limit_mb * MB
+    )
 
 
 def system_kills() -> int:

@@ -7,18 +7,18 @@ It gives the turn up only while it computes its summary.
 import asyncio
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import TypeVar
 
 from fedeffect.site.tasks.scheduler import MOST_IN_HAND
+from fedeffect.threads import Threads
 
 T = TypeVar("T")
 
 
 class TaskThreads:
     def __init__(self) -> None:
-        self._threads = ThreadPoolExecutor(MOST_IN_HAND + 1, "task")  # and one for tidying
+        self._threads = Threads(MOST_IN_HAND + 1, "task")  # and one for tidying
         self._turn = threading.Lock()
 
     async def run(self, work: Callable[[], T]) -> T:

@@ -14,6 +14,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from fedeffect.checkpoints import OverLimit
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import SiteHome
@@ -170,7 +171,7 @@ class Worker:
     def _respond(
         self, job: Job, request: bytes, policy: Policy, watch: "_Watch"
     ) -> ProposedSummary | ProposedRefusal:
-        """A lack of memory costs time, unless the task cannot fit even on its own."""
+        """A lack of memory costs time, unless the task cannot fit the site's limit even on its own."""
         task = job.task
 
         @contextmanager
@@ -180,12 +181,14 @@ class Worker:
 
         try:
             if (kills := self._kills.of(task)) >= MOST_KILLS or (kills and not job.frugal):
-                raise MemoryError
+                raise OverLimit
             with self.responder.repairing(), self._kills.during(task):
                 self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
                 return self.responder.respond(task, request, policy, watch.wanted, aside, watch.crowded)
-        except MemoryError:
+        except MemoryError as error:
             if job.frugal:
+                if not memory.is_over_limit(error, policy.resources.memory_mb):
+                    raise
                 reason = "The study needs more memory than the site allows."
                 return ProposedRefusal(task, task.pin, "declined", reason)
         job.alone = job.frugal = True

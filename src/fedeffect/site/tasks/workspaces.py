@@ -14,6 +14,7 @@ from importlib import metadata
 from pathlib import Path
 
 from fedeffect.checked import UNFINISHED
+from fedeffect.checkpoints import OverLimit
 from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import sha256
@@ -77,7 +78,7 @@ class Workspaces:
             if not wanted():
                 raise Abandoned
             if memory_share(resources) > 1:
-                raise MemoryError
+                raise OverLimit
             due_at = now + _LOOK_EVERY_S
 
         folder = self._folder / _of_release(version) / _name(study)
