@@ -74,6 +74,7 @@ def test_mistakes_are_named_before_any_site_does_work(network, study, tmp_path):
 def test_a_missing_site_is_waited_for_or_marked_and_then_adds_a_version(network, study, tmp_path):
     network.kill("north")
     strict = network.json("submit", study)["study"]
+    eventually(lambda: network.json("show", strict)["progress"]["step"] == "score")  # earlier rounds go on
     eventually(lambda: network.json("show", strict)["waiting_for"] == ["north"])
     assert "Waiting for north" in network.command("show", strict).stdout
     network.command("export", strict, "--out", tmp_path / "bundle", expect=2)
