@@ -103,7 +103,9 @@ def run_study(
 
 def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:
     """As much as this question needs of what the table's site would register."""
-    read = {name for role, name in uses(question) if role == "outcome" and question.follow_up}
+    read = {
+        name for role, name in uses(question) if role == "outcome" and question.outcome_type != "continuous"
+    }
     read |= {name for _, name in operands(question) if table.kinds.get(name) in TEMPORAL}
     tallied = standing_profile(table, (read | bounding_columns(question)) & {*table.kinds}, limits, workspace)
     described = descriptions(table, {column for _, column in uses(question)}, limits)

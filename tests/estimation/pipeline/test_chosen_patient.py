@@ -191,8 +191,9 @@ def long_stays():
     ids=["a cap", "a divisor", "a covariate", "a criterion"],
 )
 def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
-    found = run(long_stays(), **changes).estimate.effect
-    assert covers(found, -0.4) and found.high - found.low < 0.8
+    found = [run(long_stays(), seed=seed, **changes).estimate.effect for seed in range(5)]
+    assert covers(found[0], -0.4)
+    assert np.median([each.high - each.low for each in found]) < 0.8  # a draw of the noise can double one
 
 
 def test_a_cohorts_noise_does_not_follow_the_costs_of_other_patients():

@@ -131,6 +131,17 @@ def test_a_few_blanks_and_each_remedy_pass(blank_rows, study):
     assert reasons(network(strokes(blank_rows), strokes(0)), **BINARY | study) == {}
 
 
+@pytest.mark.parametrize("cohort", ["hospice = 0", "NOT hospice AND age > 30"])
+def test_a_part_that_holds_throughout_the_cohort_decides_nothing(cohort):
+    def lost(random, columns):
+        died = np.where(random.random(ROWS) < 0.1, np.nan, columns["died"])
+        return {"died": died, "hospice": (random.random(ROWS) < 0.2) * 1.0}
+
+    study = BINARY | {"outcome": "died = 1 AND hospice = 0"}
+    assert reasons(network(lost, lost), **study, cohort=cohort) == {}
+    assert "'died' is blank" in reasons(network(lost, lost), **study)["site_0"]
+
+
 def test_patients_with_no_part_of_an_outcome_recorded_are_merely_lost():
     def lost(random, columns):
         stroke = strokes(500)(random, columns)["stroke"]

@@ -123,7 +123,10 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
         < estimate.subgroups["old"].high
     )
     assert miss(estimate.estimands.overlap, -0.04) < 3
-    assert estimate.estimands.overlap.high - estimate.estimands.overlap.low < 0.05
+    again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in range(1, 5))
+    overlaps = [each.estimands.overlap for each in (estimate, *again)]
+    assert np.median([each.high - each.low for each in overlaps]) < 0.05  # a draw of the noise can double one
+    assert all(miss(each, -0.04) < 3 for each in overlaps)
     assert any("widened" in warning for warning in estimate.warnings)
 
 

@@ -18,7 +18,7 @@ from msgspec import Struct, structs
 from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR
 from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.cohort.encoding import Typical
-from fedeffect.estimation.messages.cohort.fillers import Filled, Positive, Recorded
+from fedeffect.estimation.messages.cohort.fillers import Filled, Positive, Recorded, Varied
 from fedeffect.exact.message import sha256
 from fedeffect.study.codes import among
 
@@ -188,7 +188,7 @@ class Prescribing(Struct, frozen=True, tag=True):
     column: str
 
 
-Convention = Units | Clock | Codes | Prefix | Majority | Prescribing | Recorded | Filled | Positive
+Convention = Units | Clock | Codes | Prefix | Majority | Prescribing | Recorded | Filled | Varied | Positive
 
 
 def reversed_flag(column: str) -> str:

@@ -1,7 +1,7 @@
 """Conventions that catch filler values, which an extract writes where it has no data.
 
-They are a flag of all zeros, one word for everyone, a column of blanks, and a pile of zeros in a measurement.
-The limits come from journal/miscodings.md.
+They are a flag of all zeros, one word for everyone, a column of blanks, one outcome for everyone, and a pile
+of zeros in a measurement. The limits come from journal/miscodings.md.
 """
 
 from collections.abc import Mapping, Sequence
@@ -29,9 +29,17 @@ class Recorded(Struct, frozen=True, tag=True):
 
     @classmethod
     def among(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
-        """The convention for this column, or None if no site could be at fault."""
-        varied = [share for site in sites if (share := _varied_share(site))]
-        if not varied or not any(map(cls(column, min(varied), True).is_doubted, sites)):
+        """The convention for this column, if one of these sites is doubted."""
+        found = cls.of(column, sites)
+        return found if found and any(map(found.is_doubted, sites)) else None
+
+    @classmethod
+    def of(cls, column: str, sites: Sequence[Description]) -> "Recorded | None":
+        """The convention for this column, or None if it varies nowhere.
+
+        Requests carry it though no site is doubted, since one may come back with another table.
+        """
+        if not (varied := [share for site in sites if (share := _varied_share(site))]):
             return None
         return cls(column, float(coarse(min(varied), 4)), 2 * len(varied) >= len(sites))
 
@@ -63,6 +71,14 @@ class Filled(Struct, frozen=True, tag=True):
         least = min(_marked_share(described[column][site]) for site in own)
         instead = tuple(name for name in users if 2 * len(users[name] & own) < len(own))
         return cls(column, role, float(coarse(least, 4)), 2 * len(own) >= len(described[column]), instead)
+
+
+class Varied(Struct, frozen=True, tag=True):
+    """What would make it a fault, were the study's outcome the same for all of a site's patients."""
+
+    column: str  # the first that the outcome reads
+    unusual: tuple[float, ...]  # a condition's answers, 0 or 1, that at most sites are a minority's
+    measured: tuple[str, ...]  # the outcome's columns in which, at most sites, no value is a majority's
 
 
 class Positive(Struct, frozen=True, tag=True):

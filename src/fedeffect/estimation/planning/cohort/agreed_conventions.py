@@ -33,6 +33,7 @@ from fedeffect.estimation.planning.cohort.consensus import typical_of
 from fedeffect.estimation.planning.cohort.numeral_text import as_numbers
 from fedeffect.estimation.planning.cohort.one_sex import columns_of_one_sex
 from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.estimation.planning.cohort.varied_outcome import agree_varied
 from fedeffect.exact.maths import coarse
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Test
@@ -102,6 +103,8 @@ def agree_conventions(
         None, map(registered.recorded, sorted({column for _, column in uses(question)} - selecting))
     )
     found += agree_filled(question, registered)
+    if "outcome" in events:
+        found += agree_varied(question, registered, _MOST_VOTERS)
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)

@@ -70,9 +70,21 @@ def most_rows(
 
 def least_share(condition: Condition, profile: StandingProfile) -> float:
     """A lower bound on the share of the table's rows that meet the condition, give or take the noise."""
+    rows, most = _likely(condition, profile)
+    return max(1 - most.not_holds / max(rows, 1), 0.0)
+
+
+def mostly_holds(condition: Condition, profile: StandingProfile) -> bool:
+    """Whether more of the table's rows surely meet the condition than fail it, give or take the noise."""
+    rows, most = _likely(condition, profile)
+    return rows - most.not_holds > most.fails
+
+
+def _likely(condition: Condition, profile: StandingProfile) -> tuple[int, _Most]:
+    """The table's rows and the condition's bounds, less the noise's mean."""
     profile = {name: ColumnProfile(each.description, each.tally.likely()) for name, each in profile.items()}
     rows = max((each.tally.rows * each.tally.step for each in profile.values()), default=0)
-    return max(1 - _most(condition, profile).not_holds / max(rows, 1), 0.0)
+    return rows, _most(condition, profile)
 
 
 def bounding_columns(question: Question) -> set[str]:

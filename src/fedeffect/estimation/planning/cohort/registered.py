@@ -81,7 +81,7 @@ class RegisteredSites:
 
     def recorded(self, column: str) -> Recorded | None:
         if column not in self._recorded:
-            self._recorded[column] = Recorded.among(column, [*self.descriptions(column).values()])
+            self._recorded[column] = Recorded.of(column, [*self.descriptions(column).values()])
         return self._recorded[column]
 
     def columns(self, question: Question) -> consensus.AgreedColumns | None:

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.decisions import always_enough
+from fedeffect.estimation.messages.cohort.fillers import Varied
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import Header
 from fedeffect.estimation.site.cohort.selection import select
@@ -22,7 +23,9 @@ def most_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Wo
     """
     question = selection_of(header.question)
     columns = {column for _, column in uses(question)}
-    conventions = tuple(each for each in header.conventions if each.column in columns)
+    conventions = tuple(
+        each for each in header.conventions if each.column in columns and not isinstance(each, Varied)
+    )
     table = WithBlanks(table, question, TableCache.of(table, workspace))
     vet(replace(header, question=question, conventions=conventions), table, limits, workspace.memo)
     rows = 0

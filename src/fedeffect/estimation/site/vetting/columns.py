@@ -19,6 +19,7 @@ from fedeffect.estimation.messages.cohort.fillers import (
     Filled,
     Positive,
     Recorded,
+    Varied,
 )
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import Header
@@ -28,6 +29,7 @@ from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.vetting import (
     blank_columns,
+    constant_outcome,
     deciding_blanks,
     digit_dates,
     lost_text,
@@ -76,6 +78,8 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
         _check_follow_up(question, question.follow_up, table, stop, limits)
     flags = (each for each in conventions if isinstance(each, Recorded))
     unrecorded = frozenset(each.column for each in flags if _is_unrecorded(each, question, table, limits))
+    for varied in (each for each in conventions if isinstance(each, Varied)):
+        constant_outcome.check(question, varied, table, stop, limits)
     derived = formulas(question)
     unrecorded |= {name for name in derived if sources([name], derived) & (unrecorded | blank)}
     return Vetted(miscoded, unrecorded)
@@ -87,6 +91,8 @@ def _is_unrecorded(recorded: Recorded, question: Question, table: Table, limits:
     An outcome or a common exclusion raises NotEstimable instead. A site may truly have no such patients, so
     that takes more evidence.
     """
+    if not is_unrecorded(recorded, table, LEAST_EXPECTED, any_word=True):
+        return False
     roles = {role for role, column in uses(question) if column == recorded.column}
     is_event = not roles.isdisjoint(("outcome", "follow_up"))
     if is_event:

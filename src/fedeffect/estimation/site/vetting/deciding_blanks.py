@@ -5,13 +5,14 @@ random, and no weighting can mend that.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
+from fedeffect.estimation.disclosure.decisions import always_enough, is_enough, patients_among
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
+from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import All, Condition, Mask
 from fedeffect.study.derived import behind
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
@@ -47,19 +48,42 @@ def check(question: Question, table: Table, limits: Limits) -> None:
 
 def _deciding(join: All, event: Formula, question: Question, table: Table, limits: Limits) -> str | None:
     """The column whose blanks leave too many patients unknown, whom another value would have made known."""
-    lost, kept, rows, blanks = 0, 0, 0, Counter[str]()
-    for span in spans(table):
-        keys, columns = table.keys(*span), read_columns(table, {*join.columns(), *names(event)}, *span)
-        cohort = truth(question.cohort, table, *span).holds if question.cohort else np.ones(len(keys), bool)
+    if not (parts := _parts_that_fail(join, question, table, limits)):
+        return None
+    lost, kept, blanks = 0, 0, Counter[str]()
+    for keys, columns, cohort in _batches(question, table, {*join.columns(), *names(event)}):
         holds, known = join.evaluate(columns)
-        marked = cohort & ~known & _is_unknown(event, columns) & _has_a_known_part(join, columns)
+        marked = cohort & ~known & _is_unknown(event, columns) & _has_a_known_part(parts, columns)
         lost, kept = lost + patients_among(marked, keys), kept + patients_among(cohort & holds, keys)
         blanks.update({name: np.count_nonzero(is_blank(columns[name]) & marked) for name in join.columns()})
-        if (rows := rows + int(cohort.sum())) >= _ENOUGH_ROWS:
-            break
     about = "deciding blanks", spelt(join), spelt(event), question.cohort, question.derived or {}
     is_biased = is_enough(lost, limits, *about, least=_LOST_SHARE * (lost + kept))
     return blanks.most_common(1)[0][0] if is_biased else None
+
+
+def _parts_that_fail(join: All, question: Question, table: Table, limits: Limits) -> list[Condition]:
+    """A part that holds throughout the cohort, as one of the cohort's own criteria does, decides nothing."""
+    failing = np.zeros(len(join.operands), np.int64)
+    for keys, columns, cohort in _batches(question, table, {*join.columns()}):
+        failing += [patients_among(cohort & (~part.evaluate(columns)).holds, keys) for part in join.operands]
+        if failing.min() >= always_enough(limits):
+            break
+    about = "failing part", question.cohort, question.derived or {}
+    counted = zip(join.operands, failing.tolist(), strict=True)
+    return [part for part, patients in counted if is_enough(patients, limits, *about, spelt(part))]
+
+
+def _batches(
+    question: Question, table: Table, wanted: set[str]
+) -> Iterator[tuple[Keys, Mapping[str, Values], Mask]]:
+    """The keys, the columns and who is in the cohort, until enough of it has been read."""
+    rows = 0
+    for span in spans(table):
+        keys = table.keys(*span)
+        cohort = truth(question.cohort, table, *span).holds if question.cohort else np.ones(len(keys), bool)
+        yield keys, read_columns(table, wanted, *span), cohort
+        if (rows := rows + int(cohort.sum())) >= _ENOUGH_ROWS:
+            return
 
 
 def _is_unknown(event: Formula, columns: Mapping[str, Values]) -> Mask:
@@ -68,10 +92,10 @@ def _is_unknown(event: Formula, columns: Mapping[str, Values]) -> Mask:
     return is_blank(columns[names(event)[0]])
 
 
-def _has_a_known_part(join: All, columns: Mapping[str, Values]) -> Mask:
+def _has_a_known_part(parts: Sequence[Condition], columns: Mapping[str, Values]) -> Mask:
     """Where a part holds by a recorded value. A patient with nothing recorded is merely lost."""
     found = [
         part.evaluate(columns).holds & ~np.all([is_blank(columns[name]) for name in part.columns()], 0)
-        for part in join.operands
+        for part in parts
     ]
     return np.logical_or.reduce(found)

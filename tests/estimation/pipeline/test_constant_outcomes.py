@@ -1,0 +1,101 @@
+"""A filler that gives everyone at a site one outcome or one flag, against hospitals that truly are so."""
+
+import numpy as np
+import pytest
+
+from fedeffect.estimation.messages.protocol import Limits, NotEstimable
+from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.site import answers
+from fedeffect.estimation.site.vetting.columns import vet
+from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.wards import BINARY, run, wards
+
+ROWS = 2000
+TROPONIN = BINARY | {"outcome": "troponin > 0.04"}
+FILLERS = {
+    "a day for the living": ("died_on", 99_999.0, BINARY | {"outcome": "died_on IS NOT NULL"}),
+    "a day, for survivors": ("died_on", 99_999.0, BINARY | {"outcome": "died_on IS NULL"}),
+    "ones": ("unwell", 1.0, BINARY | {"outcome": "unwell"}),
+    "a stay of 0": ("days", 0.0, {}),
+    "a troponin of 0": ("troponin", 0.0, TROPONIN),
+}
+
+
+def hospitals(first=ROWS):
+    sites, random = wards(first, ROWS, ROWS, ROWS), np.random.default_rng(1)
+    for site in sites.values():
+        died, rows = site["died"] == 1, len(site["died"])
+        site["died_on"] = np.where(died, random.integers(1, 900, rows), np.nan)
+        site["troponin"] = np.where(died, random.uniform(0.05, 2, rows), random.uniform(0.001, 0.03, rows))
+        site["unwell"] = np.maximum(site["died"], site["sprain"])  # too common for a reversal to show
+        site["survived"] = 1 - site["died"]
+    return sites
+
+
+def filled(site, column, filler):
+    values = site[column]
+    return site | {
+        column: np.nan_to_num(values, nan=filler) if np.isnan(values).any() else 0 * values + filler
+    }
+
+
+def refusals(sites, **changes):
+    return {each.site: each.reason for each in run(sites, **changes).estimate.sites if each.reason}
+
+
+@pytest.mark.parametrize("few", [0, 10])
+@pytest.mark.parametrize("form", FILLERS)
+def test_an_outcome_that_a_filler_makes_the_same_for_everyone_is_refused(form, few):
+    (column, filler, changes), sites = FILLERS[form], hospitals()
+    broken, rows = filled(sites["site_0"], column, filler), np.flatnonzero(sites["site_0"]["died"] == 0)[:few]
+    broken[column][rows] = sites["site_0"][column][rows]
+    found = refusals(sites | {"site_0": broken}, **changes)
+    assert list(found) == ["site_0"] and column in found["site_0"] and "the same for" in found["site_0"]
+
+
+@pytest.mark.parametrize(
+    ("rows", "column", "values", "changes"),
+    [
+        (ROWS, "troponin", lambda at: 0.001 + at % 29 / 1000, TROPONIN),
+        (ROWS, "died", lambda at: at < 4, BINARY),
+        (ROWS, "survived", lambda at: at >= 4, BINARY | {"outcome": "survived"}),
+        (ROWS, "unwell", lambda at: at >= 40, BINARY | {"outcome": "unwell"}),
+        (100, "died", lambda at: at < 0, BINARY),
+        (100, "unwell", lambda at: at >= 5, BINARY | {"outcome": "unwell"}),
+    ],
+)
+def test_a_hospital_with_no_events_or_little_else_stays_in(rows, column, values, changes):
+    sites = hospitals(rows)
+    sites["site_0"][column] = values(np.arange(rows)) * 1.0
+    assert refusals(sites, **changes) == {}
+
+
+def scored_late(request, columns, folder):
+    return answers.answer(request, "late", MemoryTable.of(columns), Limits(), Workspace(folder))
+
+
+@pytest.mark.parametrize(("column", "filler", "changes"), [("died", 0.0, BINARY), *FILLERS.values()])
+def test_a_filled_outcome_is_refused_in_a_table_that_the_plan_never_saw(column, filler, changes, tmp_path):
+    sites = hospitals()
+    with pytest.raises(NotEstimable, match="the same for"):
+        scored_late(run(sites, **changes).request, filled(sites["site_0"], column, filler), tmp_path)
+
+
+@pytest.mark.parametrize("no", [0.0, "no"])
+def test_a_flag_of_noes_is_lacking_in_a_table_that_the_plan_never_saw(no, tmp_path):
+    sites = hospitals()
+    for site in sites.values() if no else ():
+        site["diabetes"] = np.where(site["diabetes"] == 1, "yes", "no").astype(object)
+    request = run(sites).request
+    broken = sites["site_0"] | {"diabetes": np.full(ROWS, no, object if no else float)}
+    vetted = vet(header_of(request), MemoryTable.of(broken), Limits(), Workspace(tmp_path).memo)
+    assert vetted.unrecorded == {"diabetes"}
+    assert scored_late(request, broken, tmp_path).summary
+
+
+@pytest.mark.xfail(strict=True, reason="A few deaths must look like none: journal/bugs/constant-outcome.md")
+def test_a_filler_that_gives_everyone_the_usual_answer_is_refused():
+    sites = hospitals()
+    sites["site_0"] = filled(sites["site_0"], "survived", 1.0)
+    assert list(refusals(sites, **BINARY | {"outcome": "survived"})) == ["site_0"]
