@@ -39,8 +39,8 @@ def test_a_coordinator_without_workers_is_named_and_the_others_do_its_work(simul
             await victim.run.coordinator.network.health()
 
 
-def once(monkeypatch, owner, name, error):
-    real, errors = getattr(owner, name), [error]
+def fail_at_first(monkeypatch, owner, name, error):
+    real, errors = getattr(owner, name), [error] * 3  # one for each coordinator
 
     def call(*arguments):
         if errors:
@@ -60,7 +60,7 @@ def once(monkeypatch, owner, name, error):
     ],
 )
 def test_a_passing_shortage_leaves_every_coordinator_serving(simulated, monkeypatch, owner, name, error):
-    errors = once(monkeypatch, owner, name, error)
+    errors = fail_at_first(monkeypatch, owner, name, error)
 
     @simulated
     async def _(net):
