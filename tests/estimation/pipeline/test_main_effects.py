@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.bedside import linear, network, studied
+from tests.estimation.pipeline.wards import EXACT, run
 
 
 def mean_error(estimates):
@@ -37,3 +38,22 @@ def test_flags_that_one_patient_a_site_has_are_adjusted_for():
     flags = {f"rare_{at}": 0.002 for at in range(20)}
     sites = network(0, lambda c: 4 * sum(c[flag] for flag in flags), (200,) * 40, -1.5, -3.2, **flags)
     assert abs(mean_error([studied(sites, features=4).estimate])) < 2
+
+
+def skewed_bias(seed, rows, slope, options=None):
+    """The distance from an oracle's estimate, in its standard errors, with four log-normal confounders."""
+    random = np.random.default_rng(seed)
+    labs = random.lognormal(0, 1, (4, rows))
+    chance = expit(slope * (labs.sum(axis=0) - 6.6))
+    treated, noise = random.random(rows) < chance, random.normal(size=rows)
+    columns = dict(zip("abcd", labs, strict=True)) | {"treated": 1.0 * treated}
+    columns["days"] = labs.sum(axis=0) + noise
+    sites = {f"site_{at}": {name: each[at::3] for name, each in columns.items()} for at in range(3)}
+    scores = noise / (chance - 1 + treated)
+    found = run(sites, options, covariates=[*"abcd"], features=None).estimate.effect.estimate
+    return (found - scores.mean()) / (scores.std() / np.sqrt(rows))
+
+
+def test_skewed_confounders_that_act_linearly_leave_little_bias():
+    for options in (EXACT, None):  # a draw of the noise can hide the bias
+        assert abs(np.mean([skewed_bias(seed, 1200, 0.3, options) for seed in range(4)])) < 0.5

@@ -8,7 +8,8 @@ from fedeffect.estimation.messages.nuisance.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_chosen_patient import long_stays
-from tests.estimation.pipeline.wards import EXACT, covers, joined, run
+from tests.estimation.pipeline.test_main_effects import skewed_bias
+from tests.estimation.pipeline.wards import covers, joined, run
 
 
 def known(reason):
@@ -49,22 +50,9 @@ def test_a_bar_is_found_at_sites_of_a_hundred_rows():
         assert covers(run(sites, **small.STUDY).estimate.effect, joined(sites)["effect"].mean())
 
 
-@known("codes end near four standard deviations, and a log-normal value does not")
-def test_skewed_confounders_that_act_linearly_leave_little_bias():
-    def bias(seed, options):
-        random = np.random.default_rng(seed)
-        labs = random.lognormal(0, 1, (4, 1200))
-        chance = expit(0.3 * (labs.sum(axis=0) - 6.6))
-        treated, noise = random.random(1200) < chance, random.normal(size=1200)
-        columns = dict(zip("abcd", labs, strict=True)) | {"treated": 1.0 * treated}
-        columns["days"] = labs.sum(axis=0) + noise
-        sites = {f"site_{at}": {name: each[at::3] for name, each in columns.items()} for at in range(3)}
-        scores = noise / (chance - 1 + treated)
-        found = run(sites, options, covariates=[*"abcd"], features=None).estimate.effect.estimate
-        return (found - scores.mean()) / (scores.std() / np.sqrt(1200))
-
-    for options in (EXACT, None):  # a draw of the noise can hide the bias
-        assert abs(np.mean([bias(seed, options) for seed in range(4)])) < 0.5
+@known("the scales end at eight standard deviations, and a log-normal value does not")
+def test_a_skewed_confounder_leaves_little_bias_in_a_large_study():
+    assert abs(np.mean([skewed_bias(seed, 200_000, 0.1) for seed in range(2)])) < 0.5
 
 
 @known("the seed deals the folds and keys the noise, both of which matter in a small study")

@@ -158,6 +158,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     """Skewed covariates that the models also see on their own scale, on which their effect may be linear."""
     crowded: tuple[int, ...] = ()
     """Categories with too many levels to name. The models also see each level's rate of treatment."""
+    far: bool = False
+    """Whether the `plain` scales reach 16 standard deviations, and not 8 or the end of the codes."""
 
     @property
     def described(self) -> tuple[Number | Category, ...]:

@@ -48,6 +48,9 @@ _NEGLIGIBLE = 0.001
 _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 """The most skewed covariates that the models also see on their own scale, and the cohort's size from which
 none are. A second scale slows the search, and a large study can learn the shape without it."""
+_ROWS_TO_LEARN_TAILS = 10_000
+"""Smaller sites cannot learn what happens past the end of a scale, so their scales reach further. A large one
+does worse with that: journal/bugs/skewed-confounders.md."""
 _MOST_MIXED = 64  # sites whose quantiles are mixed, which bounds the time
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
@@ -148,10 +151,10 @@ class AgreedColumns(Struct, frozen=True):
         skewed = [
             at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
         ]
-        plain = (
-            skewed[:_MOST_PLAIN] if sum(profile.rows for profile in profiles) < _ROWS_TO_LEARN_SHAPES else []
-        )
-        return Encoding(columns, Outcome(*self.outcome, unknown), proxies, tuple(plain), self.crowded)
+        rows = sum(profile.rows for profile in profiles)
+        plain = skewed[:_MOST_PLAIN] if rows < _ROWS_TO_LEARN_SHAPES else []
+        far = bool(plain) and all(profile.rows < _ROWS_TO_LEARN_TAILS for profile in profiles)
+        return Encoding(columns, Outcome(*self.outcome, unknown), proxies, tuple(plain), self.crowded, far)
 
 
 def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:

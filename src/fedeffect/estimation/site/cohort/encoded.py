@@ -10,11 +10,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.messages.cohort.encoding import Codes, Encoding, Number
+from fedeffect.estimation.messages.cohort.encoding import Codes, Encoding
 from fedeffect.estimation.messages.nuisance.problem import (
-    BLANK,
-    CODE_LIMIT,
-    CODE_UNIT,
     Model,
 )
 from fedeffect.estimation.messages.nuisance.regressions import problem
@@ -46,12 +43,12 @@ from fedeffect.estimation.site.vetting.columns import vet
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.exact.rows import look_up, spread_bits
+from fedeffect.exact.rows import spread_bits
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-_FORMAT = 6  # part of the stored file's name; raise it when the file's contents change
+_FORMAT = 7  # part of the stored file's name; raise it when the file's contents change
 _LEAST_RUNS = 8  # a judgement: with fewer runs, one thread would often be left waiting for the other
 
 
@@ -104,18 +101,6 @@ class _Note(msgspec.Struct, frozen=True):
     stops: list[int]  # of its chunks
 
 
-def _line(encoding: Encoding, index: int) -> Codes:
-    """A table from a number's code to its standardised value. A blank gives 0.
-
-    The values are at half of the usual scale, so that a long tail fits.
-    """
-    column, line = encoding.columns[index], np.zeros(-2 * BLANK, np.int16)
-    assert isinstance(column, Number)
-    values = np.clip(np.rint(column.standard_values() * CODE_UNIT / 2), -CODE_LIMIT, CODE_LIMIT)
-    line[np.arange(-CODE_LIMIT, CODE_LIMIT + 1)] = values
-    return line
-
-
 class EncodedCohort:
     def __init__(
         self,
@@ -153,8 +138,10 @@ class EncodedCohort:
         self._chunks = Chunks(
             note.stops, stored, lambda at: packing().chunk(*packing().spans[at]), stretches_held(workspace)
         )
-        self._lines = {index: _line(encoding, index) for index in encoding.plain}
-        self._is_flag = list(map(is_flag, encoding.described)) + [False] * len(encoding.crowded)
+        self._plain = len(encoding.plain)
+        self._is_flag = list(map(is_flag, encoding.described)) + [False] * (
+            self._plain + len(encoding.crowded)
+        )
         flags = np.array(self._is_flag, bool)
         self._places = np.where(flags, np.cumsum(flags), np.cumsum(~flags)) - 1  # in FLAGS, or in CODES
         self._described = len(encoding.described)
@@ -194,13 +181,8 @@ class EncodedCohort:
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         """With `only`, the other covariates' codes are left unset, and there are no proxies."""
         question, stop = self.question, min(stop, self.rows)
-        crowded_places = range(self._described, len(self._is_flag))  # their rates say who is matched
-        wanted = (
-            range(self._described)
-            if only is None
-            else {*only, *self._lines} & set(range(len(question.covariates)))
-        )
-        chosen = sorted({*wanted, *crowded_places})
+        wanted = range(self._described) if only is None else {*only} & set(range(len(question.covariates)))
+        chosen = sorted({*wanted, *range(self._described, len(self._is_flag))})
         flags = {int(self._places[index]): index for index in chosen if self._is_flag[index]}
         others = {int(self._places[index]): index for index in chosen if not self._is_flag[index]}
         groups, controls = len(question.subgroups), len(question.negative_controls)
@@ -212,17 +194,13 @@ class EncodedCohort:
             small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
             self._fill(codes, rows, piece, flags, others)
-        count, crowded, proxies = (
+        count, plain, proxies = (
             len(question.covariates),
             codes[self._described :],
             np.empty((0, stop - start)),
         )
         if only is None:
             proxies = self._measures.labels(codes[count : self._described])
-        plain = np.empty((len(self._lines) + len(crowded), stop - start), np.int16)
-        plain[len(self._lines) :] = crowded
-        for row, (index, line) in zip(plain, self._lines.items(), strict=False):
-            look_up(line, codes[index], row)
         return Block(
             codes[:count],
             facts[0],
@@ -236,7 +214,7 @@ class EncodedCohort:
             facts[5 + groups :: 2],
             proxies,
             plain,
-            level_rates.matched(crowded),
+            level_rates.matched(plain[self._plain :]),
         )
 
     def _fill(

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
-from fedeffect.estimation.messages.nuisance.problem import BLANK
+from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort import unforeseen
 from fedeffect.estimation.site.cohort.level_rates import LevelRates
@@ -16,6 +16,7 @@ from fedeffect.estimation.site.profile.sample import PATIENTS, PatientSample
 from fedeffect.estimation.site.vetting import numerals
 from fedeffect.estimation.site.vetting.leaks import Leaks
 from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.exact import lines
 from fedeffect.study.model import Question
 from fedeffect.study.roles import reads
 from fedeffect.study.table import Kind, Labels, Values, is_blank
@@ -126,6 +127,14 @@ class Encoder:
         assert isinstance(column, Number) and not isinstance(values, Labels)
         own = self.own.get(index, column)
         return own.encode(values) if own else np.full(len(values), BLANK, np.int16)
+
+    def plain(self, index: int, values: Values) -> Codes:
+        """A skewed number on its own scale, shrunk so that a long tail fits. A blank gives 0."""
+        column, codes, is_far = self.encoding.columns[index], self.encode(index, values), self.encoding.far
+        assert isinstance(column, Number) and not isinstance(values, Labels)
+        values = values if is_far and index not in self.own else column.decode(codes)
+        knots, unit = (column.mean, column.mean + column.scale), CODE_UNIT / (4 if is_far else 2)
+        return np.where(codes == BLANK, np.int16(0), lines.encode(values, knots, (0.0, unit)))
 
 
 def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:

@@ -47,13 +47,14 @@ def is_flag(column: object) -> bool:
 
 
 def coders(encoder: Encoder) -> list[Coder]:
-    """A coder for each column that is not a flag, and then one for each `LevelRates`."""
+    """A coder for each column that is not a flag, then for each plain one, and then each `LevelRates`."""
     described = encoder.encoding.described
     found: list[Coder] = [
         (column.name, partial(encoder.encode, index))
         for index, column in enumerate(described)
         if not is_flag(column)
     ]
+    found += [(described[index].name, partial(encoder.plain, index)) for index in encoder.encoding.plain]
     return found + [(rates.column, rates.encode) for rates in encoder.rates]
 
 
