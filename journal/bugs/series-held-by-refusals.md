@@ -6,5 +6,7 @@ Found by a model tester of the privacy rules. Script: `series_held_by_refusals`.
 - **Cause.** Every refusal cost 0.24 of a budget of 4, and a cohort of one singles its patient out.
 - **Fix.** With under 10 patients in the cohort, one more cannot reach the least threshold, so the refusal and its count of 0 tell nothing. It is now free.
 - **Not chosen.** The tester's idea, to charge once for each cohort, would still hold a series of narrower cohorts. Dividing the cost by a variant's `noise` would undercharge, since the thresholds' noise does not grow with it.
-- **Test.** `test_refusals_that_no_patient_could_have_changed_cost_nothing`
-- **Cost.** None. A site with exactly 10 such patients is still charged.
+- **It was incomplete.** A second tester's `series_held_by_coding_refusal` had the site refuse for a miscoded or missing column, and 4 of 20 were held again. Such a refusal is now charged as if the study had
+  no cohort, since so few patients decide nothing. It is not free: a derived column can still be aimed at one patient.
+- **Tests.** `test_refusals_that_no_patient_could_have_changed_cost_nothing`, `test_a_refusal_for_a_whole_column_is_not_charged_to_a_cohort_of_one`
+- **Cost.** None. A site is still charged if it has exactly 10 such patients, or cannot count them because the cohort's or the treatment's column is at fault.

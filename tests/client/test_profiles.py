@@ -53,8 +53,9 @@ def test_a_profile_outside_the_cohort_has_no_effect_however_that_is_written(tmp_
     assert [*map(bool, found)] == [True, False, True]
 
 
-def test_a_flag_that_is_tested_in_quotes_may_be_spelt_true_and_false(tmp_path):
-    bundle = bundle_of("dm", derived={"dm": "diabetes = '1'"})
+@pytest.mark.parametrize("test", ["= '1'", "IN ('1', '2')"])
+def test_a_flag_that_is_tested_in_quotes_may_be_spelt_true_and_false(tmp_path, test):
+    bundle = bundle_of("dm", derived={"dm": f"diabetes {test}"})
     spelt = predict(tmp_path, bundle, "diabetes", "True", "False")
     assert spelt == predict(tmp_path, bundle, "diabetes", 1, 0) and spelt[0] != spelt[1]
 
@@ -66,6 +67,10 @@ def test_a_flag_that_is_tested_in_quotes_may_be_spelt_true_and_false(tmp_path):
 def test_a_frame_with_a_doubled_or_mixed_column_is_refused_by_name(frame):
     with pytest.raises(profiles.PredictionError, match="age"):
         with_effects(bundle_of("age"), frame, None)
+
+
+def test_true_stays_a_word_where_the_sites_had_it_as_one(tmp_path):
+    assert all(predict(tmp_path, bundle_of("dx", ("true", "false", "unsure")), "dx", "True", "False"))
 
 
 def test_a_date_may_be_a_modifier_and_bound_the_cohort(tmp_path):

@@ -151,6 +151,16 @@ async def test_refusals_that_no_patient_could_have_changed_cost_nothing(site):
         assert (await site.script.ask(f"s{k}", rare)).refusal.cohort_rows == 0
 
 
+async def test_a_refusal_for_a_whole_column_is_not_charged_to_a_cohort_of_one(site):
+    site.start()
+    for k in range(30):
+        rare = question(cohort=f"n = 400 AND age < {200 + k}", outcome="gone")
+        site.script.post(study := f"s{k}", first_step(rare))
+        await until(lambda: operator.held_studies(site.home.path) or not site.script.tasks)
+        assert not operator.held_studies(site.home.path)
+        assert "'gone'" in (await site.script.answer(study)).refusal.reason
+
+
 async def test_with_a_site_secret_a_guess_at_the_table_cannot_be_tested_on_the_pin(site):
     site.start()
     plain = (await site.script.ask("s", PROFILE)).parts["pin"]

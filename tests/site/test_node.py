@@ -41,6 +41,14 @@ def slowly(request, real=r._study_of):
     return real(request)
 r._study_of = slowly
 """
+REGISTERS_SLOWLY = """
+import asyncio, fedeffect.site.release.link as link
+async def slowly(self, envelope, real=link.Link.send):
+    reply = await real(self, envelope)
+    await asyncio.sleep(envelope.kind == "registration")
+    return reply
+link.Link.send = slowly
+"""
 DIES_AT = """
 import os, fedeffect.site.node, fedeffect.site.release.release_log as log
 real = log.ReleaseLog.append
@@ -274,6 +282,14 @@ async def test_held_studies_are_listed_as_they_came_though_the_first_is_slow_to_
     site.script.post("second", PROFILE)
     await until(lambda: len(operator.held_studies(site.home.path)) == 2)
     assert [held.study for held in operator.held_studies(site.home.path)] == ["first", "second"]
+
+
+async def test_a_new_table_is_registered_once_though_a_task_and_a_poll_both_find_it(site):
+    site.start(REGISTERS_SLOWLY)
+    await site.script.ask("s", PROFILE)
+    site.replace_table({name: values[:-50] for name, values in patients().items()})
+    await site.script.ask("t", PROFILE)
+    assert len(site.script.sent("register")) == 2
 
 
 async def test_a_withdrawn_site_is_silent_and_keeps_no_rows_until_it_rejoins(site):

@@ -99,6 +99,14 @@ def test_a_withdrawal_spends_a_rejoining_that_the_network_never_saw(network, tmp
     eventually((home / "withdrawn").exists)
 
 
+def test_removing_a_running_site_says_that_it_will_rejoin(network):
+    eventually(lambda: {site["state"] for site in network.json("status")["sites"]} == {"online"})
+    assert (
+        "will then rejoin"
+        in fedeffect("network", "remove", "county", "--home", network.home / "operator").stderr
+    )
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the network does not know a site's policy")
 def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network, tmp_path):
     def status(seed):

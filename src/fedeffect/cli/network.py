@@ -159,8 +159,14 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
 def remove(site: str, home: Path) -> None:
     """Take a SITE that has gone out of new studies. It rejoins if it registers again."""
     with Client(home) as client:
+        is_running = any(each.site == site and each.state in ("online", "stuck") for each in client.sites())
         client.call(api.WITHDRAW, site=site)
-    note(f"New studies no longer include {site}.")
+    note(
+        f"Removed {site}, but its node seems to be running, and will then rejoin at once. "
+        "To keep it out, revoke it, and remove it again."
+        if is_running
+        else f"New studies no longer include {site}."
+    )
 
 
 def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, Replica]]) -> Network:

@@ -24,6 +24,7 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table, fold
 
 _POSITION = "\0position"
+_FLAG_WORDS = {"true": "1", "false": "0"}
 
 
 def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
@@ -31,11 +32,16 @@ def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
 
     Codes that were text in the study stay text, though a short file may hold only those that are numerals.
     """
-    source = MappedSource(Source(path=str(path)), _coded(ScoreRequest.read(bundle.request)))
+    request = ScoreRequest.read(bundle.request)
+    source = MappedSource(Source(path=str(path)), coded := _coded(request))
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column in sorted(source.problems.keys() & needed(bundle)):
         raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
-    return pa.concat_tables(parts, promote_options="default")
+    table = pa.concat_tables(parts, promote_options="default")
+    for name in coded.intersection(table.column_names) - _worded(request):
+        digits = pa.array([_FLAG_WORDS.get(cell, cell) for cell in table[name].to_pylist()], pa.string())
+        table = table.set_column(table.column_names.index(name), name, digits)
+    return table
 
 
 def needed(bundle: Bundle) -> set[str]:
@@ -48,9 +54,7 @@ def _coded(request: ScoreRequest) -> set[str]:
     quoted = {
         test.column
         for _, test in every_test(question)
-        if test.is_of_text
-        and not set(test.constants) <= {"0", "1"}  # a flag, which may be spelt true and false
-        and not re.match(LOOKS_LIKE, str(test.constants[0]))
+        if test.constants and test.is_of_text and not re.match(LOOKS_LIKE, str(test.constants[0]))
     }
     quoted -= {name for _, name in operands(question)} | {
         each.name for each in columns if isinstance(each, Number)
@@ -58,6 +62,13 @@ def _coded(request: ScoreRequest) -> set[str]:
     return quoted | {
         each.name for each in columns if isinstance(each, Category) and not are_spelt_numbers(each.levels)
     }
+
+
+def _worded(request: ScoreRequest) -> set[str]:
+    """The columns in which true and false are words. In any other, a site reads them as 1 and 0."""
+    tested = [(test.column, test.constants) for _, test in every_test(request.question)]
+    seen = [(each.name, each.levels) for each in request.encoding.columns if isinstance(each, Category)]
+    return {name for name, words in (*tested, *seen) if not _FLAG_WORDS.keys().isdisjoint(words)}
 
 
 def _whole(part: MappedColumns) -> pa.Table:

@@ -109,6 +109,7 @@ class SiteNode:
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
+        self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
@@ -185,6 +186,10 @@ class SiteNode:
         self._worker.stirred.set()
 
     async def _register(self) -> None:
+        async with self._registering:
+            await self._register_if_new()
+
+    async def _register_if_new(self) -> None:
         if self._offer is None or self._home.withdrawn_file.exists():
             return
         rejoin = self._home.last_rejoin()

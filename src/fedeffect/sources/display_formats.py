@@ -15,6 +15,7 @@ Family = Literal["date", "datetime", "clock"]
 _DAY_S = 86_400
 _ORIGIN = np.datetime64("1960-01-01", "us")
 _FARTHEST_S = 10_000 * 366 * _DAY_S
+_EXCEL_DAYS = -21_916, -21_915  # 30 and 31 December 1899, on which a spreadsheet's times of day fall
 _LONGEST_WAIT_S = 366 * _DAY_S  # beyond this, what is shown as a time of day is a datetime
 
 _ISO, _SEPARATOR = "(B|E|IS|ND)8601", "[BCDNPS]?"
@@ -72,6 +73,8 @@ def _moments(seconds: NDArray[np.float64], family: Family) -> Any:
     filled = seconds[~blank]
     if (np.abs(filled) > _FARTHEST_S).any():
         return set_aside("has the format of a date, but numbers too large to be one", len(seconds))
+    if family == "clock" and np.isin(filled // _DAY_S, _EXCEL_DAYS).all():
+        seconds, filled = seconds % _DAY_S, filled % _DAY_S
     if family == "date":
         seconds = np.floor(seconds / _DAY_S) * _DAY_S
     whole, fraction = np.divmod(np.nan_to_num(seconds), 1)

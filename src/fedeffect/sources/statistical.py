@@ -1,5 +1,6 @@
 """Reads SAS and Stata files, some rows at a time."""
 
+import codecs
 import io
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -31,7 +32,9 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     pyreadstat, suffix = optional("pyreadstat", "sas"), path.suffix.lower()
     if tuple(map(int, version("pyreadstat").split(".")[:3])) < _OLDEST_PYREADSTAT:
         raise TableError("This pyreadstat would read deleted rows. Upgrade it: pip install -U '.[sas]'.")
-    encoding = None if source.encoding == "utf-8" else source.encoding
+    encoding = None if source.encoding == "utf-8" else codecs.lookup(source.encoding).name
+    if suffix == ".xpt":  # it names none. Spelt so, text goes through iconv, which drops a letter cut in two
+        encoding = encoding or "utf8"
     reader, dated = getattr(pyreadstat, _READERS[suffix]), from_stata if suffix == ".dta" else from_sas
     read = partial(reader, output_format="dict", encoding=encoding, disable_datetime_conversion=True)
     try:

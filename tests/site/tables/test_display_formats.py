@@ -7,6 +7,8 @@ import pandas as pd
 import pyreadstat
 import pytest
 
+from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.sources.source import Source
 from tests.site.tables.test_dates import from_parquet
 from tests.site.tables.test_snapshots import snapshot_of
 
@@ -29,6 +31,7 @@ CASES = [
     ("%tc %tcnn/dd/ccYY_hh:MM %-tcCCYY-NN-DD %tcHH:MM", SECONDS * 1000, MOMENT),
     ("%tC", (SECONDS + 27) * 1000, MOMENT),
     ("%tcHH:MM %tchh:MM_am", 8.5 * 3_600_000, MOMENT.time()),
+    ("%tchh:MM:SS", 8.5 * 3_600_000 - 21_916 * 86_400_000, MOMENT.time()),  # on Excel's day 0
     ("%td %tdDD/NN/CCYY %dD_m_Y", DAYS, MOMENT.date()),
     ("%tm %tmMon_CCYY %tq %th %tw", 774, 774),
     ("DATE9. %td", (dt.date.max - dt.date(1960, 1, 1)).days, dt.date.max),
@@ -56,3 +59,12 @@ def test_a_value_means_what_its_format_shows(tmp_path, shown_as, value, meant):
 def test_what_is_neither_a_date_nor_a_time_of_day_spoils_only_its_column(tmp_path, shown_as, value, cause):
     table = saved(tmp_path, shown_as, 60, value)
     assert list(table.problems) == ["when"] and cause in table.problems["when"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+def test_a_transport_file_may_cut_its_text_inside_a_letter(tmp_path, encoding):
+    frame, path = pd.DataFrame({"n": [1.0, 2.0], "note": ["abcd", "ok"]}), tmp_path / "t.xpt"
+    pyreadstat.write_xport(frame, path, file_format_version=5, column_labels={"n": "x" * 39 + "µ"})
+    path.write_bytes(path.read_bytes().replace(b"abcd", "abcµ".encode()[:4]))
+    table = Snapshots(tmp_path / "data", Source(path=str(path), encoding=encoding)).current()
+    assert table.read("n", 0, 2).sum() == 3

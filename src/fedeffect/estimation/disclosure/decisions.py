@@ -47,6 +47,11 @@ def are_enough(patients: ArrayLike, limits: Limits, *about: object, least: float
     return counts >= max(least, limits.min_cell) + raised
 
 
+def is_out_of_reach(patients: int, limits: Limits) -> bool:
+    """Whether one more patient would still be too few for any threshold."""
+    return patients + 1 < limits.min_cell
+
+
 def margins(count: int, limits: Limits, *about: object) -> NDArray[np.int64]:
     """The patients by which each of `count` thresholds is raised."""
     return drawn_margins(Noise(limits, b"decision", canonical_json(about)), count, limits)

@@ -73,8 +73,8 @@ class ProposedRefusal:
     question: Question | None = None
     cohort_rows: int | None = None
     extract: api.Extract | None = None
-    decided: tuple[str, Limits] | None = None
-    """If the patients decided it: a name for the question on this table, and the limits that applied."""
+    decided: tuple[str, Limits, Question] | None = None
+    """If the patients decided it: a name for the question on this table, the limits, and what to charge."""
 
 
 @dataclass(frozen=True)
@@ -113,8 +113,9 @@ class Gate:
         """If this raises, as on a full disk, there is nothing to send."""
         if isinstance(outgoing, ProposedSummary):
             outgoing = dataclasses.replace(self._protected(outgoing, policy), extract=outgoing.extract)
-        if isinstance(outgoing, ProposedRefusal) and outgoing.decided and outgoing.question:
-            self._budget.charge_refusal(outgoing.decided[0], outgoing.task.owner, outgoing.question, policy)
+        if isinstance(outgoing, ProposedRefusal) and outgoing.decided:
+            key, _, charged = outgoing.decided
+            self._budget.charge_refusal(key, outgoing.task.owner, charged, policy)
         envelope = self._pack(outgoing, policy)
         if envelope.kind in ("summary", "refusal", "registration"):
             envelope = dataclasses.replace(envelope, policy=policy)

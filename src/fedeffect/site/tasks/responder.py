@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from fedeffect import checkpoints
 from fedeffect.checked import Damaged
+from fedeffect.estimation.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.messages.request import essence, header_of, question_of
 from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.size import most_cohort_rows
+from fedeffect.estimation.site.cohort.size import count_cohort_rows
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.faults import is_inherent
@@ -280,15 +281,21 @@ class Responder:
         header, study = header_of(request), _study_of(request)
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), limits]))
-        if self._budget.refusal_would_overspend(
-            key, task.owner, study, snapshot, policy, workspace.checkpoint, aside
-        ):
-            self._await_approval(task, study)
+        charged = study
         if rows is None and task.step in ("profile", "score"):
             with suppress(NotEstimable, StudyError), aside():
                 table = Permitted(snapshot, selection_of(header.question))
-                rows = most_cohort_rows(header, table, limits, workspace)
-        return ProposedRefusal(task, pin, "not_estimable", reason, study, rows, decided=(key, limits))
+                found = count_cohort_rows(header, table, limits, workspace)
+                rows = max(found, always_enough(limits))  # the same for none and for a few
+                if is_out_of_reach(found, limits):  # so the cohort's patients did not decide it
+                    charged = replace(study, cohort=None)
+        if self._budget.refusal_would_overspend(
+            key, task.owner, charged, snapshot, policy, workspace.checkpoint, aside
+        ):
+            self._await_approval(task, study)
+        return ProposedRefusal(
+            task, pin, "not_estimable", reason, study, rows, decided=(key, limits, charged)
+        )
 
     def _answer(
         self,

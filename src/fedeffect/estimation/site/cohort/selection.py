@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fedeffect.estimation.disclosure.decisions import are_enough, is_enough
+from fedeffect.estimation.disclosure.decisions import are_enough, is_enough, is_out_of_reach
 from fedeffect.estimation.disclosure.small_cells import is_small, rounded
 from fedeffect.estimation.messages.cohort.criteria import MOST_CRITERIA
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME
@@ -88,7 +88,7 @@ class Census(Struct, frozen=True):
         """
         few = f"It needs {limits.min_cell}, and at random a few more."
         if not is_enough(self.eligible_patients, limits, "eligible", self.about):
-            is_foregone = self.eligible_patients + 1 < limits.min_cell
+            is_foregone = is_out_of_reach(self.eligible_patients, limits)
             raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
         if not are_enough(self.patients, limits, "arms", self.about).all():
             reason = (

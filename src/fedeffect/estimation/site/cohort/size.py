@@ -3,7 +3,6 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.decisions import always_enough
 from fedeffect.estimation.messages.cohort.fillers import Varied
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import Header
@@ -16,8 +15,8 @@ from fedeffect.study.roles import selection_of, uses
 from fedeffect.study.table import Table, spans
 
 
-def most_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Workspace) -> int:
-    """An upper bound, whatever is wrong with other columns. It is the same for none and for a few.
+def count_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Workspace) -> int:
+    """An exact upper bound, whatever is wrong with other columns. It must not leave the site as it is.
 
     Raises as vetting does if a column that selects the cohort is at fault, since the count is then false.
     """
@@ -32,4 +31,4 @@ def most_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Wo
     for span in spans(table):
         workspace.checkpoint()
         rows += int(np.count_nonzero(select(question, table, *span).kept))
-    return max(rows, always_enough(limits))
+    return rows

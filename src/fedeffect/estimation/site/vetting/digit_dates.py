@@ -16,15 +16,16 @@ from fedeffect.study.roles import formulas
 _YEARS = 1880, 2100
 _LEAST_SHARE = 0.9  # of the values, but for codes for never, such as 0 or 99991231; a judgement
 _A_YEAR = 10_000.0
-_CHOOSING = ("least", "greatest", "coalesce")
+_CHOOSING = ("least", "greatest", "coalesce", "floor", "abs")
 
 
 def check(question: Question, sample: PatientSample, limits: Limits) -> None:
     for column in sorted(_summed(question)):
         if sample.table.kinds.get(column) == "number":
             values = np.asarray(sample.read(column))
-            dated = int(np.count_nonzero(_are_dates(values)))
-            least = _LEAST_SHARE * np.count_nonzero((values > 0) & (values < _YEARS[1] * _A_YEAR))
+            days = _as_eight_digits(values)
+            dated = int(np.count_nonzero(_are_dates(days)))
+            least = _LEAST_SHARE * np.count_nonzero((days > 0) & (days < _YEARS[1] * _A_YEAR))
             if is_enough(dated, limits, "digit dates", column, least=least):
                 raise NotEstimable(
                     f"Column {column!r} seems to hold dates as numbers, as YYYYMMDD, whose differences "
@@ -59,6 +60,12 @@ def _summed(question: Question) -> set[str]:
         for term in terms
         if isinstance(term, ColumnReference)
     }
+
+
+def _as_eight_digits(values: Floats) -> Floats:
+    """Without any time of day, and with a century for those of six digits."""
+    sizes = [values >= 1e13, values >= 1e11, (values >= 1e5) & (values < 1e6)]
+    return np.select(sizes, [values // 1e6, values // 1e4, values + 2e7], values)
 
 
 def _are_dates(values: Floats) -> Mask:
