@@ -4,7 +4,7 @@ The multiples were fitted to simulated networks: journal/bugs/small-study-ward-r
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from fedeffect.estimation.messages.score.bias_evidence import (
     SAMPLE_ROWS,
     SIZES,
     USUAL_REACH,
+    outweighed_below,
 )
 from fedeffect.estimation.messages.score.moments import pooled
 from fedeffect.exact.linalg import dot, matvec
@@ -32,6 +33,8 @@ taken from that score in quadrature. The third is taken where nothing else sugge
 _UNSEEN, _MOST_UNSEEN = 14.0, 5.0
 """The chi-square of the confounding that a search may miss, for each unit of the covariates' log number; and
 the most standard errors allowed for it."""
+_TUNED_ROWS = 450
+"""At each site, in the networks that set _MISFIT_DOUBT. A bias shows in the test as the root of this size."""
 
 
 def bias_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
@@ -39,18 +42,37 @@ def bias_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
     header, rows = DesignHeader.of(request.message), np.array([site.rows for site in sites])
     signs, error = np.array([s.bias for s in sites]).T, pooled([s.everyone for s in sites]).standard_error
     learned, fixed, least, _ = matvec(signs[:SIZES], rows / total(rows)).tolist()
-    confounded = float(dot(signs[:SIZES].any(axis=0), rows / total(rows)))
     reach = max(header.reach, LEAST_REACH)
     doubts = [
         _LEARNED * learned * math.sqrt(math.sqrt(max(USUAL_REACH / reach, 1.0))),
         (_FIXED_ALONE if header.plan.learned and not header.reach else _FIXED) * fixed,
         least,
-        error * unfound(rows, signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL),
-        error * confounded * _unseen(header, reach, float(total(rows))),
+        error * max(_missed(header, rows, signs)),
     ]
     if signs[SIZES - 1].any():
         doubts.append(_MEASURED * probed(sites, rows, signs[SIZES - 1])[0])
     return math.sqrt(dot(doubts, doubts))
+
+
+def _missed(header: DesignHeader, rows: Floats, signs: Floats) -> Iterator[float]:
+    """In the network's standard errors, the bias that the search may have missed: at all sites, and then at
+    ever smaller ones alone.
+
+    Small sites may share confounding that large ones lack, so they are judged as a study of their own. With a
+    share p of the rows, one of their standard errors moves the estimate by the root of p of the network's.
+    """
+    whole, reach = float(total(rows)), header.reach
+    while rows.any():
+        held, tested = float(total(rows)), float(dot(rows, signs[SIZES] != 0))
+        confounded = float(dot(signs[:SIZES].any(axis=0), rows / held))
+        shown = unfound(rows, signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL)
+        if held < whole:
+            shown *= math.sqrt(max(_TUNED_ROWS * held / dot(rows, rows), 1.0))
+        faint = confounded * _unseen(header, max(reach, LEAST_REACH), held)
+        yield math.sqrt((tested * shown * shown + held * faint * faint) / whole)
+        is_small = rows < outweighed_below(rows.max())
+        rows, signs = rows[is_small], signs[:, is_small]
+        reach = math.isqrt(int(total(rows) * rows.max(initial=0))) if rows.any() else 0
 
 
 def _unseen(header: DesignHeader, reach: int, rows: float) -> float:

@@ -13,10 +13,16 @@ confounders, and a smaller one more. It is one of the constants fitted in journa
 SMALL_REACH = 20_000
 """After a search of fewer effective rows, sites pool their evidence for terms, and test their residuals. A
 larger one finds what those could."""
+_OUTWEIGHED = 8  # sites with so many times fewer rows than others have next to no say in a search or a test
 
 SAMPLE_ROWS = 8192  # the most rows on which a site gauges the bias: a judgement, which trades noise for time
 LEAST_REACH = 1000
 """A floor on the search's effective rows, by judgement, since the rules divide by them."""
+
+
+def outweighed_below(rows: float) -> float:
+    """The size under which a site's own confounding is lost beside so many rows of others."""
+    return min(rows / _OUTWEIGHED, SMALL_REACH)
 
 
 class BiasEvidence(NamedTuple):

@@ -6,8 +6,8 @@ variance, then it removed a bias of a b. A strong term says nothing of others. A
 sample of many like it, most of which the search missed, so it counts several times over. So does one late in
 a long map, since it shows that more terms would still have helped.
 
-A small study also tests its residuals (`misfit`). Where a neural network was trained, a large site measures
-part of the bias directly (`probe`). None of these gives a bound.
+A small site or study also tests its residuals (`misfit`). Where a neural network was trained, a large site
+measures part of the bias directly (`probe`). None of these gives a bound.
 """
 
 import math
@@ -60,7 +60,8 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     design, rows = predictor.design, cohort.read(0, SAMPLE_ROWS)
     means = predictor.predict(rows).means
     index, linearised = selection(means), linearise(predictor.models, means, rows)
-    confounded, is_tested = _confounded(design, rows, means, cohort.rows), design.reach < SMALL_REACH
+    confounded = _confounded(design, rows, means, cohort.rows)
+    is_tested = min(design.reach, cohort.rows) < SMALL_REACH
     if not confounded and not is_tested:
         return BiasEvidence()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]

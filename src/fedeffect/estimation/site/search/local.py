@@ -11,8 +11,10 @@ from functools import partial
 
 import numpy as np
 
+from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.fixed_terms import ladder_terms
-from fedeffect.estimation.messages.nuisance.plan import fit_rows, search_rows
+from fedeffect.estimation.messages.nuisance.linear import Linear
+from fedeffect.estimation.messages.nuisance.plan import LEAST_SEARCH_ROWS, fit_rows, search_rows
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.estimation.messages.nuisance.terms import (
     LONGEST_RULE,
@@ -21,7 +23,8 @@ from fedeffect.estimation.messages.nuisance.terms import (
     Term,
     column,
 )
-from fedeffect.estimation.site.nuisance.fit_sample import BLOCK_ROWS, FitSample
+from fedeffect.estimation.messages.score.bias_evidence import outweighed_below
+from fedeffect.estimation.site.nuisance.fit_sample import BLOCK_ROWS, FitSample, with_arm
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows, Recoded
 from fedeffect.estimation.site.search.choose import renew
@@ -34,8 +37,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 
-LEAST_ROWS = 20_000  # a judgement: a smaller site would find little, at the same cost
-_LEAST_UNPLANNED = 1000  # the same, where no other search has covered the site
+LEAST_ROWS = LEAST_SEARCH_ROWS  # as for the map
 
 _TRIAL_ROWS = 131_072  # 40,000 were too few to find a site's own rules: journal/term-search.md
 _LEAST_SEEN = 8.5  # in the screen; sites with terms to find showed over 10: journal/fast-fits.md
@@ -53,27 +55,41 @@ def _extended(predictors: Callable[[ModelRows], Floats], centres: Floats, rows: 
     return np.vstack([rows.codes, codes.astype(np.int16)])
 
 
+def _shared(design: Design) -> Callable[[ModelRows], Floats]:
+    """The guiding models' pooled predictors, midway between the arms, less the terms that are guesses."""
+    guesses = {term for term, worth in zip(design.learned, design.worth, strict=True) if not worth}
+    common = [design.columns.arm not in term and term not in guesses for term in design.terms]
+    linear = Linear(design.spread(design.candidates[0, 0])[list(design.plan.problem.guides)] * common)
+    fmap = design.columns.compile(design.terms)
+    return lambda rows: linear.of_codes(fmap, with_arm(rows, np.arange(len(rows.lots)), True))
+
+
 def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) -> tuple[Term, ...]:
     """Empty at a small site, and at a network's only site, on whose rows the map was made.
 
-    A site that `is_unplanned` had no part in the map, so it searches in full, as it might have for that.
+    A site that `is_unplanned`, or that larger ones outweigh, had no say in the map. So it searches in full,
+    as it might have for that. It starts from the pooled models' sure terms, since guesses and its correction
+    can follow a rule just well enough to hide it.
     """
-    design, predictors = predictor.design, predictor.guiding
+    design = predictor.design
+    predictors: Callable[[ModelRows], Floats] = predictor.guiding
     plan, problem = design.plan, design.plan.problem
-    least_rows = _LEAST_UNPLANNED if is_unplanned else LEAST_ROWS
-    if cohort.rows < least_rows or not plan.learned:
+    if cohort.rows < LEAST_ROWS or not plan.learned:
         return ()
-    if not is_unplanned and (
+    had_say = not is_unplanned and cohort.rows >= outweighed_below(design.reach)
+    if had_say and (
         plan.rows <= min(cohort.rows, fit_rows(problem))
         or screen_residuals(predictor, cohort, min(cohort.rows, _TRIAL_ROWS)) < _LEAST_SEEN
     ):
         return ()
+    if not had_say and len(design.candidates):
+        predictors = _shared(design)
     guides = problem.guides
     leading = predictors(cohort.read(0, BLOCK_ROWS))
     extended = Recoded(cohort, partial(_extended, predictors, total(leading) / leading.shape[1]))
     sample = FitSample(extended, guides, min(cohort.rows, search_rows(problem)))
     trial = sample.first(_TRIAL_ROWS)
-    if trial.known.min() < least_rows // 4:
+    if trial.known.min() < LEAST_ROWS // 4:
         return ()
     columns = DesignColumns([*problem.covariates, *[Covariate()] * len(guides)])
     added = range(columns.numbers - len(guides), columns.numbers)
@@ -84,7 +100,7 @@ def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) 
         return ()
     scope = Scope.of(start, relevant, int(trial.known.max()), LONGEST_RULE)
     found = renew(*scope.offers(start, [], mixed=False), _ROOM.terms)
-    if not found.worth or (not is_unplanned and abs(_removed(start, found.state)) < _LEAST_REMOVED):
+    if not found.worth or (had_say and abs(_removed(start, found.state)) < _LEAST_REMOVED):
         return ()
     found = stages(found.state, sample, scope, _ROOM, Stream(problem.seed), guesses=0)
     original = {column(index): column(index - len(added)) for index in scope.flags}

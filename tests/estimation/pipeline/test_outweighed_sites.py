@@ -1,0 +1,46 @@
+"""Confounding that only the small sites have, beside large ones that shape the map."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.wards import BINARY, run
+
+EFFECT, LARGE = -0.1, (34_000, 6000, 6000)
+
+
+def studied(seed, small, strength=1.0):
+    """The bias and the interval's half width, in standard errors of the score with the true models."""
+    random, sites, scores = np.random.default_rng(seed), {}, []
+    for at, rows in enumerate(LARGE + small):
+        age, u, v = random.normal(size=(3, rows)).round(2)
+        sick = strength * (at >= len(LARGE)) * (u > 0.3) * (v > 0)
+        treated = 1.0 * (random.random(rows) < (chance := expit(0.3 * age - 0.7 + 2 * sick)))
+        died = 1.0 * (random.random(rows) < (risk := 0.15 + 0.2 * expit(age) + 0.4 * sick + EFFECT * treated))
+        sites[f"site_{at}"] = {"age": age, "u": u, "v": v, "treated": treated, "died": died}
+        scores += [EFFECT + (died - risk) / (chance - 1 + treated)]
+    oracle = np.concatenate(scores)
+    effect = run(sites, **BINARY, covariates=["age", "u", "v"], features=None).estimate.effect
+    error = oracle.std() / np.sqrt(len(oracle))
+    return (effect.estimate - oracle.mean()) / error, (effect.high - effect.low) / 2 / error
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_rule_of_the_small_sites_is_adjusted_for(seed):
+    bias, reach = studied(seed, (1500,) * 12)
+    assert abs(bias) < 1.5 and reach < 3.5
+
+
+def test_the_interval_allows_for_a_rule_at_sites_too_small_to_find_it():
+    bias, reach = studied(0, (200,) * 60)
+    assert reach > abs(bias) + 1
+
+
+def test_small_sites_with_no_rule_of_their_own_cost_little_width():
+    bias, reach = studied(0, (1500,) * 6, strength=0)
+    assert abs(bias) < 1 and reach < 2.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="outweighed sites search alone, and not as one")
+def test_a_rule_at_tiny_sites_beside_large_ones_leaves_the_estimate_centred():
+    assert abs(studied(0, (200,) * 60)[0]) < 2
