@@ -12,7 +12,7 @@ USUAL_REACH = 30_000
 confounders, and a smaller one more. It is one of the constants fitted in journal/sharp-intervals.md."""
 SMALL_REACH = 20_000
 """After a search of fewer effective rows, sites pool their evidence for terms, and test their residuals. A
-larger one finds what those could."""
+larger one finds what those could. A site with fewer rows tests its residuals in any study."""
 _OUTWEIGHED = 8  # sites with so many times fewer rows than others have next to no say in a search or a test
 
 SAMPLE_ROWS = 8192  # the most rows on which a site gauges the bias: a judgement, which trades noise for time
