@@ -67,7 +67,7 @@ def _missed(header: DesignHeader, rows: Floats, signs: Floats) -> Iterator[float
         confounded = float(dot(signs[:SIZES].any(axis=0), rows / held))
         shown = unfound(rows, signs[SIZES:], CHANCE if confounded > 0.5 else _CHANCE_IN_TRIAL)
         if held < whole:
-            shown *= math.sqrt(max(_TUNED_ROWS * held / dot(rows, rows), 1.0))
+            shown *= math.sqrt(max(_TUNED_ROWS * held / float(dot(rows, rows)), 1.0))
         faint = confounded * _unseen(header, max(reach, LEAST_REACH), held)
         yield math.sqrt((tested * shown * shown + held * faint * faint) / whole)
         is_small = rows < outweighed_below(rows.max())
