@@ -24,6 +24,8 @@ The script's world, on 12 draws that were not used in making the fix. Bias and w
 | 60 of 200 | 3.3 | 3.3 | 0 | 12 | 1.10 | 2.89 |
 | 12 of 1,500, with no rule | 0.0 | 0.0 | 12 | 12 | 1.06 | 1.11 |
 
+With 997 sites of 100 rows beside the three large ones, the bias was 12 to 16 SE. All 5 draws were covered, at 7 to 14 times the oracle's width.
+
 **What failed,** at 12 sites of 1,500 rows.
 
 - Letting small sites use the large ones' screen left 2.9 SE. The screen gave 1.4 to 3.3, against a threshold of 8.5.
