@@ -98,3 +98,12 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
         sites, {"late": [late]}, covariates=["a", "b"], outcome="died", outcome_type="binary"
     ).estimate
     assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
+
+
+@pytest.mark.parametrize(("sway", "status"), [(-0.25, "included"), (-0.8, "not_estimable")])
+def test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped(sway, status):
+    late, random = site(8000, 9), np.random.default_rng(3)
+    late["treated"] = 1.0 * (random.random(8000) < expit(sway * late["a"]))
+    late["days"] = late["a"] + EFFECT * late["treated"] + random.normal(0, 1, 8000)
+    found = run(early(2) | {"late": late}, {"late": ["late"]}, **COVARIATES).estimate
+    assert entry(found, "late").status == status

@@ -110,7 +110,11 @@ def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limit
     if not any(isinstance(each, Prescribing) for each in header.conventions):
         return None
     arms = _centred(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
-    if TREATMENT in header.sure and _runs_against(*arms, strictness):
+    if (
+        TREATMENT in header.sure
+        and _runs_against(*arms, strictness)
+        and not (header.by_two and _is_slight(*arms))
+    ):
         return _refusal(header, TREATMENT)
     is_logistic = design.models[OUTCOME].link == "logistic"
     # Where the covariates sway neither the treatment nor the outcome, the patients may be of another kind.
@@ -131,6 +135,12 @@ def _centred(expected: Floats, found: Floats, *groups: Mask) -> tuple[Floats, Fl
     parts = [np.array([expected[group], found[group]]) for group in groups]
     x, y = np.hstack([part - total(part)[:, None] / max(part.shape[1], 1) for part in parts])
     return x, y
+
+
+def _is_slight(x: Floats, y: Floats) -> bool:
+    """Whether the arms run against the model far less than swapped ones would. Two sites' policies are no
+    norm, so a third may differ by this much."""
+    return bool(-total(x * y) < _LEAST_SLOPE * total(y * y) / len(y) * total(x * x))
 
 
 def _is_unrelated(x: Floats, y: Floats, is_logistic: bool, strictness: float) -> bool:
