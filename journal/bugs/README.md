@@ -193,70 +193,118 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | Entry | Bug |
 |---|---|
 | [accepted-answer-is-replaced](accepted-answer-is-replaced.md) | An accepted answer could be replaced after a power cut |
+| [approval-misses-late-flag](approval-misses-late-flag.md) | An approval could cover passing a budget that the hospital was not shown |
 | [approve-covers-unseen-question](approve-covers-unseen-question.md) | An approval covered a question that was never shown |
 | [away-site-turns-off-reversal-check](away-site-turns-off-reversal-check.md) | A site's absence turned off the check for a reversed outcome |
 | [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
+| [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
+| [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
+| [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
 | [dates-as-digits](dates-as-digits.md) | Dates held as 20240131 were subtracted as numbers |
 | [decimal-codes-pass-as-measurement](decimal-codes-pass-as-measurement.md) | Codes such as 428.1 were fitted as a measurement |
 | [decisions-turn-on-one-patient](decisions-turn-on-one-patient.md) | Decisions that left a site were exact tests of one patient |
+| [declined-then-scored-as-planned](declined-then-scored-as-planned.md) | A site that declined or missed a planning round was scored as if it had been planned for |
 | [difference-in-days-or-hours](difference-in-days-or-hours.md) | One formula gave hours at two sites and days at a third |
+| [digit-dates-in-least](digit-dates-in-least.md) | Dates held as 20240131 passed inside LEAST, and their refusal gave no cause |
+| [digit-timestamps-pass](digit-timestamps-pass.md) | Timestamps held as 20240131083000 were subtracted as numbers |
+| [disks-from-before-a-restore](disks-from-before-a-restore.md) | Disks that went back to before the last restore or upgrade told nobody |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
+| [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
+| [false-loss-sticks](false-loss-sticks.md) | An old home that had caught up went on saying that records were lost |
+| [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
+| [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
 | [heterogeneity-blind-to-stage](heterogeneity-blind-to-stage.md) | A modifier with a few numbers could only act in a line |
 | [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
+| [horizon-overflows](horizon-overflows.md) | An absurd horizon failed only after the sites had worked |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
+| [late-flag-of-zeros](late-flag-of-zeros.md) | A late site's new extract could have a flag of zeros |
 | [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
 | [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
 | [late-pair-gets-two-versions](late-pair-gets-two-versions.md) | Late answers 2 s apart made two versions |
 | [late-site-refused-for-being-late](late-site-refused-for-being-late.md) | A sound site was refused for having been away |
+| [late-site-refuses-a-derived-count](late-site-refuses-a-derived-count.md) | A late site was refused for a derived covariate that was constant at the others |
 | [late-sites-borrow-wrong-bridge](late-sites-borrow-wrong-bridge.md) | Late sites borrowed the bridges of sites unlike them |
 | [late-sites-lose-the-vote-on-units](late-sites-lose-the-vote-on-units.md) | The one site that answered set the network's units |
+| [late-third-site-leans-the-other-way](late-third-site-leans-the-other-way.md) | A sound site was refused for swapped arms, but only when it was late |
 | [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
+| [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
+| [level-that-every-site-hides](level-that-every-site-hides.md) | A level that every site withholds counted in the reference level, with no allowance |
+| [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
 | [lost-database-loses-pinned-table](lost-database-loses-pinned-table.md) | A site that lost its database deleted a table that a study needed |
 | [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
+| [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
+| [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
+| [modifier-on-another-scale](modifier-on-another-scale.md) | A sound site with far higher values of a modifier shifted its curve |
 | [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
+| [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
+| [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
+| [nobody-has-the-flag](nobody-has-the-flag.md) | Sites at which truly nobody has a flag were set aside by chance |
+| [nodes-exit-when-short-of-threads](nodes-exit-when-short-of-threads.md) | A site or a coordinator exited when its machine was short of threads or files |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
+| [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
+| [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
+| [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
+| [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
 | [predict-for-excluded-children](predict-for-excluded-children.md) | `predict` gave an effect for children whom the cohort left out |
 | [predict-refuses-own-levels](predict-refuses-own-levels.md) | `predict` refused the study's own levels, and columns that it does not use |
 | [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
+| [predict-true-false](predict-true-false.md) | `predict` read True as not '1' |
+| [product-of-two-flags](product-of-two-flags.md) | An effect that needs two flags at once was off the basis |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
+| [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
+| [removal-during-a-write](removal-during-a-write.md) | A site that was removed while a version was being written was still in it |
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
+| [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
+| [replaced-at-same-address](replaced-at-same-address.md) | A member who was away refused new coordinators at the old addresses |
+| [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
+| [revoked-pending-key-loops](revoked-pending-key-loops.md) | A member who was revoked before accepting a grant could not enrol again |
 | [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
+| [series-held-by-refusals](series-held-by-refusals.md) | An honest series on a rare disease was held by a site that only refused |
 | [settings-path-counts-site-twice](settings-path-counts-site-twice.md) | A table that a settings file named became two sites |
 | [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
+| [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
+| [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
+| [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
+| [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
+| [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
 | [text-digits-skip-checks](text-digits-skip-checks.md) | Numerals held as text skipped the checks on numbers |
 | [text-flag-or-blank-counts-as-empty](text-flag-or-blank-counts-as-empty.md) | A site whose flag was Y or blank counted as having no patients |
 | [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
+| [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
 | [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
+| [upgrade-charges-twice](upgrade-charges-twice.md) | An upgrade charged recent studies to the budget a second time |
 | [upgrade-dates-old-rows-as-new](upgrade-dates-old-rows-as-new.md) | A study that an upgrade restarted gave old rows a new date |
 | [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
+| [write-crosses-histories](write-crosses-histories.md) | A write that was begun on a wrong history could reach the right one |
+| [xpt-cut-label](xpt-cut-label.md) | A label that was cut inside a letter stopped a site |
