@@ -1,6 +1,5 @@
 """Reads SAS and Stata files, some rows at a time."""
 
-import codecs
 import io
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -32,7 +31,7 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     pyreadstat, suffix = optional("pyreadstat", "sas"), path.suffix.lower()
     if tuple(map(int, version("pyreadstat").split(".")[:3])) < _OLDEST_PYREADSTAT:
         raise TableError("This pyreadstat would read deleted rows. Upgrade it: pip install -U '.[sas]'.")
-    encoding = None if source.encoding == "utf-8" else codecs.lookup(source.encoding).name
+    encoding = None if source.encoding == "utf-8" else source.encoding
     if suffix == ".xpt":  # it names none. Spelt so, text goes through iconv, which drops a letter cut in two
         encoding = encoding or "utf8"
     reader, dated = getattr(pyreadstat, _READERS[suffix]), from_stata if suffix == ".dta" else from_sas
@@ -51,6 +50,7 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
         raise TableError(f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252".') from None
     except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
         remedy = ' Set `encoding`, such as "cp1252".' * ("encoding" in str(error))
+        remedy += ' Spell `encoding` as `iconv -l` does, such as "latin1".' * ("character set" in str(error))
         raise TableError(f"Cannot read {path}: {error}.{remedy}") from None
 
 

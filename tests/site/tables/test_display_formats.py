@@ -8,7 +8,7 @@ import pyreadstat
 import pytest
 
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source
+from fedeffect.sources.source import Source, TableError
 from tests.site.tables.test_dates import from_parquet
 from tests.site.tables.test_snapshots import snapshot_of
 
@@ -61,10 +61,16 @@ def test_what_is_neither_a_date_nor_a_time_of_day_spoils_only_its_column(tmp_pat
     assert list(table.problems) == ["when"] and cause in table.problems["when"]
 
 
-@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+@pytest.mark.parametrize("encoding", ["utf-8", "latin1", "macintosh"])
 def test_a_transport_file_may_cut_its_text_inside_a_letter(tmp_path, encoding):
     frame, path = pd.DataFrame({"n": [1.0, 2.0], "note": ["abcd", "ok"]}), tmp_path / "t.xpt"
     pyreadstat.write_xport(frame, path, file_format_version=5, column_labels={"n": "x" * 39 + "µ"})
     path.write_bytes(path.read_bytes().replace(b"abcd", "abcµ".encode()[:4]))
     table = Snapshots(tmp_path / "data", Source(path=str(path), encoding=encoding)).current()
     assert table.read("n", 0, 2).sum() == 3
+
+
+def test_an_encoding_that_iconv_spells_otherwise_is_refused_with_the_remedy(tmp_path):
+    pyreadstat.write_xport(pd.DataFrame({"n": [1.0]}), path := tmp_path / "t.xpt")
+    with pytest.raises(TableError, match="latin1"):
+        Snapshots(tmp_path / "data", Source(path=str(path), encoding="latin-1")).current()
