@@ -35,7 +35,8 @@ CREATE TABLE IF NOT EXISTS spending (
 CREATE TABLE IF NOT EXISTS over_budget (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS shown (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS accounted (study TEXT PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS accounted_until AS SELECT coalesce(max(at), 0) AS at FROM spending;
+CREATE TABLE IF NOT EXISTS accounted_until AS
+    SELECT CASE WHEN EXISTS (SELECT 1 FROM bodies) THEN NULL ELSE 0 END AS at;
 CREATE TABLE IF NOT EXISTS log_head (one INTEGER PRIMARY KEY, log_bytes INTEGER, log_line TEXT)"""
 """Tables that a file made by an earlier release may lack. Such a file has others, which nothing reads."""
 

@@ -73,7 +73,7 @@ def _moments(seconds: NDArray[np.float64], family: Family) -> Any:
     filled = seconds[~blank]
     if (np.abs(filled) > _FARTHEST_S).any():
         return set_aside("has the format of a date, but numbers too large to be one", len(seconds))
-    if family == "clock" and np.isin(filled // _DAY_S, _EXCEL_DAYS).all():
+    if family == "clock" and any((filled // _DAY_S == day).all() for day in _EXCEL_DAYS):
         seconds, filled = seconds % _DAY_S, filled % _DAY_S
     if family == "date":
         seconds = np.floor(seconds / _DAY_S) * _DAY_S

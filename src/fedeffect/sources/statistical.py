@@ -32,8 +32,6 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     if tuple(map(int, version("pyreadstat").split(".")[:3])) < _OLDEST_PYREADSTAT:
         raise TableError("This pyreadstat would read deleted rows. Upgrade it: pip install -U '.[sas]'.")
     encoding = None if source.encoding == "utf-8" else source.encoding
-    if suffix == ".xpt":  # it names none. Spelt so, text goes through iconv, which drops a letter cut in two
-        encoding = encoding or "utf8"
     reader, dated = getattr(pyreadstat, _READERS[suffix]), from_stata if suffix == ".dta" else from_sas
     read = partial(reader, output_format="dict", encoding=encoding, disable_datetime_conversion=True)
     try:
@@ -47,7 +45,10 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
             arrays = {name: pa.array(each, from_pandas=True) for name, each in cells.items()}
             yield pa.record_batch({name: dated(each, formats[name] or "") for name, each in arrays.items()})
     except UnicodeError:
-        raise TableError(f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252".') from None
+        raise TableError(  # spelt so, the text goes through iconv, which drops a letter that is cut in two
+            f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252"; or "utf8" if a label '
+            "or a cell was cut inside a letter."
+        ) from None
     except (pyreadstat.ReadstatError, pyreadstat.PyreadstatError) as error:
         remedy = ' Set `encoding`, such as "cp1252".' * ("encoding" in str(error))
         remedy += ' Spell `encoding` as `iconv -l` does, such as "latin1".' * ("character set" in str(error))

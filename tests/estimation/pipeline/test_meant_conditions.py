@@ -173,7 +173,9 @@ def test_dates_held_as_digits_are_not_subtracted(study):
     assert reasons(sites, cohort="FLOOR((came - born) / 10000) >= 18 AND left > came") == {}
 
 
-@pytest.mark.parametrize(("times", "modulo"), [(1, 10**8), (1, 10**6), (10**4, 10**12), (10**6, 10**14)])
+@pytest.mark.parametrize(
+    ("times", "modulo"), [(1, 10**8), (1, 10**6), (100, 10**10), (10**4, 10**12), (10**6, 10**14)]
+)
 def test_nor_are_they_with_a_time_of_day_or_without_their_century(times, modulo):
     def dated(random, _):
         came = np.datetime64("2024-01-01") + random.integers(0, 300, ROWS)
@@ -182,6 +184,18 @@ def test_nor_are_they_with_a_time_of_day_or_without_their_century(times, modulo)
         return {name: each * times % modulo + times // 10 for name, each in digits.items()}
 
     assert "YYYY-MM-DD" in reasons(network(dated, dated), cohort="left - FLOOR(came) < 1e9")["site_0"]
+
+
+@pytest.mark.parametrize("order", ["%d%m%Y", "%m%d%Y"])
+def test_nor_with_their_year_last(order):
+    def dated(random, _):
+        came = np.datetime64("2024-01-01") + random.integers(0, 300, ROWS)
+        days = {"came": came, "left": came + random.integers(0, 60, ROWS)}
+        return {
+            name: np.array([int(day.strftime(order)) for day in each.tolist()]) for name, each in days.items()
+        }
+
+    assert "YYYY-MM-DD" in reasons(network(dated, dated), cohort="left - came < 1e9")["site_0"]
 
 
 def test_a_code_without_its_leading_zero_is_refused_unless_it_is_named():

@@ -25,6 +25,8 @@ from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import columns_read
 from fedeffect.site.access.policy import Policy, Release
 from fedeffect.site.database import Database
+from fedeffect.site.release.gate import Gate
+from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.series import parse_series
@@ -380,16 +382,25 @@ def test_a_clock_that_steps_back_does_not_turn_the_budget_off(monkeypatch):
     assert answered(in_turn(FOR_ONE)[:20], ledger=ledger) <= 4
 
 
-def test_an_upgrade_does_not_charge_again_what_the_old_record_holds(tmp_path):
+@pytest.mark.parametrize("charged", [0, 2])
+def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charged):
     campaign, now = in_turn(FOR_ONE), time.time()
-    old = Database(tmp_path / "site.sqlite")
-    assert answered(campaign[:2], ledger=Budget(old)) == 2
+    old, log = Database(tmp_path / "site.sqlite"), ReleaseLog(tmp_path / "log")
+    assert answered(campaign[:charged], ledger=Budget(old)) == charged
+    Gate("site", log, old).release(api.Poll(), Policy())
     for table in ("accounted", "accounted_until"):  # which release 0.3.0 lacks
         old.change(f"DROP TABLE IF EXISTS {table}")
     old.close()
-    ledger, asked = Budget(Database(tmp_path / "site.sqlite")), (replace(question(), **x) for x in campaign)
-    told = [
-        api.AnsweredStudy(str(k), "ann", msgspec.to_builtins(next(asked)), now, "estimate") for k in range(2)
-    ]
-    ledger.recover(told, Policy())
-    assert 2 + answered(campaign[2:], ledger=ledger) == answered(campaign)
+    told = tuple(
+        api.AnsweredStudy(
+            str(k),
+            "ann",
+            msgspec.to_builtins(replace(question(), **each)),
+            now - 1,
+            "estimate" if k < charged else "refusal",
+        )
+        for k, each in enumerate(campaign[:20])
+    )
+    new = Database(tmp_path / "site.sqlite")
+    Gate("site", ReleaseLog(tmp_path / "log"), new).account_for(api.Received(studies=told), Policy())
+    assert charged + answered(campaign[charged:], ledger=Budget(new)) == answered(campaign)

@@ -61,13 +61,26 @@ def test_what_is_neither_a_date_nor_a_time_of_day_spoils_only_its_column(tmp_pat
     assert list(table.problems) == ["when"] and cause in table.problems["when"]
 
 
-@pytest.mark.parametrize("encoding", ["utf-8", "latin1", "macintosh"])
-def test_a_transport_file_may_cut_its_text_inside_a_letter(tmp_path, encoding):
+def test_times_that_run_past_a_spreadsheets_midnight_keep_their_order(tmp_path):
+    midnight = -21_915 * 86_400_000
+    assert saved(tmp_path, "%tchh:MM:SS", midnight - 3_600_000, midnight + 3_600_000).kinds["when"] == "date"
+
+
+def with_last_byte(tmp_path, byte, **settings):
     frame, path = pd.DataFrame({"n": [1.0, 2.0], "note": ["abcd", "ok"]}), tmp_path / "t.xpt"
-    pyreadstat.write_xport(frame, path, file_format_version=5, column_labels={"n": "x" * 39 + "µ"})
-    path.write_bytes(path.read_bytes().replace(b"abcd", "abcµ".encode()[:4]))
-    table = Snapshots(tmp_path / "data", Source(path=str(path), encoding=encoding)).current()
-    assert table.read("n", 0, 2).sum() == 3
+    pyreadstat.write_xport(frame, path, file_format_version=5)
+    path.write_bytes(path.read_bytes().replace(b"abcd", b"abc" + byte))
+    return Snapshots(tmp_path / "data", Source(path=str(path), **settings)).current()
+
+
+@pytest.mark.parametrize("encoding", ["utf8", "latin1", "macintosh"])
+def test_a_transport_file_that_names_its_encoding_may_end_a_text_in_any_byte(tmp_path, encoding):
+    assert with_last_byte(tmp_path, "í".encode("cp1252"), encoding=encoding).read("n", 0, 2).sum() == 3
+
+
+def test_otherwise_a_cut_letter_cannot_be_told_from_another_encoding(tmp_path):
+    with pytest.raises(TableError, match=r"cp1252.*utf8"):
+        with_last_byte(tmp_path, "í".encode("cp1252"))
 
 
 def test_an_encoding_that_iconv_spells_otherwise_is_refused_with_the_remedy(tmp_path):

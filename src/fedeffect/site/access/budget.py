@@ -81,12 +81,14 @@ class Budget:
         """If a power cut undoes this, the study is only charged again."""
         self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", study, durable=False)
 
-    def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
-        """Charges each recent study that this record has not seen, at the most that it could have cost.
+    def note_upgrade(self, last_sent: float) -> None:
+        """A record from before `accounted` had seen every study up to the last message that it sent."""
+        if self._database.value("SELECT at IS NULL FROM accounted_until"):
+            self._database.change("UPDATE accounted_until SET at = ?", last_sent)
 
-        A record from before `accounted` had seen every study up to its last charge.
-        """
-        since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until"))
+    def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
+        """Charges each recent study that this record has not seen, at the most that it could have cost."""
+        since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until") or 0)
         for each in studies:
             is_seen = self._database.value("SELECT 1 FROM accounted WHERE study = ?", each.study)
             if not is_seen and each.submitted > since:

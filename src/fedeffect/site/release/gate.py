@@ -10,6 +10,7 @@ import re
 import threading
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -108,6 +109,8 @@ class Gate:
         self._approvals, self._writing = Approvals(database), threading.Lock()
         self._witness = Witness(database)
         self._witness.mark_any_gap(log)
+        last = log.time_when_opened  # rounded down to a second
+        self._budget.note_upgrade(datetime.fromisoformat(last).timestamp() + 1 if last else 0)
 
     def release(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         """If this raises, as on a full disk, there is nothing to send."""

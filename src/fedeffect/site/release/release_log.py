@@ -63,7 +63,10 @@ class ReleaseLog:
     def __init__(self, path: Path) -> None:
         self.path, self._file = path, os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
         last, size = _last_whole_line(self._file, os.fstat(self._file).st_size)
-        self._number = _parse(last, f"The last line of {path}").number if last else 0
+        entry = _parse(last, f"The last line of {path}") if last else None
+        self._number = entry.number if entry else 0
+        self.time_when_opened = entry.time if entry else None
+        """The time of the entry that was then the last."""
         self.head = Head(size, sha256(last) if last else "")
         sync_path(path.parent)
 

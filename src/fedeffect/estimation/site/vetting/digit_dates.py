@@ -16,6 +16,7 @@ from fedeffect.study.roles import formulas
 _YEARS = 1880, 2100
 _LEAST_SHARE = 0.9  # of the values, but for codes for never, such as 0 or 99991231; a judgement
 _A_YEAR = 10_000.0
+_BEYOND = 32e6  # any date of eight digits, in any order
 _CHOOSING = ("least", "greatest", "coalesce", "floor", "abs")
 
 
@@ -24,11 +25,11 @@ def check(question: Question, sample: PatientSample, limits: Limits) -> None:
         if sample.table.kinds.get(column) == "number":
             values = np.asarray(sample.read(column))
             days = _as_eight_digits(values)
-            dated = int(np.count_nonzero(_are_dates(days)))
-            least = _LEAST_SHARE * np.count_nonzero((days > 0) & (days < _YEARS[1] * _A_YEAR))
+            dated = max(int(np.count_nonzero(_are_dates(*order))) for order in _orders(days))
+            least = _LEAST_SHARE * np.count_nonzero((days > 0) & (days < _BEYOND))
             if is_enough(dated, limits, "digit dates", column, least=least):
                 raise NotEstimable(
-                    f"Column {column!r} seems to hold dates as numbers, as YYYYMMDD, whose differences "
+                    f"Column {column!r} seems to hold dates as numbers, such as YYYYMMDD, whose differences "
                     "are not days. Save them as YYYY-MM-DD."
                 )
 
@@ -64,11 +65,16 @@ def _summed(question: Question) -> set[str]:
 
 def _as_eight_digits(values: Floats) -> Floats:
     """Without any time of day, and with a century for those of six digits."""
-    sizes = [values >= 1e13, values >= 1e11, (values >= 1e5) & (values < 1e6)]
-    return np.select(sizes, [values // 1e6, values // 1e4, values + 2e7], values)
+    sizes = [values >= 1e13, values >= 1e11, values >= 1e9, (values >= 1e5) & (values < 1e6)]
+    return np.select(sizes, [values // 1e6, values // 1e4, values // 100, values + 2e7], values)
 
 
-def _are_dates(values: Floats) -> Mask:
-    year, month, day = values // _A_YEAR, values // 100 % 100, values % 100
+def _orders(days: Floats) -> list[tuple[Floats, Floats, Floats]]:
+    """The year, month and day, if the year is first, if the day is, and if the month is."""
+    first, second, year = days // 1e6, days // _A_YEAR % 100, days % _A_YEAR
+    return [(days // _A_YEAR, days // 100 % 100, days % 100), (year, second, first), (year, first, second)]
+
+
+def _are_dates(year: Floats, month: Floats, day: Floats) -> Mask:
     is_day = np.isin(month, np.arange(1, 13)) & np.isin(day, np.arange(1, 32))
     return is_day & (year >= _YEARS[0]) & (year < _YEARS[1])
