@@ -71,6 +71,14 @@ def test_a_hospital_with_no_events_or_little_else_stays_in(rows, column, values,
     assert refusals(sites, **changes) == {}
 
 
+def test_one_site_of_two_does_not_say_which_answer_is_usual():
+    sites = wards(600, ROWS)
+    for site, share in zip(sites.values(), (0.015, 0.6), strict=True):
+        site["died"] = 1.0 * (site["risk"] > np.quantile(site["risk"], 1 - share))
+        site["died"] = np.random.default_rng(0).permutation(site["died"])
+    assert refusals(sites, **BINARY) == {}
+
+
 def scored_late(request, columns, folder):
     return answers.answer(request, "late", MemoryTable.of(columns), Limits(), Workspace(folder))
 

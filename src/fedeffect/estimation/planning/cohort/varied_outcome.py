@@ -27,7 +27,7 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
         unusual = tuple(
             answer
             for answer, opposite in opposites.items()
-            if is_usual(mostly_holds(opposite, each) for each in profiles)
+            if 2 * sum(mostly_holds(opposite, each) for each in profiles) > len(sites)  # risks truly differ
         )
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
     if columns and (unusual or measured):
