@@ -13,5 +13,6 @@ site counts as having a number there, as it would for a stored column.
 
 **Test.** `test_late_sites.py::test_a_late_site_keeps_a_derived_count_that_is_zero_at_the_others`.
 
-**Left.** A formula that reads text gets no such description. The made-up columns are unrelated, so a difference of two closely
-related ones gets too wide a scale. In either case a late site may still refuse.
+**It was incomplete.** The next tester's `late_site_refuses_derived` had a formula that reads text. The made-up rows now draw a text column from its registered levels.
+
+**Left.** The made-up columns are unrelated, so a difference of two closely related ones gets too wide a scale, and a late site may still refuse.

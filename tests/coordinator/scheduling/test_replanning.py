@@ -83,6 +83,23 @@ def test_a_site_that_the_second_plan_finds_unfit_is_not_published_from_the_first
         assert status.state == "failed" and ONE_ARM.reason in status.reason
 
 
+@pytest.mark.parametrize("fault", ["declines", "leaves"])
+def test_a_site_that_told_the_first_plan_its_small_cohort_still_counts_at_that(simulated, fault):
+    @simulated
+    async def _(net):
+        await net.start(SITES | {"s5": {"rows": 20_000}})
+        net.sites["s3"].stop()
+        (site := net.sites["s5"]).rows = 100  # its cohort, in the table that it has registered
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.8, "wait_s": 0})
+        await net.analyst.until(study, lambda status: status.progress.step not in ("queued", "profile"))
+        site.refusal = DECLINED
+        if fault == "leaves":
+            site.stop()
+        await waiting_in_score(net, study, "s3", *["s5"] * (fault == "leaves"))
+        net.sites["s3"].start()
+        assert (await net.analyst.until(study)).state == "published"
+
+
 def test_a_pinned_site_counts_at_the_table_that_it_is_pinned_to(simulated):
     @simulated
     async def _(net):

@@ -72,13 +72,15 @@ def test_a_table_that_the_plan_never_saw_is_not_scored_without_its_confounder(co
         score(request, site(8000, 9, kind, recode), tmp_path)
 
 
-@pytest.mark.parametrize("formula", ["x * 2", "x + x * (age > 0)"])
+@pytest.mark.parametrize("formula", ["x * 2", "x + x * (age > 0)", "x + (route = 'transfer')"])
 def test_a_late_site_keeps_a_derived_count_that_is_zero_at_the_others(formula):
     def counts(sick, usual):
         return np.where(sick, 3 + usual, usual + (np.arange(len(sick)) % 3 == 0))
 
     sites = {name: each | {"x": 0 * each["x"]} for name, each in others().items()}
     sites["late"] = site(8000, 9, recode=counts)
+    for each in sites.values():
+        each["route"] = np.where(np.arange(len(each["x"])) % 2, "planned", "emergency").astype(object)
     found = run(sites, {"late": ["late"]}, covariates=["age", "e"], derived={"e": formula}).estimate
     assert entry(found, "late").status == "included"
     assert errors(entry(found, "late").own) < 3

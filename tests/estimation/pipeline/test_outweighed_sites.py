@@ -9,12 +9,12 @@ from tests.estimation.pipeline.wards import BINARY, run
 EFFECT, LARGE = -0.1, (34_000, 6000, 6000)
 
 
-def studied(seed, small, strength=1.0):
+def studied(seed, small, strength=1.0, rule=lambda u, v: (u > 0.3) * (v > 0)):
     """The bias and the interval's half width, in standard errors of the score with the true models."""
     random, sites, scores = np.random.default_rng(seed), {}, []
     for at, rows in enumerate(LARGE + small):
         age, u, v = random.normal(size=(3, rows)).round(2)
-        sick = strength * (at >= len(LARGE)) * (u > 0.3) * (v > 0)
+        sick = strength * (at >= len(LARGE)) * rule(u, v)
         treated = 1.0 * (random.random(rows) < (chance := expit(0.3 * age - 0.7 + 2 * sick)))
         died = 1.0 * (random.random(rows) < (risk := 0.15 + 0.2 * expit(age) + 0.4 * sick + EFFECT * treated))
         sites[f"site_{at}"] = {"age": age, "u": u, "v": v, "treated": treated, "died": died}
@@ -44,3 +44,12 @@ def test_small_sites_with_no_rule_of_their_own_cost_little_width():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="outweighed sites search alone, and not as one")
 def test_a_rule_at_tiny_sites_beside_large_ones_leaves_the_estimate_centred():
     assert abs(studied(0, (200,) * 60)[0]) < 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/u-shaped-confounder-at-small-sites.md"
+)
+def test_the_interval_allows_for_small_sites_that_treat_both_ends_of_a_covariate():
+    for seed in range(2):
+        bias, reach = studied(seed, (1200,) * 40, rule=lambda u, v: abs(u) > 1.1)
+        assert abs(bias) < reach

@@ -75,7 +75,10 @@ class Stages:
         """
         assert active.stage.round is not None
         closed = rounds.close(active.participants, answers)
-        participants = {site: replace(each, first_score=each.answer) for site, each in closed.items()}
+        participants = {
+            site: replace(each, first_score=each.answer, first_rows=(each.rows, each.table_rows))
+            for site, each in closed.items()
+        }
         first = FirstPlan(active.stage.round, active.stage.missed_planning)
         try:
             plan = await self._first(active, participants)
@@ -87,7 +90,13 @@ class Stages:
         await self.write(active.id, active.number, stage, rounds.summaries(participants))
 
     async def _resume(self, active: ActiveStudy, first: FirstPlan, participants: Participants) -> None:
-        """Open the first plan's Score round again, with the answers that it had."""
+        """Open the first plan's Score round again, with the answers and counts that it had."""
+        participants = {
+            site: replace(each, rows=first_rows[0], table_rows=first_rows[1])
+            if (first_rows := each.first_rows) and not each.unfit
+            else each
+            for site, each in participants.items()
+        }
         stage = Stage(
             format=PROTOCOL,
             state="pending",

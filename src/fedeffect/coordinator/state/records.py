@@ -108,6 +108,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Why that table cannot contribute, if Profile found so. Score then asks the site nothing."""
     first_score: Answer | None = None
     """Its answer to the Score round after which the study was planned again."""
+    first_rows: tuple[int, int] | None = None
+    """Its `rows` and `table_rows` then."""
 
 
 Participants = dict[str, Participant]

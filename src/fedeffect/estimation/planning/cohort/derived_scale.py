@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import total
 from fedeffect.exact.random import Keys, hash64, mix
 from fedeffect.study import table
 from fedeffect.study.computing import WithDerived
@@ -25,14 +25,21 @@ class _MadeUp:
 
     def __init__(self, columns: Mapping[str, Description]) -> None:
         self._columns = columns
-        self.kinds: Mapping[str, table.Kind] = dict.fromkeys(columns, "number")
+        self.kinds: Mapping[str, table.Kind] = {
+            name: "number" if each.numeric else "text" for name, each in columns.items()
+        }
 
     def keys(self, start: int, stop: int) -> Keys:
         return np.arange(_ROWS, dtype=np.uint64)[start:stop]
 
-    def read(self, column: str, start: int, stop: int) -> Floats:
+    def read(self, column: str, start: int, stop: int) -> table.Values:
         places = np.argsort(mix(self.keys(0, _ROWS), hash64(column)))[start:stop]
-        return self._columns[column].quantiles[np.searchsorted(PROBABILITIES, (places + 0.5) / _ROWS)]
+        own, ranks = self._columns[column], (places + 0.5) / _ROWS
+        if own.numeric:
+            return own.quantiles[np.searchsorted(PROBABILITIES, ranks)]
+        levels = tuple(sorted(own.levels))
+        running = np.cumsum([own.levels[level] for level in levels])
+        return table.Labels(np.searchsorted(running, ranks * running[-1]).astype(np.int32), levels)
 
     def flag(self, column: str, start: int, stop: int) -> None:
         return None
@@ -44,8 +51,8 @@ class _MadeUp:
 def as_number(
     column: str, formulas: Formulas, sources: Mapping[str, Description], patients: int, blanks: int
 ) -> Description | None:
-    """None unless its sources are all numeric, and it varies beyond 0 and 1."""
-    if not all(source.numeric for source in sources.values()):
+    """None unless its sources are all numbers or named levels, and it varies beyond 0 and 1."""
+    if not all(source.numeric or source.levels for source in sources.values()):
         return None
     needed = set(behind(column, formulas))
     try:
