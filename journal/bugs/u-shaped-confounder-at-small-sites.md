@@ -6,5 +6,6 @@ Found by a model tester of the fix for [small-sites-rule-unsearched](small-sites
   Twenty sites of 3,000 rows, a smooth U, and the same rule at every site were all covered.
 - **Likely cause, from reading.** `site/search/local.py` starts from cosines of each number, which take up a shape in one covariate. It returns only the terms that it learns beyond those, and the site's
   correction shrinks its own cosines to the pooled ones.
-- **No fix has been tried.** The first to try is to return the cosines that the start found useful.
+- **Two quick tries failed,** on three draws whose bias was 4.5, 2.9 and 4.0 standard errors. Starting the search with no cosines gave 3.4, 2.5 and 1.1, and the first still missed.
+  Returning the cosines as the site's own terms, where they removed a chi-square of 15, gave 4.5, 2.9 and 4.5. Neither was kept. A pooled search among the small sites alone has not been tried.
 - **Test.** The last in `test_outweighed_sites.py` is marked as expected to fail.
