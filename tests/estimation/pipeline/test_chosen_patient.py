@@ -202,3 +202,48 @@ def test_a_cohorts_noise_does_not_follow_the_costs_of_other_patients():
         columns["days"] *= np.where(columns["diabetes"], 1, 1000)
     found = run(sites, **derived("GREATEST(days, 0)", outcome="x", cohort="diabetes = 1")).estimate
     assert found.standard_error < 0.25
+
+
+def with_dates(sites):
+    """Five years of admissions. A tenth of those with short stays die, up to 100 days after leaving."""
+    random = np.random.default_rng(3)
+    for columns in sites.values():
+        days, count = np.rint(columns["days"]).astype(int), len(columns["days"])
+        columns["admitted"] = np.datetime64("2018-01-01") + random.integers(0, 1800, count)
+        columns["left"] = columns["admitted"] + days
+        dies = (random.random(count) < 0.1) & (days < 15)
+        columns["died_on"] = np.where(
+            dies, columns["left"] + random.integers(0, 100, count), np.datetime64("NaT")
+        )
+    return sites
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "LEAST(died_on, left) - admitted",
+        "LEAST(died_on, left, admitted + 90, '2030-01-01') - admitted + 1",
+        "ended - GREATEST(admitted, '2010-01-01')",
+    ],
+)
+def test_the_noise_on_a_stay_does_not_follow_the_years_of_admissions(formula):
+    sites = with_dates(wards(3000, 3000))
+    named = {"ended": "LEAST(died_on, left)"} if "ended" in formula else {}
+    assert run(sites, outcome="x", derived=named | {"x": formula}).estimate.standard_error < 0.25
+
+
+def test_rare_long_stays_count_in_full_between_dates():
+    found = run(with_dates(long_stays()), **derived("LEAST(died_on, left) - admitted", outcome="x")).estimate
+    assert covers(found.effect, -0.4) and found.standard_error < 0.4
+
+
+def test_a_span_that_one_patient_has_does_not_show_in_the_noise():
+    def error(secret):
+        columns = with_dates(wards(1000))["site_0"]
+        columns["left"] = np.minimum(columns["left"], np.datetime64("2022-01-01"))
+        columns["left"][700] = np.datetime64("2022-01-01") + secret
+        study = derived("treated + 100 * (left - LEAST(left, '2022-01-01'))")
+        runs = (run({"site_0": columns}, seed=seed, outcome="x", **study) for seed in range(6))
+        return np.mean(np.log([each.estimate.standard_error for each in runs]))
+
+    assert abs(error(1) - error(0)) < 0.35

@@ -7,9 +7,9 @@ from scipy.special import expit
 from fedeffect.estimation.messages.nuisance.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
-from tests.estimation.pipeline.test_chosen_patient import long_stays
+from tests.estimation.pipeline.test_chosen_patient import long_stays, with_dates
 from tests.estimation.pipeline.test_main_effects import skewed_bias
-from tests.estimation.pipeline.wards import covers, joined, run
+from tests.estimation.pipeline.wards import covers, joined, run, wards
 
 
 def known(reason):
@@ -81,3 +81,22 @@ def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full():
         columns["pace"] = 1 / columns["days"]
     found = run(sites, outcome="x", derived={"x": "1 / GREATEST(pace, 0.0001)"}).estimate
     assert covers(found.effect, -0.4)
+
+
+@known("only a lone extreme is brought in, since two may be a rare kind of outcome that the mean must count")
+@pytest.mark.parametrize("changes", [{}, {"outcome": "x", "derived": {"x": "GREATEST(days, 0)"}}], ids=repr)
+def test_a_second_far_patient_does_not_set_the_width(changes):
+    def error(far):
+        sites = wards(2500, 2500)
+        sites["site_0"]["days"][:far] = 20_000
+        return run(sites, **changes).estimate.standard_error
+
+    assert error(2) < 5 * error(1)
+
+
+@known("beside another column a span could be aimed, so its range is worked out from those of its dates")
+def test_the_noise_on_a_stay_with_another_term_does_not_follow_the_years_of_admissions():
+    formula = "LEAST(died_on, left) - admitted + sprain"
+    assert (
+        run(with_dates(wards(3000, 3000)), outcome="x", derived={"x": formula}).estimate.standard_error < 0.25
+    )

@@ -10,6 +10,7 @@ import numpy as np
 
 from fedeffect.study.computing import Typed, typed, typed_operands
 from fedeffect.study.conditions import COMPARISONS, Condition, conjuncts
+from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import Formulas, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names
 from fedeffect.study.model import Question
@@ -49,14 +50,17 @@ def outcome_ranges(
     `measure` gives a plain formula's range and median, over the whole table or a study's cohort. The likely
     range is the cohort's, unless that could be aimed, with each divisor at its median and no operand blank. A
     formula with no bounds, such as a quotient of differences, is given those of its largest part.
+    Dates move together, so the likely range of a span between them is measured directly.
     """
     derived, measured = formulas(question), dict[tuple[Formula, bool], tuple[Range, float]]()
     cohort = question if question.cohort and not _chooses_by_outcome(question) else None
+    outcome = ColumnReference(question.outcome)
+    span = _span(outcome, derived, table)
 
     def bounds(formula: Formula, computed: Typed, extent: _Extent) -> Range:
         if isinstance(formula, Condition):
             return Range(0.0, 1.0)
-        if _degree(formula, derived) <= _MOST_DEGREE:
+        if _degree(formula, derived) <= _MOST_DEGREE or (formula == span and extent != "any"):
             among = None if extent == "any" else cohort
             if (key := (formula, among is None)) not in measured:
                 measured[key] = measure(computed, among)
@@ -80,7 +84,6 @@ def outcome_ranges(
             ends += [end for part in parts if len(varying) > 1 or part not in varying for end in part]
         return Range(np.fmin.reduce(ends), np.fmax.reduce(ends))
 
-    outcome = ColumnReference(question.outcome)
     computed = typed(outcome, table.kinds.__getitem__)
     found, likely = bounds(outcome, computed, "any"), bounds(outcome, computed, "likely")
     largest = np.fmax.reduce(np.abs([0.0, *(end for ends, _ in measured.values() for end in ends)]))
@@ -88,6 +91,32 @@ def outcome_ranges(
         found if np.isfinite(found).all() else Range(-largest, largest),
         likely if np.isfinite(likely).all() else Range(np.nan, np.nan),
     )
+
+
+def _span(formula: Formula, derived: Formulas, table: Table) -> Formula | None:
+    """The difference of two plain dates, or choices among them, if the formula varies with that alone.
+
+    Beside another term, a span that is zero for all but one patient would pass for an outcome that many have.
+    """
+    if isinstance(formula, ColumnReference) and formula.name in derived:
+        return _span(derived[formula.name], derived, table)
+    if not isinstance(formula, Operation):
+        return None
+    if formula.operator == "-" and typed_operands(formula, table.kinds.__getitem__)[1].kind in TEMPORAL:
+        dates = [date for end in formula.operands for date in _choices(end, derived)]
+        is_plain = all(max(_degree(d, derived), len(sources(names(d), derived))) <= 1 for d in dates)
+        return formula if is_plain else None
+    varying = [each for each in formula.operands if names(each)]
+    return _span(varying[0], derived, table) if len(varying) == 1 else None
+
+
+def _choices(formula: Formula, derived: Formulas) -> tuple[Formula, ...]:
+    match formula:
+        case ColumnReference(name) if name in derived:
+            return _choices(derived[name], derived)
+        case Operation("least" | "greatest" | "coalesce", operands):
+            return operands
+    return (formula,)
 
 
 def _degree(formula: Formula, derived: Formulas, *, divides: bool = False) -> float:

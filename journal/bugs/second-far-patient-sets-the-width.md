@@ -1,0 +1,12 @@
+# A second far patient at a site sets the width
+
+**Found by** a model tester of the fixes to estimates, with `second_far_patient_sets_the_noise`.
+
+**How it shows.** Among 20,000 patients with costs near 1,000, one cost of 2,000,000 gives a half-width of 9 for `GREATEST(cost, 0)`. A second at that site gives 1,400. The interval covers.
+The bare column gives 9 and 730. The tester found that `GREATEST(cost, 0)` gave 9 for both in 0.3.0.
+
+**Cause.** Only a lone extreme is brought in. Since [the fix for long stays](fence-cuts-long-stays.md), a formula's reach follows its columns, and so shares their rule.
+
+**Open.** No fix was tried. The narrow interval came from cutting rare far outcomes out of the mean, which was that bug. A site cannot tell two wrong costs from two rare true ones.
+
+**Test.** `test_a_second_far_patient_does_not_set_the_width` in `tests/estimation/pipeline/test_open_biases.py`, expected to fail.
