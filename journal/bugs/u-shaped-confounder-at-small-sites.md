@@ -4,6 +4,7 @@ Found by a model tester of the fix for [small-sites-rule-unsearched](small-sites
 
 - **How it showed.** One site had 40,000 rows and forty had 1,200. At those, potassium out of range on either side confounded. Six draws of six missed -0.100 by 2.9 to 4.6 standard errors, with no warning.
   Twenty sites of 3,000 rows, a smooth U, and the same rule at every site were all covered.
+  With 44 covariates, the two-part rule of the earlier entry was missed too: in 3 of 3 draws at 60 sites of 200 rows, and 2 of 4 at 40 of 500.
 - **Likely cause, from reading.** `site/search/local.py` starts from cosines of each number, which take up a shape in one covariate. It returns only the terms that it learns beyond those, and the site's
   correction shrinks its own cosines to the pooled ones.
 - **Two quick tries failed,** on three draws whose bias was 4.5, 2.9 and 4.0 standard errors. Starting the search with no cosines gave 3.4, 2.5 and 1.1, and the first still missed.

@@ -107,3 +107,12 @@ def test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped(
     late["days"] = late["a"] + EFFECT * late["treated"] + random.normal(0, 1, 8000)
     found = run(early(2) | {"late": late}, {"late": ["late"]}, **COVARIATES).estimate
     assert entry(found, "late").status == status
+
+
+def test_swapped_arms_at_a_late_third_site_are_refused_under_a_steep_policy():
+    sites, random = early(2) | {"late": site(8000, 9)}, np.random.default_rng(3)
+    for name, own in sites.items():
+        treated = random.random(len(own["a"])) < expit(4 * own["a"])
+        own["days"] = own["a"] + EFFECT * treated + random.normal(0, 1, len(treated))
+        own["treated"] = 1.0 * (treated ^ (name == "late"))
+    assert entry(run(sites, {"late": ["late"]}, **COVARIATES).estimate, "late").status == "not_estimable"

@@ -30,7 +30,7 @@ from fedeffect.estimation.messages.request import Header, core_of, header_of
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows
 from fedeffect.estimation.site.profile.sample import PatientSample
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, expit, floats, logit, total
 from fedeffect.exact.message import Message, sha256
 from fedeffect.study.conditions import Mask
 from fedeffect.study.roles import uses
@@ -140,7 +140,8 @@ def _centred(expected: Floats, found: Floats, *groups: Mask) -> tuple[Floats, Fl
 def _is_slight(x: Floats, y: Floats) -> bool:
     """Whether the arms run against the model far less than swapped ones would. Two sites' policies are no
     norm, so a third may differ by this much."""
-    return bool(-total(x * y) < _LEAST_SLOPE * total(y * y) / len(y) * total(x * x))
+    untreated = np.count_nonzero(y < 0) / len(y)  # who would be the treated, were the arms swapped
+    return bool(-total(x * y) < _LEAST_SLOPE * total(x * expit(x + logit(untreated))))
 
 
 def _is_unrelated(x: Floats, y: Floats, is_logistic: bool, strictness: float) -> bool:
