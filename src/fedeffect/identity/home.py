@@ -102,19 +102,32 @@ class Home:
         ]
         if not matching:
             raise HomeError(f"this grant answers a request that was not made in {self.path}")
+        granted, knows_later = pki.credential(grant.certificate), self._knows_later_than(grant)
+        if knows_later:
+            self.check_generation(granted)
         if grant.revoked:
             self.keep_revoked(grant.revoked)
-        if not self._knows_later_than(grant):
+        if not knows_later:
             write_toml(self.path / "network.toml", grant.network)
         write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())
         matching[0].replace(self.keys / "key.pem")
-        if matching[0].name != "key.pem":  # a moved coordinator's grant ends no request
+        if granted.identity.role != "coordinator":  # a move is granted to whichever key was signed last
             for unused in self.keys.glob("next-key*.pem"):
                 unused.unlink()
         sync_path(self.keys)
-        return pki.credential(grant.certificate)
+        return granted
+
+    def check_generation(self, held: pki.Credential) -> None:
+        """Refuses a coordinator's certificate that the others would take for a removed one's."""
+        name = held.identity.name
+        if held.identity.role == "coordinator" and held.generation < self.network().joined(name):
+            raise HomeError(
+                f"the certificate for {self.path} is from before {name} was last added to the network; run "
+                "`fedeffect enrol renew`, and sign that with the authority that added it. If only an older "
+                f"copy of the authority is left, first copy {self.path / 'network.toml'} into it"
+            )
 
     def _knows_later_than(self, grant: Grant) -> bool:
         """A grant may predate a change of coordinators, or come from an old copy of the authority."""

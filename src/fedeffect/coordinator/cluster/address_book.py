@@ -62,11 +62,7 @@ def _peer(network: Network, name: str) -> ledger.Peer:
 
 
 def check_certificate(home: Home) -> None:
-    if (held := home.credential()).generation < home.network().joined(held.identity.name):
-        raise HomeError(
-            f"the certificate in {home.path} is from before {held.identity.name} was last added to the "
-            "network; run `fedeffect enrol renew`, and sign that with the authority that added it"
-        )
+    home.check_generation(home.credential())
 
 
 def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
