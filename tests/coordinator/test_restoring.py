@@ -225,3 +225,21 @@ async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
     assert (roster.sites["north"].withdrawn if restored else None) == is_withdrawn
     assert roster.keeps_out("north", None) == bool(is_withdrawn)
     assert (await roster_after([first])).sites["north"].withdrawn == (is_withdrawn is not False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a home knows only the history that it saw")
+async def test_a_removal_outlasts_restoring_a_later_backup_instead(authority, tmp_path):
+    monday = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
+    home = machine(authority, tmp_path / "home")
+    for last in (replace(monday, withdrawn=True, by_operator=True), replace(monday, rows=200)):
+        shutil.rmtree(home.data, ignore_errors=True)
+        home_record.found(home)
+        async with opened(home) as store:
+            for number, member in enumerate([monday, last], 1):
+                await store.create(records.site_key("north", number), records.encode(member))
+            await (kept := KeptWithdrawals(home)).restate(store)
+            following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
+            await eventually(lambda cache=cache: asyncio.sleep(0, cache.loaded))
+            await kept.save(cache)
+            following.cancel()
+    assert cache.roster.sites["north"].withdrawn
