@@ -11,4 +11,4 @@ called discordant either, since its patients may be unlike any others. On three 
 
 **Test.** `test_modifier_levels.py::test_a_site_whose_modifier_is_on_another_scale_does_not_shift_the_curve`.
 
-**Cost.** A site that truly has other units is left out of every modifier's curve until its mapping is mended. If it is biased too, it is not replaced.
+**Cost.** A site that truly has other units is left out of every modifier's curve until its mapping is mended. If it was biased too, it was not replaced, which was [mended later](other-units-excuse-swapped-arms.md).

@@ -65,3 +65,51 @@ def test_calibration_is_right_when_the_controls_have_the_outcomes_bias():
     calibrated = estimate.sensitivity.calibrated
     assert covers(calibrated, -0.12) and covers(estimate.effect, -0.12)
     assert calibrated.high - calibrated.low < 0.02
+
+
+@pytest.mark.parametrize(("sicker", "miscounted"), [(1.2, -2.6), (-1.2, 2.6)])
+def test_sicker_patients_do_not_excuse_a_lower_risk_nor_healthier_a_higher(sicker, miscounted):
+    sites = {f"site_{at}": hospital(at, 100_000) for at in range(1, 6)}
+    sites["site_0"] = hospital(0, 100_000, sicker=sicker, miscounted=miscounted)
+    estimate = run(sites, **BINARY, covariates=["score"]).estimate
+    assert entry(estimate, "site_0").status == "discordant"
+
+
+@pytest.mark.parametrize("fault", ["swapped arms", "a shifted arm"])
+def test_a_modifier_in_other_units_does_not_excuse_a_fault(fault):
+    sites = {}
+    for at in range(6):
+        random = np.random.default_rng([5, at])
+        lab, treated = random.lognormal(0, 0.35, 4000), 1.0 * (random.random(4000) < 0.5)
+        days = treated * (0.5 + np.log(lab) * (1.5 if fault == "swapped arms" else 0.2))
+        sites[f"site_{at}"] = {"lab": lab, "treated": treated, "days": days + random.normal(size=4000)}
+    odd = sites["site_0"]
+    odd["lab"] *= 88.4
+    if fault == "swapped arms":
+        odd["treated"] = 1 - odd["treated"]
+    else:
+        odd["days"] += odd["treated"]
+    estimate = run(sites, covariates=["lab"], modifiers=["lab"]).estimate
+    assert entry(estimate, "site_0").status == "discordant" and covers(estimate.effect, 0.5)
+
+
+@pytest.mark.xfail(strict=True, reason="A replacement follows the modifiers, and not the patients' risk.")
+def test_the_interval_covers_when_a_miscounting_site_has_sicker_patients():
+    sites = {f"site_{at}": hospital(at, 100_000) for at in range(1, 6)}
+    sites["site_0"] = hospital(0, 100_000, sicker=1.6, miscounted=-3.0)
+    truth = np.mean([hospital(at, 100_000, sicker=1.6 * (at == 0))["effect"] for at in range(6)])
+    assert covers(run(sites, **BINARY, covariates=["score"]).estimate.effect, truth)
+
+
+@pytest.mark.parametrize("kind", ["skewed", "blanks", "category"])
+def test_sicker_patients_are_excused_by_a_covariate_of_any_kind(kind):
+    sites = with_first(sicker=2.0)
+    for site in sites.values():
+        score = site["score"]
+        if kind == "category":
+            site["score"] = np.array(list("gfedcba"), object)[np.clip(np.rint(score) + 2, 0, 6).astype(int)]
+        elif kind == "blanks":
+            site["score"] = np.where(np.arange(len(score)) % 20, -score, np.nan)
+        else:
+            site["score"] = np.exp(0.6 * score)
+    assert entry(run(sites, **BINARY, covariates=["score"]).estimate, "site_0").status == "included"

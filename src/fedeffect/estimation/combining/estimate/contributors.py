@@ -36,12 +36,14 @@ from fedeffect.estimation.messages.methods import (
 )
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import ROWS, Effect, pooled, pooled_figures
-from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.linalg import dot, matmul, matvec
 from fedeffect.exact.maths import Floats, normal_quantile, total
 
 _LEAST_WEIGHT = 1e-3  # with less total weight, in patients, an estimand is taken to have none
 _LEAST_INFLUENCE = 0.02
 """A discordant site with a larger transfer weight on any agreeing site is taken out of the fit."""
+_FAR_PATIENTS = 4.0  # standard deviations of the effect, for patients beyond a modifier's scale
+_SURE_SIGN = 3.0  # standard errors
 
 Pick = Callable[[SiteSums], Effect | None]
 
@@ -83,12 +85,12 @@ class Contributors:
             rows, by_mix = usual * stacked.rows, np.zeros(len(names))
             if is_risk:
                 by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
-                by_mix = by_odds_ratio(request.encoding, ordered, usual) - by_modifiers
-            # A modifier on a scale of its own may mean patients unlike any others, who could have any effect.
-            is_off_scale = [bool(site.off_scale) for site in ordered]
-            discordance = judge(
-                borrowing, effects, np.where(is_off_scale, stacked.own - borrowing.implied, by_mix)
-            )
+                by_mix = by_odds_ratio(request, ordered, usual) - by_modifiers
+            if (off_scale := np.array([bool(site.off_scale) for site in ordered])).any():
+                side = np.sign(stacked.own - borrowing.implied)
+                beyond = off_scale * _beyond_the_scale(borrowing, stacked, effects, usual & ~off_scale)
+                by_mix = side * np.maximum(side * by_mix, beyond)
+            discordance = judge(borrowing, effects, by_mix)
         if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
             # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()
@@ -192,6 +194,25 @@ class Contributors:
             if rows and (summed := total(rows, 0))[0] > 0:
                 return summed / summed[0]
         return np.append(1.0, self.borrowing.evidence.scaling.centre[1:])
+
+
+def _beyond_the_scale(
+    borrowing: Borrowing, stacked: EvidenceSums, effects: Sequence[Effect], usual: Flags
+) -> Floats:
+    """How much of each site's gap a modifier on a scale of its own could explain, by other patients.
+
+    That depends on how far the modifiers move the effect at the `usual` sites. It is nothing if the site
+    reverses their effect, as swapped arms do.
+    """
+    gram = total(stacked.gram * usual[:, None, None], 0)
+    if gram[0, 0] <= 0:
+        return np.zeros(len(usual))
+    gram, slopes = gram / gram[0, 0], borrowing.main_function(np.eye(len(gram)))[0]
+    variance = float(dot(slopes, matvec(gram - np.outer(gram[0], gram[0]), slopes)))
+    others = pooled([effect for effect, is_usual in zip(effects, usual, strict=True) if is_usual])
+    is_sure = abs(others.estimate) > _SURE_SIGN * others.standard_error
+    reverses = is_sure & (stacked.own * others.estimate < 0)
+    return np.where(reverses, 0.0, _FAR_PATIENTS * math.sqrt(max(variance, 0.0)))
 
 
 def _between(borrowing: Borrowing, borrowers: Flags, lenders: Flags) -> Floats:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.messages.cohort.column_names import least_factor
-from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, Covariate
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import look_up
@@ -164,3 +164,7 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     @property
     def described(self) -> tuple[Number | Category, ...]:
         return self.columns + self.proxies
+
+    def plain_line(self, column: Number) -> tuple[tuple[float, float], tuple[float, float]]:
+        """The knots and codes of a skewed covariate on its own scale."""
+        return (column.mean, column.mean + column.scale), (0.0, CODE_UNIT / (4 if self.far else 2))

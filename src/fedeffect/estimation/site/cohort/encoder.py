@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.estimation.messages.cohort.encoding import Category, Codes, Encoding, Number
-from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_UNIT
+from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort import unforeseen
 from fedeffect.estimation.site.cohort.level_rates import LevelRates
@@ -133,8 +133,7 @@ class Encoder:
         column, codes, is_far = self.encoding.columns[index], self.encode(index, values), self.encoding.far
         assert isinstance(column, Number) and not isinstance(values, Labels)
         values = values if is_far and index not in self.own else column.decode(codes)
-        knots, unit = (column.mean, column.mean + column.scale), CODE_UNIT / (4 if is_far else 2)
-        return np.where(codes == BLANK, np.int16(0), lines.encode(values, knots, (0.0, unit)))
+        return np.where(codes == BLANK, np.int16(0), lines.encode(values, *self.encoding.plain_line(column)))
 
 
 def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:
