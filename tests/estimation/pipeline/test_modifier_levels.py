@@ -176,3 +176,15 @@ def test_a_site_whose_modifier_is_on_another_scale_does_not_shift_the_curve():
     assert all(covers(effect, np.log(value) / 2 - 1) for value, effect in curve(finished).items())
     assert Omission("modifiers.kind", ("site_2",)) in finished.estimate.omissions
     assert finished.predict(MemoryTable.of({"kind": np.array([150.0])}), "site_2") == [None]
+
+
+def test_products_of_levels_leave_room_for_age_by_each_level():
+    def levels(random, rows, at):
+        shares = {"payer": (4, 3, 2, 1), "kind": (8, 5, 3, 2, 2), "sex": (1, 1)}
+        return {name: kinds(*each)(random, rows, at)["kind"] for name, each in shares.items()}
+
+    names = ["payer", "kind", "sex", "age"]
+    sites = network([10_000] * 8, levels, lambda c: c["age"] * (c["kind"] == "k02"))
+    finished = run(sites, covariates=names, modifiers=names)
+    found = predicted(finished, payer=["k00"] * 2, kind=["k02"] * 2, sex=["k00"] * 2, age=[-1.5, 1.5])
+    assert [each.estimate for each in found] == pytest.approx([-1.5, 1.5], abs=0.5)

@@ -61,7 +61,7 @@ def plan_basis(question: Question, encoding: Encoding, sizes: Sequence[int]) -> 
     size = min(FULL_SIZE, math.isqrt(values // 4), math.isqrt(sum(sizes)) // 8)
     flags = [1 + at for at, term in enumerate(terms) if term.kind == "level"]
     room = max(size - 1 - len(terms), 0)
-    products = _products(terms)[: min(room // 2, MOST_PRODUCTS)]
+    products = _products(terms, min(room // 2, MOST_PRODUCTS))
     count = min(room - len(products), 8 * len(smooth))
     sinusoids = tuple(_sinusoid(number, smooth, flags, question.seed) for number in range(count))
     by_arm = (
@@ -94,12 +94,17 @@ def _fourier_features(sizes: Sequence[int], terms: Sequence[BasisTerm]) -> int:
     return count if count >= max(_LEAST_FOURIER, 1.5 * needed) else 0
 
 
-def _products(terms: Sequence[BasisTerm]) -> list[tuple[int, int]]:
-    """The pairs of two modifiers' numbers or levels, in the order in which the modifiers were listed."""
+def _products(terms: Sequence[BasisTerm], most: int) -> list[tuple[int, int]]:
+    """The pairs of two modifiers' numbers or levels, in the order in which the modifiers were listed.
+
+    Pairs of levels are many, so they get only the places that the pairs with a number leave.
+    """
     sources = {at: term.source for at, term in enumerate(terms, 1) if term.kind in ("number", "level")}
-    return sorted(
+    pairs = sorted(
         ((a, b) for a, b in itertools.combinations(sources, 2) if sources[a] != sources[b]), key=sum
     )
+    kept = sorted(pairs, key=lambda pair: all(terms[at - 1].kind == "level" for at in pair))[:most]
+    return [pair for pair in pairs if pair in kept]
 
 
 def _sinusoid(number: int, smooth: Sequence[int], flags: Sequence[int], seed: int) -> Sinusoid:
