@@ -4,7 +4,7 @@
 
 **The cause.** The check counted a patient as lost to a deciding blank if another part held, since its failing would have made the outcome known. In this cohort that part never fails.
 
-**The fix.** A part counts only if it fails for enough of the cohort's patients, by the rule for decisions. That is judged from the rows, so `NOT hospice` in the cohort serves too.
+**The fix.** A part counts only if it fails for enough of the cohort's patients, by the rule for decisions. That is judged from the rows, so `NOT hospice` in the cohort serves too. That let rare events pass, and [was replaced](rare-part-of-an-outcome.md).
 
 **Not used:** counting the patients whom a failing part made known despite a blank. There are none where `b` is blank only for those without `a`, and `a OR b` is biased there.
 

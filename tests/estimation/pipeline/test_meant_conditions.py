@@ -142,6 +142,18 @@ def test_a_part_that_holds_throughout_the_cohort_decides_nothing(cohort):
     assert "'died' is blank" in reasons(network(lost, lost), **study)["site_0"]
 
 
+@pytest.mark.parametrize("cohort", [{}, {"cohort": "died IS NOT NULL"}])
+def test_a_rare_part_of_an_outcome_still_decides_who_is_known(cohort):
+    def lost(random, _):
+        back = np.where(random.random(ROWS) < 0.6, np.nan, random.random(ROWS) < 0.1)
+        return {"died": (np.arange(ROWS) < 8) * 1.0, "back": back}
+
+    sites = network(lost, lambda *_: {"back": np.zeros(ROWS)})
+    assert (
+        "'back' is blank" in reasons(sites, **BINARY | {"outcome": "died = 1 OR back = 1"} | cohort)["site_0"]
+    )
+
+
 def test_patients_with_no_part_of_an_outcome_recorded_are_merely_lost():
     def lost(random, columns):
         stroke = strokes(500)(random, columns)["stroke"]

@@ -9,13 +9,14 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.decisions import always_enough, is_enough, patients_among
+from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.exact.random import Keys
-from fedeffect.study.conditions import All, Condition, Mask
-from fedeffect.study.derived import behind
+from fedeffect.study.conditions import All, Condition, Mask, conjuncts
+from fedeffect.study.derived import behind, written_out
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
+from fedeffect.study.implication import cannot_fail
 from fedeffect.study.model import Question
 from fedeffect.study.roles import Role, conditions, formulas
 from fedeffect.study.table import Table, Values, is_blank, read_columns, spans
@@ -48,7 +49,7 @@ def check(question: Question, table: Table, limits: Limits) -> None:
 
 def _deciding(join: All, event: Formula, question: Question, table: Table, limits: Limits) -> str | None:
     """The column whose blanks leave too many patients unknown, whom another value would have made known."""
-    if not (parts := _parts_that_fail(join, question, table, limits)):
+    if not (parts := _parts_that_can_fail(join, question)):
         return None
     lost, kept, blanks = 0, 0, Counter[str]()
     for keys, columns, cohort in _batches(question, table, {*join.columns(), *names(event)}):
@@ -61,16 +62,11 @@ def _deciding(join: All, event: Formula, question: Question, table: Table, limit
     return blanks.most_common(1)[0][0] if is_biased else None
 
 
-def _parts_that_fail(join: All, question: Question, table: Table, limits: Limits) -> list[Condition]:
-    """A part that holds throughout the cohort, as one of the cohort's own criteria does, decides nothing."""
-    failing = np.zeros(len(join.operands), np.int64)
-    for keys, columns, cohort in _batches(question, table, {*join.columns()}):
-        failing += [patients_among(cohort & (~part.evaluate(columns)).holds, keys) for part in join.operands]
-        if failing.min() >= always_enough(limits):
-            break
-    about = "failing part", question.cohort, question.derived or {}
-    counted = zip(join.operands, failing.tolist(), strict=True)
-    return [part for part, patients in counted if is_enough(patients, limits, *about, spelt(part))]
+def _parts_that_can_fail(join: All, question: Question) -> list[Condition]:
+    """A part that the cohort implies decides nothing. One that is merely seldom false still does."""
+    criteria = [part for role, each in conditions(question) if role == "cohort" for part in conjuncts(each)]
+    derived = formulas(question)
+    return [part for part in join.operands if not cannot_fail(written_out(part, derived), criteria)]
 
 
 def _batches(
