@@ -219,9 +219,12 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [disks-from-before-a-restore](disks-from-before-a-restore.md) | Disks that went back to before the last restore or upgrade told nobody |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
+| [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore go unnoticed once the era's signer has gone (open) |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
 | [false-loss-sticks](false-loss-sticks.md) | An old home that had caught up went on saying that records were lost |
 | [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
+| [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
+| [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
@@ -245,6 +248,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
 | [lost-database-loses-pinned-table](lost-database-loses-pinned-table.md) | A site that lost its database deleted a table that a study needed |
 | [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
+| [low-risk-site-of-two-refused](low-risk-site-of-two-refused.md) | A sound site of two was refused for a constant outcome |
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
@@ -257,10 +261,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
 | [nobody-has-the-flag](nobody-has-the-flag.md) | Sites at which truly nobody has a flag were set aside by chance |
 | [nodes-exit-when-short-of-threads](nodes-exit-when-short-of-threads.md) | A site or a coordinator exited when its machine was short of threads or files |
+| [old-authority-copy-and-reused-name](old-authority-copy-and-reused-name.md) | An old copy of the authority signed certificates that a coordinator could not use |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
 | [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
+| [older-site-excused-for-fewer-events](older-site-excused-for-fewer-events.md) | Older patients excused a site that missed most events |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
+| [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
@@ -273,17 +280,23 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [product-of-two-flags](product-of-two-flags.md) | An effect that needs two flags at once was off the basis |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
+| [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
 | [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
 | [removal-during-a-write](removal-during-a-write.md) | A site that was removed while a version was being written was still in it |
+| [removal-lost-by-second-restore](removal-lost-by-second-restore.md) | A second restore, of a later backup, can undo a site's removal (open) |
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
+| [renewed-twice-cannot-move](renewed-twice-cannot-move.md) | A coordinator that had asked twice for a renewal could not move |
 | [replaced-at-same-address](replaced-at-same-address.md) | A member who was away refused new coordinators at the old addresses |
+| [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away is locked out if 0.3.0 replaced every coordinator (open) |
+| [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
 | [revoked-pending-key-loops](revoked-pending-key-loops.md) | A member who was revoked before accepting a grant could not enrol again |
+| [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width |
 | [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
 | [series-held-by-refusals](series-held-by-refusals.md) | An honest series on a rare disease was held by a site that only refused |
 | [settings-path-counts-site-twice](settings-path-counts-site-twice.md) | A table that a settings file named became two sites |
@@ -293,6 +306,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
+| [sound-large-site-called-reversed](sound-large-site-called-reversed.md) | A sound large site is now and then called reversed: still open |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
 | [text-digits-skip-checks](text-digits-skip-checks.md) | Numerals held as text skipped the checks on numbers |
@@ -300,6 +314,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
 | [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
 | [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
+| [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, is missed: still open |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
 | [upgrade-charges-twice](upgrade-charges-twice.md) | An upgrade charged recent studies to the budget a second time |
