@@ -204,6 +204,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
+| [collection-counts-twice](collection-counts-twice.md) | Collection counted a file twice, and a test failed now and then |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |

@@ -19,6 +19,7 @@ from fedeffect.ledger import (
     open_ledger,
     restore,
 )
+from fedeffect.ledger.files import FileFolder
 from fedeffect.local.ports import Ports
 from tests.ledger.cluster import configure, eventually
 
@@ -116,6 +117,28 @@ async def test_collection_drops_only_what_nothing_needs(config):
         assert [await ledger.collect(keep) for _ in range(3)] == [0, 1, 0]
     left = {path.name for path in config.folder.glob("files/?/*")}
     assert {name for name in names if file[name] not in left} == {"stray", "working"}
+
+
+async def test_collection_counts_a_stray_once_however_slowly_the_shelves_are_read(config, monkeypatch):
+    async with open_ledger(config) as ledger:
+        stray = await ledger.put_file(b"stray")
+    listed, finish = [], asyncio.Event()
+
+    async def slowly(self, shelf, real=FileFolder.shelf):
+        if stray in (found := await real(self, shelf)):
+            listed.append(shelf)
+            await (asyncio.sleep(0.5) if len(listed) == 1 else finish.wait())
+        return found
+
+    monkeypatch.setattr(FileFolder, "shelf", slowly)
+    async with open_ledger(config) as ledger:
+        assert await ledger.collect([]) == 0
+        while len(listed) < 2:  # until the scrubber has listed it too
+            await asyncio.sleep(0.01)
+        assert await ledger.collect([]) == 1
+        finish.set()
+        await asyncio.sleep(0.1)
+        assert [await ledger.collect([]) for _ in range(2)] == [0, 0]
 
 
 @pytest.mark.parametrize(

@@ -51,6 +51,7 @@ class Copies:
         self.wanted: dict[str, None] = {}
         """Files that our records name, and that we may lack or may not have synced."""
         self._maybe_unneeded: set[str] = set()
+        self._first_survey: asyncio.Task[None] | None = None
         self._marked: set[str] = set()
         """Files that the last collection marked for deletion, and that nothing has named since."""
         self._holds: dict[Hold, asyncio.Task[None]] = {}
@@ -192,6 +193,8 @@ class Copies:
 
         The majority read in between proves that the release which freed a file is durable.
         """
+        if self._first_survey and not self._first_survey.done():
+            await asyncio.wait([self._first_survey])
         async with self._deleting:
             due = self._marked.copy()
         await term.settle()
@@ -204,8 +207,9 @@ class Copies:
             }
             self._maybe_unneeded.difference_update(victims)
             self._marked = self._maybe_unneeded - kept
+            present = sum(map(self.files.has, victims))  # a slow survey can name one that has since gone
             await self.files.remove(victims)
-        return len(victims)
+        return present
 
     # Background work
 
@@ -232,7 +236,8 @@ class Copies:
             for shelf in SHELVES:
                 await self.survey(shelf)
 
-        await asyncio.wait([self._mesh.tasks.spawn(survey_all())], timeout=SURVEY_FIRST_S)
+        self._first_survey = self._mesh.tasks.spawn(survey_all())
+        await asyncio.wait([self._first_survey], timeout=SURVEY_FIRST_S)
 
     async def survey(self, shelf: str) -> list[str]:
         """Compares a shelf with the records, and returns the needed files that are on it."""
