@@ -279,6 +279,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
 | [predict-true-false](predict-true-false.md) | `predict` read True as not '1' |
 | [product-of-two-flags](product-of-two-flags.md) | An effect that needs two flags at once was off the basis |
+| [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |

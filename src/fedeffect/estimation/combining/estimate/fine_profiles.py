@@ -130,13 +130,14 @@ def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
 
 
 def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
-    return np.asarray((values @ posterior.covariance * values).sum(axis=1))
+    # A row at a time, since BLAS rounds a row of a larger product by its place among the others.
+    return np.asarray(((values[:, None] @ posterior.covariance)[:, 0] * values).sum(axis=1))
 
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         variances = _errors(values, fit.posterior) + omitted
-        return fit.sinusoids.intervals(profiles, psi, values @ fit.posterior.slope, variances)
+        return fit.sinusoids.intervals(profiles, psi, (values * fit.posterior.slope).sum(axis=1), variances)
 
     return reading
 
