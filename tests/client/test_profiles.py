@@ -78,6 +78,14 @@ def test_a_frame_with_a_doubled_or_mixed_column_is_refused_by_name(frame):
         with_effects(bundle_of("age"), frame, None)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the plan keeps no levels of a derived flag's column"
+)
+def test_a_word_that_no_site_had_does_not_get_the_effect_of_no(tmp_path):
+    bundle = bundle_of("dm", derived={"dm": "diabetes = '1'"})
+    assert predict(tmp_path, bundle, "diabetes", "yes") != predict(tmp_path, bundle, "diabetes", 0)
+
+
 def test_true_stays_a_word_where_the_sites_had_it_as_one(tmp_path):
     assert all(predict(tmp_path, bundle_of("dx", ("true", "false", "unsure")), "dx", "True", "False"))
 
