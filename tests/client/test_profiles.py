@@ -78,12 +78,18 @@ def test_a_frame_with_a_doubled_or_mixed_column_is_refused_by_name(frame):
         with_effects(bundle_of("age"), frame, None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the plan keeps no levels of a derived flag's column"
-)
 def test_a_word_that_no_site_had_does_not_get_the_effect_of_no(tmp_path):
     bundle = bundle_of("dm", derived={"dm": "diabetes = '1'"})
     assert predict(tmp_path, bundle, "diabetes", "yes") != predict(tmp_path, bundle, "diabetes", 0)
+
+
+@pytest.mark.parametrize(
+    ("codes", "test", "unsure"), [(("y", "n"), "= 'Y'", ("yes", 1)), (("yes", "no"), "<> 'no'", ("N", 0))]
+)
+def test_a_flag_that_is_spelt_unlike_its_test_has_no_effect(tmp_path, codes, test, unsure):
+    bundle = bundle_of("dm", codes, derived={"dm": f"dx {test}"})
+    found = predict(tmp_path, bundle, "dx", *codes, *unsure)
+    assert [*map(bool, found)] == [True, True, False, False]
 
 
 def test_true_stays_a_word_where_the_sites_had_it_as_one(tmp_path):

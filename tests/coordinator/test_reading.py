@@ -57,6 +57,27 @@ def test_a_coordinator_that_cannot_fetch_a_round_does_not_show_the_one_before(si
                 await read
 
 
+def test_a_study_that_ends_while_its_round_is_fetched_is_not_shown_as_queued(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        net.sites["s1"].stop()
+        study = await net.analyst.submit("first")
+        await net.analyst.until(study, lambda status: status.progress.step == "profile")
+        await asyncio.sleep(1)
+        sound, *_, full = net.world.machines.values()
+        full.run.files.check_room = lambda: (_ for _ in ()).throw(Unavailable("full"))
+        net.analyst.reaches.remove(full.name)
+        await net.analyst.until(study, lambda status: status.progress.step == "score", 600)
+        studies, stages = full.run.coordinator.studies, sound.run.coordinator.components.stages
+        found = await sound.run.coordinator.studies.find(study)
+        reads = asyncio.gather(studies.wait(study, None, 0, 0), studies.list(10, None, None, "pending"))
+        await asyncio.sleep(0.01)
+        await stages.write(study, found.number, found.latest.ended("cancelled", "No longer needed."))
+        shown, listing = await reads
+        assert (studies.status(shown).state, listing.studies) == ("cancelled", ())
+
+
 @pytest.mark.parametrize("lost", ["study/%", "stage/%"])
 def test_a_store_that_loses_a_study_while_it_runs_does_not_deny_it(simulated, lost):
     @simulated

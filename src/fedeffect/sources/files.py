@@ -1,6 +1,7 @@
 """A source's files, and whether they have changed. Only a PostgreSQL source loads Arrow for this."""
 
 import datetime
+import hashlib
 from pathlib import Path
 
 from fedeffect.sources import folders
@@ -15,6 +16,16 @@ def signature(source: Source) -> object:
         return postgres.checksum(source)
     states = ((str(file), file.stat()) for file in files(source))
     return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
+
+
+def digests(source: Source) -> list[str]:
+    """The same for a copy of the files, wherever it is."""
+
+    def digest(path: Path) -> str:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest()
+
+    return sorted(map(digest, files(source)))
 
 
 def files(source: Source) -> list[Path]:

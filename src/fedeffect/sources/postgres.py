@@ -10,10 +10,11 @@ import pyarrow as pa
 from fedeffect.sources.source import Source, TableError, TableLocked, optional
 
 _TOKEN = re.compile(
-    r"""(?P<idle> \s+ | ; | --[^\n]* | /\*.*?\*/ )
+    r"""(?P<idle> \s+ | ; | --[^\n]* ) | (?P<comment> /\* )
     | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*" | (?P<tag>\$\w*\$).*?(?P=tag) | \w+ | .""",
     re.VERBOSE | re.DOTALL,
 )
+_COMMENT_EDGE = re.compile(r"/\*|\*/")
 _FINITE = "CASE WHEN isfinite({0}) THEN {0} END"
 _CASTS = {
     "money": "{0}::numeric::float8",  # the driver would give cents
@@ -98,9 +99,21 @@ def _numbered(source: Source, names: list[str]) -> str:
 
 def _rows(source: Source) -> str:
     """The query as a subquery, without the semicolon and comments that may end it."""
-    query = source.query or ""
-    end = max((token.end() for token in _TOKEN.finditer(query) if not token["idle"]), default=0)
+    query, at, end = source.query or "", 0, 0
+    while token := _TOKEN.match(query, at):
+        closed = token["comment"] and _comment_end(query, at)
+        at = closed or token.end()
+        end = end if closed or token["idle"] else at
     return f"({query[:end]}\n) q"
+
+
+def _comment_end(query: str, start: int) -> int | None:
+    """PostgreSQL's comments nest."""
+    depth = 0
+    for edge in _COMMENT_EDGE.finditer(query, start):
+        if not (depth := depth + (1 if edge[0] == "/*" else -1)):
+            return edge.end()
+    return None
 
 
 def _types(cursor: Any, rows: str, columns: list[str]) -> list[tuple[str, str]]:

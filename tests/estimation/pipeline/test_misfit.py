@@ -3,9 +3,10 @@
 import numpy as np
 from scipy.special import expit
 
+from fedeffect.estimation.combining.estimate.assemble import combine
 from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.request import ScoreRequest
-from tests.estimation.pipeline.wards import EXACT, run
+from tests.estimation.pipeline.wards import EXACT, check, run, wards
 
 STUDY = {"outcome": "y", "covariates": ["a", "b", "c"], "features": 6}  # too few to search for more
 
@@ -48,3 +49,19 @@ def test_intervals_own_up_to_an_interaction_that_no_site_could_find():
     estimates = [run(network(seed, 0.8, 0.8), **STUDY).estimate for seed in range(12)]
     assert np.mean([abs(each.effect.estimate) < 1.96 * each.standard_error for each in estimates]) < 0.3
     assert np.mean([each.effect.low < 0 < each.effect.high for each in estimates]) > 0.8
+
+
+def test_method_3_says_that_a_small_study_may_miss_bias_and_warns_if_its_finding_hangs_on_that():
+    def said(effect, treats):
+        sites = wards(1500, 1000, 800)
+        for at, columns in enumerate(sites.values()):
+            random = np.random.default_rng(at)
+            columns["treated"] = 1.0 * (random.random(len(columns["risk"])) < expit(treats * columns["risk"]))
+            columns["days"] = random.normal(columns["risk"] + effect * columns["treated"])
+        done = run(sites, features=None)
+        estimate = combine(done.request, done.summaries, (), 3)
+        return [
+            "too small" in text for text in (check(estimate, "model_bias").sentence, str(estimate.warnings))
+        ]
+
+    assert [said(0.15, 1), said(1, 1), said(0.15, 0)] == [[True, True], [True, False], [False, False]]

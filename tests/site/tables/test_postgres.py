@@ -130,7 +130,9 @@ def test_a_change_is_seen_whatever_the_columns_are_called(server, tmp_path):
     assert "weight" in snapshots.current().kinds
 
 
-@pytest.mark.parametrize("ending", [" -- all wards", "; -- it's all\n\n", " /* a */ ;\n-- b;", ""])
+@pytest.mark.parametrize(
+    "ending", [" -- all wards", "; -- it's all\n\n", " /* a */ ;\n-- b;", "", "; /* AND a /* b */ it's c */"]
+)
 def test_a_query_may_end_in_comments(server, tmp_path, ending):
     source = Source(postgres=server, query="-- one row\nSELECT 'a; --' AS note WHERE $$--$$ <> ';'" + ending)
     assert Snapshots(tmp_path, source).current().read("note", 0, 9).levels == ("a; --",)

@@ -246,16 +246,7 @@ def test_a_snapshot_outlives_a_power_cut_and_then_its_source(tmp_path, monkeypat
 
 
 @pytest.mark.parametrize(
-    ("rows", "settings"),
-    [
-        (300, {}),
-        (400, {"text": ("age",)}),
-        pytest.param(
-            300,
-            {"text": ("age",)},
-            marks=pytest.mark.xfail(strict=True, reason="A new mapping would explain the new version too"),
-        ),
-    ],
+    ("rows", "settings"), [(300, {}), (400, {"text": ("age",)}), (300, {"text": ("age",)})]
 )
 def test_a_stated_extract_date_does_not_follow_the_path_to_other_rows(tmp_path, rows, settings):
     stated = datetime.date(2020, 1, 1)

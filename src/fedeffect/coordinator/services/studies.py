@@ -95,8 +95,9 @@ class StudyService:
             lines = [*islice(matching, limit + 1)]
         cursor = self._ledger_cache.cursor(lines[limit - 1]) if len(lines) > limit else None
         found = [self.found(view, line.id) for line in lines[:limit]]
+        shown = [self.status(await self._shown(each)) for each in found]
         return api.Listing(
-            studies=tuple([self.status(await self._shown(each)) for each in found]), before=cursor
+            studies=tuple(each for each in shown if state in (None, each.state)), before=cursor
         )
 
     async def cancel(self, caller: Identity, study: str) -> StudyLookup:
@@ -144,10 +145,11 @@ class StudyService:
         return found
 
     async def _shown(self, found: StudyLookup) -> StudyLookup:
-        """Waits until the progress that `status` gives is no older than the look-up."""
-        if found.latest.state == "pending":
-            await self._ledger_cache.current(found.id)
-        return found
+        """Waits until the progress that `status` gives is that of the look-up, which may have moved on."""
+        if found.latest.state != "pending":
+            return found
+        await self._ledger_cache.current(found.id)
+        return self.found(self._ledger_cache.view, found.id)
 
     def status(self, found: StudyLookup) -> api.Status:
         stage, submitted = found.latest, found.submitted

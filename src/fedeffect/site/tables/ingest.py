@@ -8,7 +8,7 @@ from itertools import chain
 from typing import Any
 
 import pyarrow as pa
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
@@ -19,7 +19,7 @@ from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
 from fedeffect.site.tables.versions import LAYOUT
-from fedeffect.sources.files import last_change
+from fedeffect.sources.files import digests, last_change
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.sources.readers import is_parquet
 from fedeffect.sources.source import Source, TableError
@@ -79,6 +79,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         extract_date=source.extract_date or last_change(source),
         stated_date=source.extract_date,
         settings=sha256(canonical_json(structs.replace(source, path=None, postgres=None, query=None))),
+        content=sha256(canonical_json(mapped.signature or digests(source))) if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
     )
     return manifest, mapped.signature

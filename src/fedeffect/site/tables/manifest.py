@@ -4,7 +4,7 @@ import datetime
 from collections.abc import Mapping
 from typing import Literal
 
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables.columns import StoredColumn
@@ -24,6 +24,8 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     stated_date: datetime.date | None = None
     settings: str = ""
     """A hash of the source's settings, but for where it is."""
+    content: str | UnsetType = UNSET
+    """A hash of the source before any setting is applied, if it has a stated date."""
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
     seal: str = ""
@@ -35,7 +37,7 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
 
 def _is_later(new: SnapshotManifest, old: SnapshotManifest) -> bool:
     """Whether another version has other rows, and not the same ones read in another way."""
-    return old.settings == new.settings or old.rows != new.rows
+    return old.settings == new.settings or old.rows != new.rows or old.content not in (UNSET, new.content)
 
 
 def redated(

@@ -18,13 +18,14 @@ from fedeffect.study.conditions import Mask, conjuncts
 from fedeffect.study.derived import Formulas
 from fedeffect.study.formulas import names
 from fedeffect.study.grammar import parse_condition
-from fedeffect.study.roles import condition_of, formulas
+from fedeffect.study.roles import condition_of, every_test, formulas
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 _MOST_NAMED = 12
 _NOISE_ROWS = 60
 """A level that nobody has can seem to have up to so many rows at a site, from the noise on its mix."""
+_ALIKE = frozenset(("1", "y", "yes", "t", "true")), frozenset(("0", "n", "no", "f", "false"))
 
 Findings = Iterator[tuple[Mask, str]]
 
@@ -35,6 +36,7 @@ def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) ->
     causes: list[str | None] = [None] * profiles.rows
     for rows, cause in (
         *_values(request, profiles, margin),
+        *_spellings(request, profiles),
         *_cohort(request, profiles),
         *_terms(request, psi, gram),
         *(_references(network, psi) if SEEN_POINTS.applies(request.method) else ()),
@@ -100,6 +102,24 @@ def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, st
         below | ((values > high) & (codes >= most)),
         f"Column {column.name!r} is far outside the study's range, which is about {low:.3g} to {high:.3g}.",
     )
+
+
+def _spellings(request: ScoreRequest, profiles: Table) -> Findings:
+    """The profiles that spell yes or no unlike the study's tests, which would take it for the opposite."""
+    tested: dict[str, set[object]] = {}
+    for role, test in every_test(request.question):
+        if role in ("modifier", "subgroup") and test.column in profiles.kinds and test.operator != "like":
+            tested.setdefault(test.column, set()).update(test.constants)
+    columns = (*request.encoding.columns, *header_of(request.message).subgroup_columns)
+    seen = {column.name: column.levels for column in columns if isinstance(column, Category)}
+    for name, constants in tested.items():
+        values = profiles.read(name, 0, profiles.rows)
+        for words in _ALIKE:
+            if isinstance(values, Labels) and (spelt := sorted(words & constants)):
+                unknown = words.difference(spelt, seen.get(name, ()))
+                others = [at for at, level in enumerate(values.levels) if level in unknown]
+                cause = f"Column {name!r} must be spelt as the study spells it, such as {spelt[0]!r}."
+                yield np.isin(values.codes, others), cause
 
 
 def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
