@@ -8,4 +8,4 @@ Found by a model tester of the clients and connectors. Script: `extract_date_sta
 - **Test.** `tests/site/tables/test_snapshots.py`
 - **Cost.** None.
 - **What failed.** New rows of the same number, which come together with a change of the mapping or with this upgrade,
-  still keep the stated date.
+  still kept the stated date: see [extract-date-with-new-mapping](extract-date-with-new-mapping.md).
