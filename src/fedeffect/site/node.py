@@ -333,6 +333,7 @@ class SiteNode:
                 self._home.copies_gone_file.touch()
                 return
             sweep_checks(self._home)
+            self._responder.check_database(self._worker.aside)
             self._make_offer()
             self._responder.drop_old_tables()
 

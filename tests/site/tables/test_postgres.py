@@ -255,12 +255,11 @@ async def test_a_blocked_query_stops_neither_a_begun_study_nor_a_signal(server, 
         await until(lambda: site.process.poll() == 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a query runs while its task has the site's turn"
-)
-async def test_a_slow_query_holds_up_no_begun_study(server, tmp_path):
+@pytest.mark.parametrize("for_a_study", [True, False])
+async def test_a_slow_query_holds_up_no_begun_study(server, tmp_path, for_a_study):
     execute(
         server,
+        "DROP TABLE IF EXISTS delay, slow",
         "CREATE TABLE delay AS SELECT 0 AS seconds",
         "CREATE TABLE slow AS SELECT n % 70 AS age, 'a' AS ward, n AS lab, n % 2 AS drug, n % 3 = 0 AS died "
         "FROM generate_series(1, 600) n",
@@ -268,10 +267,11 @@ async def test_a_slow_query_holds_up_no_begun_study(server, tmp_path):
     query = "SELECT slow.* FROM slow, (SELECT pg_sleep(seconds) FROM delay) delayed"
     async with Hospital(tmp_path) as site:
         site.home.settings_file.write_text(f"[source]\npostgres = '{server}'\nquery = '{query}'\n")
-        site.start()
+        site.start("" if for_a_study else "import fedeffect.site.tables.snapshots as s; s.QUERY_EVERY_S = 1")
         first = await site.script.ask("s", first_step(question()))
         execute(server, "UPDATE delay SET seconds = 600")
-        site.script.post("t", first_step(question(seed=1)))
+        if for_a_study:
+            site.script.post("t", first_step(question(seed=1)))
         await until(lambda: is_sleeping(server))
         again = asyncio.create_task(site.script.ask("s", first_step(question()), 1, pin=first.parts["pin"]))
         answered, _ = await asyncio.wait([again], timeout=10)

@@ -6,9 +6,9 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import Executor
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -128,11 +128,16 @@ class Snapshots:
         self._is_stopping = False
         folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
-    def current(self) -> Snapshot:
-        """The source's rows as they are now. Reads the source again only if it has changed."""
+    def current(self, aside: Callable[[], AbstractContextManager[None]] = nullcontext) -> Snapshot:
+        """The source's rows as they are now. Reads the source again only if it has changed.
+
+        A query may take minutes, so it runs `aside`. Another thread may then find later rows first.
+        """
         while True:
             try:
-                return self._current()
+                with aside() if self._source.postgres else nullcontext():
+                    found = self._current()
+                return (self._latest and self.open(self._latest[1])) or found
             except TableLocked:  # with no snapshot there is no other work, so waiting holds up nothing
                 if self.versions():
                     raise
@@ -157,9 +162,13 @@ class Snapshots:
             return snapshot
 
     def recent(self) -> Snapshot:
-        """As `current`, but a database is checked only every `QUERY_EVERY_S`. Housekeeping calls it often."""
-        is_fresh = self._source.postgres and time.monotonic() < self._checked_at + QUERY_EVERY_S
-        return (is_fresh and self._latest and self.open(self._latest[1])) or self.current()
+        """As `current`, but a database's rows are those of its last check."""
+        return (self._source.postgres and self._latest and self.open(self._latest[1])) or self.current()
+
+    def check_if_due(self, aside: Callable[[], AbstractContextManager[None]]) -> None:
+        """Checks a database every `QUERY_EVERY_S`. Housekeeping calls it often."""
+        if self._source.postgres and time.monotonic() >= self._checked_at + QUERY_EVERY_S:
+            self.current(aside)
 
     def open(self, version: str) -> Snapshot | None:
         """The snapshot of that version, or None if it is gone or damaged."""

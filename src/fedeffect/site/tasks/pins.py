@@ -7,12 +7,13 @@ can carry on with the study, and one that has another table can tell.
 """
 
 import hmac
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
 
 from fedeffect.exact.message import sha256
+from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -45,9 +46,9 @@ class Pins:
                 if study not in known:
                     database.change("INSERT INTO pins VALUES (?, ?)", study, version)
 
-    def snapshot(self, task: Task, site_secret: bytes = b"") -> Snapshot:
+    def snapshot(self, task: Task, site_secret: bytes = b"", aside: Aside = nullcontext) -> Snapshot:
         stored = self._database.value("SELECT version FROM pins WHERE study = ?", task.study)
-        found = self._echoed(task, site_secret) if task.pin else self._begun(stored)
+        found = self._echoed(task, site_secret, aside) if task.pin else self._begun(stored, aside)
         if found.version != stored:
             self._database.change("INSERT OR REPLACE INTO pins VALUES (?, ?)", task.study, found.version)
             self._folder.mkdir(exist_ok=True)
@@ -68,7 +69,7 @@ class Pins:
         """A study's id comes from outside the hospital, so it is never used as a path."""
         return self._folder / sha256(study.encode())[:24]
 
-    def _echoed(self, task: Task, site_secret: bytes) -> Snapshot:
+    def _echoed(self, task: Task, site_secret: bytes, aside: Aside) -> Snapshot:
         def is_pinned(version: str) -> bool:
             """With `release.site_secret` or without, since the policy may have changed."""
             return any(
@@ -78,12 +79,12 @@ class Pins:
         for version in self._snapshots.versions():
             if is_pinned(version) and (found := self._snapshots.open(version)):
                 return found
-        found = self._snapshots.current()
+        found = self._snapshots.current(aside)
         if not is_pinned(found.version):
             raise PinLost
         return found
 
-    def _begun(self, stored: str | None) -> Snapshot:
+    def _begun(self, stored: str | None, aside: Aside) -> Snapshot:
         """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
         found = self._snapshots.open(stored) if stored else None
-        return found if found and found.manifest.layout == LAYOUT else self._snapshots.current()
+        return found if found and found.manifest.layout == LAYOUT else self._snapshots.current(aside)

@@ -108,7 +108,7 @@ class Responder:
         self.cores = Offloader(events)
 
     def registration(self, policy: Policy) -> api.Registration:
-        """Reads the table again if it has changed. The gate trims this to what the policy allows."""
+        """Reads a file again if it has changed. The gate trims this to what the policy allows."""
         table = self._snapshots.recent()
         limits = policy.release.limits(table.version, self._home.pin_secret())
         allowed = tuple(
@@ -139,6 +139,9 @@ class Responder:
     def table_hangs(self) -> bool:
         """Whether the table's file system has stopped answering. Safe to ask without the turn."""
         return self._snapshots.source_hangs
+
+    def check_database(self, aside: Aside) -> None:
+        self._snapshots.check_if_due(aside)
 
     def stop_reading(self) -> None:
         """Safe to call without the turn."""
@@ -176,7 +179,7 @@ class Responder:
                 asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
                 self._await_approval(task, question, came, over_budget=over_budget)
-            snapshot = self._pins.snapshot(task, secret := self._home.pin_secret())
+            snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside)
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
             extract = extract_of(snapshot, secret)
             self._studied = self._studied if task.pin else snapshot.version

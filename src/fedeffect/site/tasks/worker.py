@@ -8,7 +8,7 @@ import dataclasses
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -82,6 +82,10 @@ class Worker:
     async def call(self, work: Callable[[], T]) -> T:
         """Run with the sole use of the responder."""
         return await self._task_threads.run(work)
+
+    def aside(self) -> AbstractContextManager[None]:
+        """Within `call`: lets tasks use the responder meanwhile."""
+        return self._task_threads.aside()
 
     async def _next_job(self) -> Job:
         while not (await self.caught_up.wait() and self.scheduler.jobs and (job := self._take())):
