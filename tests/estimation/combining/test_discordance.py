@@ -23,7 +23,7 @@ def verdict(sums):
         products = np.outer(totals, totals) / n + np.diag([0, 0, n * n * variance])
         basis = SimpleNamespace(mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index])
         effect = Effect.of(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1), 0.0)
-        sites[f"{index:03}"] = SimpleNamespace(everyone=effect, basis=basis, off_scale=())
+        sites[f"{index:03}"] = SimpleNamespace(everyone=effect, basis=basis, off_scale=(), baseline=None)
     request = SimpleNamespace(
         method=sums.method,
         question=SimpleNamespace(outcome_type="continuous"),

@@ -93,12 +93,37 @@ def test_a_modifier_in_other_units_does_not_excuse_a_fault(fault):
     assert entry(estimate, "site_0").status == "discordant" and covers(estimate.effect, 0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="A replacement follows the modifiers, and not the patients' risk.")
 def test_the_interval_covers_when_a_miscounting_site_has_sicker_patients():
     sites = {f"site_{at}": hospital(at, 100_000) for at in range(1, 6)}
     sites["site_0"] = hospital(0, 100_000, sicker=1.6, miscounted=-3.0)
     truth = np.mean([hospital(at, 100_000, sicker=1.6 * (at == 0))["effect"] for at in range(6)])
     assert covers(run(sites, **BINARY, covariates=["score"]).estimate.effect, truth)
+
+
+def test_every_effect_allows_for_a_replaced_sites_sicker_patients():
+    sites = {f"site_{at}": hospital(at, 100_000, sicker=1.6 * (at == 0)) for at in range(6)}
+    for site in sites.values():
+        site["male"] = np.arange(100_000) % 2
+    rows = joined(sites)
+    sites["site_0"]["treated"] = 1 - sites["site_0"]["treated"]
+    study = {"covariates": ["score", "male"], "modifiers": ["male"], "subgroups": {"men": "male = 1"}}
+    found, truth = run(sites, **BINARY, **study).estimate, rows["effect"].mean()
+    effects = [found.subgroups["men"], found.estimands.equal_hospitals]
+    assert all(covers(each, truth) for each in [*effects, *(p.effect for p in found.modifiers["male"])])
+    assert covers(found.estimands.treated, rows["effect"][rows["treated"] == 1].mean())
+
+
+@pytest.mark.parametrize(("sicker", "widest"), [(1.6, 0.35), (0.0, 0.12)])
+def test_a_replaced_sites_costs_may_fall_by_the_same_share_as_elsewhere(sicker, widest):
+    sites = {f"site_{at}": hospital(at, 30_000, sicker=sicker * (at == 0)) for at in range(6)}
+    for at, site in enumerate(sites.values()):
+        mean, luck = np.exp(0.4 * site["score"]), np.random.default_rng(at).gamma(4, 0.25, 30_000)
+        site |= {"days": mean * (1 - site["treated"] / 4) * luck, "effect": -mean / 4}
+    sites["site_0"]["treated"] = 1 - sites["site_0"]["treated"]
+    estimate = run(sites, covariates=["score"]).estimate
+    found = estimate.effect
+    assert entry(estimate, "site_0").status == "discordant"
+    assert covers(found, joined(sites)["effect"].mean()) and found.high - found.low < widest
 
 
 @pytest.mark.parametrize("kind", ["skewed", "blanks", "category"])

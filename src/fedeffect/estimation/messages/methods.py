@@ -83,7 +83,8 @@ spacing. Profiles allow for the few patients whom a site hides in the reference 
 EVERYONES_CURVES = MethodChange(4)
 """Curves and profiles are for the mix of all the patients, whatever weight each site has in their fit."""
 SICKER_PATIENTS = MethodChange(4)
-"""A site is not discordant if it has the others' odds ratio, at a risk that its covariates can explain."""
+"""A site is not discordant if it has the others' odds ratio, at a risk that its covariates can explain.
+Intervals allow for that ratio at a site that is replaced."""
 CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
 OFF_SCALE = MethodChange(4)

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.caching import cached_property
-from fedeffect.estimation.combining.estimate.case_mix import by_odds_ratio
+from fedeffect.estimation.combining.estimate.case_mix import by_odds_ratio, multiples
 from fedeffect.estimation.combining.estimate.discordance import Discordance, judge
 from fedeffect.estimation.combining.estimate.intervals import (
     UPPER_95,
@@ -22,6 +22,7 @@ from fedeffect.estimation.combining.estimate.intervals import (
     interval,
     reach,
     spanning,
+    stretched,
     within,
 )
 from fedeffect.estimation.combining.estimate.types import Interval
@@ -114,6 +115,30 @@ class Contributors:
     def agreeing(self) -> list[SiteSums]:
         return [site for site, out in zip(self.sums, self.discordant, strict=True) if not out]
 
+    @cached_property
+    def beyond_modifiers(self) -> Floats:
+        """The `multiples` of each site's implied effect, for the covariates that it does not follow."""
+        return self._multiples(by_modifiers=True)
+
+    @cached_property
+    def _beyond_others(self) -> Floats:
+        return self._multiples(by_modifiers=False)
+
+    def _multiples(self, *, by_modifiers: bool) -> Floats:
+        if not (SICKER_PATIENTS.applies(self.request.method) and self.discordant.any()):
+            return np.ones((len(self.sums), 2))
+        return np.where(
+            self.discordant[:, None], multiples(self.request, self.sums, ~self.discordant, by_modifiers), 1.0
+        )
+
+    def for_all_patients(self, found: Interval, *, by_modifiers: bool = True) -> Interval:
+        """The agreeing sites' effect, widened for how much sicker or healthier the others' patients are."""
+        if not self.discordant.any():
+            return found
+        each = self.beyond_modifiers if by_modifiers else self._beyond_others
+        rows = self.borrowing.evidence.rows
+        return stretched(found, 1 + matvec(each.T - 1, rows) / total(rows))
+
     def without(self, has: Callable[[SiteSums], bool]) -> tuple[str, ...]:
         """The names of the sites that fail the test."""
         return tuple(name for name, site in zip(self.names, self.sums, strict=True) if not has(site))
@@ -143,6 +168,8 @@ class Contributors:
     def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
         """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
         shown = [found for found in map(show, self.readings(self.part(pick))) if found is not None]
+        if shown and show is interval:
+            shown[0] = self.for_all_patients(shown[0], by_modifiers=False)
         return spanning(shown[0], shown[-1]) if shown else None
 
     def consensus(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
@@ -152,24 +179,26 @@ class Contributors:
         """
         kept = part.only(~self.discordant).pooled
         replaced = [
-            (weight, self._mix(index, column))
+            (weight, self._mix(index, column), self.beyond_modifiers[index])
             for index in np.flatnonzero(self.discordant & part.released).tolist()
             if (weight := Effect(part.figures[index]).weight) > 0
         ]
         if not replaced:
             return None if kept is None else interval(kept, quantile)
-        weights, mixes = np.array([w for w, _ in replaced]), np.array([m for _, m in replaced])
+        weights, mixes, sizes = map(np.array, zip(*replaced, strict=True))
         moved = float(total(weights))
         shares = weights / moved
         implied, variance = self.borrowing.main_function(total(shares[:, None] * mixes, 0)[None])
         spread = self.borrowing.spread * self.borrowing.spread * dot(shares, shares)
         margin = float(normal_quantile(quantile)) * math.sqrt(variance[0] + spread)
+        replacement, beyond = around(implied[0], margin), matvec(sizes.T - 1, shares)
         if kept is None:
-            return around(implied[0], margin)
+            return stretched(replacement, 1 + beyond)
         share = moved / (moved + kept.weight)
         # Both parts rest on the same agreeing sites, so their errors add rather than their variances.
         margin = share * (margin + kept.allowance) + (1 - share) * reach(kept, quantile)
-        return around(share * implied[0] + (1 - share) * kept.estimate, margin)
+        found = around(share * implied[0] + (1 - share) * kept.estimate, margin)
+        return stretched(found, 1 + share * beyond, replacement)
 
     def headline(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
         """Face value, unless some sites are discordant: then the consensus, in an interval spanning both."""

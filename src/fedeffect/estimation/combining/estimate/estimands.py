@@ -7,7 +7,14 @@ from functools import partial
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors, Pick
-from fedeffect.estimation.combining.estimate.intervals import arm_interval, around, reach, spanning, within
+from fedeffect.estimation.combining.estimate.intervals import (
+    arm_interval,
+    around,
+    reach,
+    spanning,
+    stretched,
+    within,
+)
 from fedeffect.estimation.combining.estimate.types import (
     Arm,
     Arms,
@@ -161,4 +168,5 @@ def _equal_hospitals(network: Contributors) -> Interval:
     face_value = around(total(own) / count, (quantile * np.sqrt(total(variance)) + allowance) / count)
     moved = dot(out, np.sqrt(borrowing.implied_variance + borrowing.spread * borrowing.spread))
     margin = quantile * (np.sqrt(dot(~out, variance)) + moved) + allowance
-    return spanning(around(total(np.where(out, borrowing.implied, own)) / count, margin / count), face_value)
+    found = around(total(np.where(out, borrowing.implied, own)) / count, margin / count)
+    return spanning(stretched(found, total(network.beyond_modifiers, 0) / count), face_value)

@@ -61,6 +61,13 @@ def spanning(first: Interval, second: Interval) -> Interval:
     return Interval(first.estimate, min(first.low, second.low), max(first.high, second.high))
 
 
+def stretched(found: Interval, multiples: Floats, part: Interval | None = None) -> Interval:
+    """The interval, widened for a `part` of its figure that may be any of these multiples as large."""
+    part = part or found
+    added = [(each - 1) * end for each in multiples.tolist() for end in (part.low, part.high)]
+    return Interval(found.estimate, found.low + min(0.0, *added), found.high + max(0.0, *added))
+
+
 def within(found: Interval, least: float, most: float, method: int) -> Interval:
     """The interval clipped to the possible values. One that is wholly outside is moved to the edge."""
     low, high = max(found.low, least), min(found.high, most)

@@ -109,7 +109,8 @@ class PooledFourierSums:
             variances = variances + np.abs(their_error * their_error - own_error * own_error)
         allowance = allowance + profiles.unshown(psi)
         effect, half = level + gaps, with_bias(Z_95, np.sqrt(error * error + variances), allowance)
-        return list(map(spanning, map(around, effect, half), map(around, effect + with_them - without, half)))
+        first = map(profiles.network.for_all_patients, map(around, effect, half))
+        return list(map(spanning, first, map(around, effect + with_them - without, half)))
 
     def _small(self, profiles: Profiles) -> tuple[Curve, Floats] | None:
         """The curve over the small basis, and its Gram matrix, with the sites weighted as they are here."""

@@ -86,7 +86,8 @@ class Profiles:
             list(map(around, effect, with_bias(Z_95, error, allowance + unshown)))
             for effect, error, allowance in readings
         ]
-        found = list(map(spanning, shown[0], shown[-1]))
+        first = map(self.network.for_all_patients, shown[0]) if site is None else shown[0]
+        found = list(map(spanning, first, shown[-1]))
         if self.regression is not None:
             points = matvec(rows, self.regression)
             own = None if site is None else self.network.sums[site].basis

@@ -1,4 +1,4 @@
-"""Which way a site's patients move its risk, by the shared outcome model and the site's part of Table 1."""
+"""How a site's patients move its outcome, by the shared outcome model and the site's part of Table 1."""
 
 import numpy as np
 
@@ -11,15 +11,17 @@ from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.baseline_terms import column_terms
 from fedeffect.exact import lines
 from fedeffect.exact.linalg import matvec
-from fedeffect.exact.maths import Floats, exp, total
+from fedeffect.exact.maths import Floats, exp, logit, total
+
+LEAST_RISK = 1e-6
 
 
-def directions(request: ScoreRequest, means: list[Floats], level: float) -> Floats:
-    """(site, covariate): 1 if the site's values give a higher risk than the usual ones, -1 if a lower, or 0.
+def moves(request: ScoreRequest, means: list[Floats], level: float | None) -> Floats:
+    """(site, covariate): what the site's values add to the usual log odds, or to the standardised outcome.
 
     `means` has each covariate's terms of Table 1, as (sites and then the usual, terms). `level` is the usual
-    log odds. One covariate varies at a time, and a number stands one standard deviation either side of its
-    mean. A crowded category's levels are not all named, so it has no direction.
+    log odds, or None for a continuous outcome. One covariate varies at a time, and a number stands one
+    standard deviation either side of its mean. A crowded category's levels are not all named, so it gets 0.
     """
     encoding, design = request.encoding, Design.of(request.message)
     found = np.zeros((len(means[0]) - 1, len(means)))
@@ -48,10 +50,11 @@ def directions(request: ScoreRequest, means: list[Floats], level: float) -> Floa
         for at, row in rows.items():
             codes[at, :-1] = row
         odds = model.of_codes(fmap, codes)[0]
-        risks = 1 / (1 + exp(odds[-1] - odds[:-1] - level))
+        risks = odds[:-1] if level is None else 1 / (1 + exp(odds[-1] - odds[:-1] - level))
         if isinstance(column, Number):
             risk = risks[-1] + filled * (total(risks[:-1].reshape(2, -1), 0) / 2 - risks[-1])
         else:
-            risk = matvec(mean, risks - risks[0])
-        found[:, index] = np.sign(risk[:-1] - risk[-1])
+            risk = risks[0] + matvec(mean, risks - risks[0])
+        risk = risk if level is None else logit(np.clip(risk, LEAST_RISK, 1 - LEAST_RISK))
+        found[:, index] = risk[:-1] - risk[-1]
     return found
