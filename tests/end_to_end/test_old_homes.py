@@ -171,12 +171,12 @@ def restore_alone(machines, backup):
     machines.start("c1")
 
 
-def status_with(machines, mark):
-    """Of c1's first answer as a serving coordinator."""
-    eventually(lambda: ask(machines, "c1", "/v1/ping")[0] == 200)
+def status_with(machines, mark, name="c1"):
+    """Of the first answer that it gives as a serving coordinator."""
+    eventually(lambda: ask(machines, name, "/v1/ping")[0] == 200)
 
     def answer():
-        status, body = ask(machines, "c1", "/v1/sites", headers={"Fedeffect-Mark": mark})
+        status, body = ask(machines, name, "/v1/sites", headers={"Fedeffect-Mark": mark})
         return status if status == 200 or "has lost records" in str(body) else None
 
     return eventually(answer)
@@ -205,6 +205,71 @@ def test_a_disk_from_before_the_last_restore_is_noticed_and_a_further_restore_is
     machines.follow("fedeffect coordinator backup --home c1 --out accepted")
     restore_alone(machines, "accepted")
     assert {status_with(machines, mark) for mark in marks} == {200}
+
+
+def replace_authority(machines, *coordinators):
+    shutil.rmtree("authority")
+    listed = " ".join(f"--coordinator {name}={name}.example.org" for name in coordinators)
+    machines.follow(f"fedeffect network create trial --authority authority {listed}")
+    for role, name in [("operator", "operator"), ("analyst", "bo")]:
+        enrol(Path(), role, name)
+    for name in coordinators:
+        machines.kill(name)
+        enrol(Path(), "coordinator", name)
+        machines.start(name)
+
+
+def put_data_back(machines, name):
+    machines.kill(name)
+    shutil.rmtree(f"{name}/data")
+    shutil.copytree("c1.old/data", f"{name}/data")
+    machines.start(name)
+
+
+@pytest.mark.parametrize("old", ["data", "home", "nothing"])
+def test_a_disk_from_before_a_restore_is_noticed_under_a_new_authority(stack, old):
+    """With nothing old, a new network is founded in the same homes."""
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    copy_home(machines, "c1")
+    restore_alone(machines, "monday")
+    earlier = fresh_mark()
+    replace_authority(machines, "c1")
+    later = fresh_mark()
+    assert status_with(machines, earlier) == status_with(machines, later) == 200
+    if old == "data":
+        put_data_back(machines, "c1")
+        assert status_with(machines, earlier) == 503
+    elif old == "home":
+        machines.kill("c1")
+        shutil.rmtree("c1")
+        Path("c1.old").rename("c1")
+        enrol(Path(), "coordinator", "c1")
+        machines.start("c1")
+        assert status_with(machines, later) == 503
+    else:
+        machines.kill("c1")
+        shutil.rmtree("c1/data")
+        machines.follow("fedeffect coordinator found --home c1")
+        machines.start("c1")
+        assert status_with(machines, earlier) == 200
+
+
+def test_a_disk_from_before_a_restore_is_noticed_once_the_restored_coordinator_has_left(stack):
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    copy_home(machines, "c1")
+    restore_alone(machines, "monday")
+    mark = fresh_mark()
+    grow(machines, "c2")
+    machines.await_coordinators("c1", "c2")
+    machines.follow("fedeffect network shrink c1 --authority authority --home operator")
+    machines.kill("c1")
+    assert status_with(machines, mark, "c2") == 200
+    put_data_back(machines, "c2")
+    assert status_with(machines, mark, "c2") == 503
 
 
 def test_a_disk_from_before_the_first_mark_is_noticed(stack):

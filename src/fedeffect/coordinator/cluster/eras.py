@@ -3,19 +3,25 @@
 An era lasts from one restore to the next. A restore abandons every era so far, so it must outrank them. Its
 rank is the time, or more if the ledger or the home knows of a higher one.
 
-    record/eras/RANK   a file in the home: it has served an era of this rank
+An era outlasts the key that announced it. So each coordinator signs the notice afresh, and needs no
+signature for an era that its home has served.
+
+    record/eras/RANK.HASH   a file in the home: it has served this era
 """
 
 import asyncio
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import DecodeError, msgpack
 
+from fedeffect.exact.message import sha256
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.timeline import FIRST_ERA
 
 _PURPOSE = b"fedeffect era\0"
@@ -31,6 +37,8 @@ class _Notice(NamedTuple):
     era: Era
     certificate: bytes
     signature: bytes
+    original: bytes = b""
+    """The fingerprint of the ledger's notice, if this one repeats it."""
 
 
 def _decoded(notice: bytes) -> _Notice:
@@ -40,6 +48,15 @@ def _decoded(notice: bytes) -> _Notice:
 def era_in(notice: bytes) -> Era:
     """For a notice from the ledger, which needs no check."""
     return _decoded(notice).era
+
+
+def original_of(notice: bytes) -> bytes:
+    """The fingerprint of the ledger's notice. It tells apart eras of one name."""
+    return _decoded(notice).original or fingerprint_of(notice)
+
+
+def _signed_part(era: Era, original: bytes) -> bytes:
+    return _PURPOSE + msgpack.encode(era) + original
 
 
 class Eras:
@@ -54,27 +71,45 @@ class Eras:
     def announce(self, name: str, voters: int, earlier: Iterable[bytes]) -> bytes:
         """The notice of an era that has just begun, after those of the `earlier` notices."""
         ranks = [era_in(notice).rank for notice in earlier]
-        ranks += [int(path.name) for path in self._served.glob("*") if path.name.isdecimal()]
+        ranks += [int(path.stem) for path in self._served.glob("*") if path.stem.isdecimal()]
         rank = 0 if name == FIRST_ERA else max(int(self._calendar()), max(ranks, default=0) + 1)
-        signature = pki.signature(_PURPOSE + msgpack.encode(era := Era(name, rank, voters)), self._key)
-        return urlsafe_b64encode(msgpack.encode(_Notice(era, self._certificate, signature)))
+        return self._signed(Era(name, rank, voters), b"")
 
-    def checked(self, notice: bytes) -> Era | None:
-        """None unless one of this network's coordinators has signed it."""
+    def repeat(self, notice: bytes) -> bytes:
+        """The ledger's notice, under this coordinator's present key."""
+        if _decoded(notice).certificate == self._certificate:
+            return notice
+        return self._signed(era_in(notice), original_of(notice))
+
+    def _signed(self, era: Era, original: bytes) -> bytes:
+        signature = pki.signature(_signed_part(era, original), self._key)
+        return urlsafe_b64encode(msgpack.encode(_Notice(era, self._certificate, signature, original)))
+
+    def checked(self, notice: bytes, network: str = "") -> Era | None:
+        """None unless a present coordinator has signed it, or this home has served it in this `network`."""
         with suppress(DecodeError, ValueError):
-            era, certificate, signature = _decoded(notice)
-            signer = pki.signer(_PURPOSE + msgpack.encode(era), signature, certificate, self._root)
-            if signer and not self._has_removed(signer):
+            era, certificate, signature, original = _decoded(notice)
+            signer = pki.signer(_signed_part(era, original), signature, certificate, self._root)
+            if (signer and not self._has_removed(signer)) or self._has_served(notice, network):
                 return era
         return None
 
-    async def note(self, era: Era) -> None:
+    async def note(self, notice: bytes, network: str) -> None:
         """A home that cannot store it leaves the next era's rank to the calendar."""
 
         def write() -> None:
             self._served.mkdir(parents=True, exist_ok=True)
-            write_file(self._served / str(era.rank), b"")
+            write_file(self._file(notice, network), b"")
 
         with suppress(OSError):
-            if era.rank and not (self._served / str(era.rank)).exists():
+            if not self._has_served(notice, network):
                 await asyncio.to_thread(write)
+
+    def _has_served(self, notice: bytes, network: str) -> bool:
+        with suppress(OSError):
+            return self._file(notice, network).exists()
+        return False
+
+    def _file(self, notice: bytes, network: str) -> Path:
+        digest = sha256(msgpack.encode((network, era := era_in(notice), original_of(notice))))
+        return self._served / f"{era.rank}.{digest[:32]}"

@@ -22,7 +22,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import json, msgpack
 
-from fedeffect.coordinator.cluster.eras import Eras, era_in
+from fedeffect.coordinator.cluster.eras import Eras, era_in, original_of
 from fedeffect.coordinator.services.series import SERIES
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -102,10 +102,10 @@ class Marks:
                 notice = self._eras.announce(self._ledger.era, len(self._ledger.mesh.voters), earlier)
                 notice = await self._ledger.create(prefix + "notice", notice)
                 await self._ledger_cache.sync()
-            await self._eras.note(era_in(notice))
+            await self._eras.note(notice, self._ledger.status().network)
             if self._cipher is None or self._prefix != prefix:
                 self._prefix, self._cipher, self._position, self._lost = prefix, AESSIV(secret), 0, set()
-                self._notice, self._latest = notice, ""
+                self._notice, self._latest = self._eras.repeat(notice), ""
         return self._cipher
 
     async def _judge(self, mark: _Mark) -> None:
@@ -117,14 +117,14 @@ class Marks:
 
     async def _judge_era(self, notice: bytes) -> None:
         """A mark of another secret is harmless only if a restore has since ended its era."""
-        if (era := self._eras.checked(notice)) is None:
+        if (era := self._eras.checked(notice, self._ledger.status().network)) is None:
             return
         await self._ledger_cache.sync()  # the others may have been restored while this one ran on
         await self._current_cipher()
-        own = era_in(self._notice)
-        if notice != self._notice and (era.rank > own.rank or era.name == own.name):
+        own, original = era_in(self._notice), original_of(notice)
+        if original != original_of(self._notice) and (era.rank > own.rank or era.name == own.name):
             await self._ledger.create(f"{self._prefix}{era.rank}/notice", notice)
-            await self._stop(_Mark(f"marks/{era.name}/notice", fingerprint_of(notice), era.voters))
+            await self._stop(_Mark(f"marks/{era.name}/notice", original, era.voters))
 
     async def _stop(self, mark: _Mark) -> None:
         if mark.voters < self._ledger.mesh.majority:
