@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 import pytest
 
@@ -23,7 +23,7 @@ async def running(home):
     async with opened(home) as store:
         following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
         await eventually(lambda: asyncio.sleep(0, cache.loaded))
-        marks = Marks(store, cache, eras(home))
+        marks = Marks(store, cache, eras(home), home_record.list_prefix(home))
 
         async def call(mark=None):
             await cache.sync()
@@ -59,3 +59,25 @@ async def test_an_old_disk_that_reported_a_loss_serves_once_it_has_caught_up(tmp
             await call()
         await store.create(KEY, b"line")
         assert await call(mark) == mark
+
+
+@pytest.mark.parametrize("has_lost_more", [False, True])
+async def test_a_list_that_a_home_writes_again_makes_up_only_for_a_lost_list(tmp_path, has_lost_more):
+    home_record.found(home := machine(network(tmp_path), tmp_path / "home"))
+    async with running(home) as (store, call):
+        await call()
+        await store.create(KEY, b"line")
+    shutil.copytree(home.data, tmp_path / "old")
+    async with running(home) as (store, call):
+        await store.create(KEY + "2" * has_lost_more, b"line")
+        await store.create(home_record.list_prefix(home) + "000001", b"first")
+        mark = await call()
+    shutil.rmtree(home.data)
+    (tmp_path / "old").rename(home.data)
+
+    async with running(home) as (store, call):
+        with pytest.raises(ledger.Unavailable, match="lost records"):
+            await call(mark)
+        await store.create(home_record.list_prefix(home) + "000002", b"second")
+        with pytest.raises(ledger.Unavailable) if has_lost_more else nullcontext():
+            await call(mark)

@@ -111,6 +111,25 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     assert forked["study"].encode() in (aside / "records.db").read_bytes()
 
 
+def test_a_home_from_when_it_was_alone_takes_no_write_from_a_member_who_has_seen_it_grow(stack):
+    """Nothing but the growth has been written since the copy."""
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    copy_home(machines, "c1")
+    grow(machines, "c2", "c3")
+    machines.await_coordinators("c1", "c2", "c3")
+    step("status", "--home", "bo")
+    for name in ("c2", "c3"):
+        machines.running[name].send_signal(signal.SIGSTOP)
+    put_back(machines, "c1")
+    assert status_with(machines, mark := KeptMark(Home(Path("bo"))).text) == 503
+    for name in ("c2", "c3"):
+        machines.running[name].send_signal(signal.SIGCONT)
+    machines.await_coordinators("c1", "c2", "c3")
+    for name in ("c1", "c2", "c3"):
+        eventually(lambda name=name: status_with(machines, mark, name) == 200)
+
+
 def test_an_old_home_hears_coordinators_that_it_had_removed_and_that_have_enrolled_again(stack):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.await_coordinators("c1", "c2", "c3")

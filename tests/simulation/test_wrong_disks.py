@@ -268,6 +268,27 @@ def test_a_home_of_one_voter_that_nobody_can_reach_denies_nothing():
     simulate(scenario, 0, sizes=(3,))
 
 
+@pytest.mark.parametrize("wanted", [("a", "b"), ONE, THREE])
+def test_a_home_of_two_voters_that_nobody_can_reach_waits(wanted):
+    async def scenario(world):
+        world.majority = 1
+        clients, a = await serving(world, ONE), world.machines["a"]
+        tell_all(world, two := ("a", "b"))
+        await until_voting(world, two, 20)
+        image = a.image()
+        tell_all(world, THREE)
+        await until_voting(world, THREE, 20)
+        await eventually(world, a, lambda run: clients.create(run, "since"), 5)
+        world.network.cut.update((one, other) for one in THREE for other in THREE if "a" in (one, other))
+        a.wanted, a.veterans, world.event_hooks = wanted, (), []
+        swap(a, image)
+        for _ in range(60):
+            await asyncio.sleep(1)
+            assert not a.run.ledger.status().serving
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 @pytest.mark.parametrize("disk", ["backup", "empty"])
 def test_newcomers_that_were_given_a_backup_wait_for_the_voters_that_they_replace(disk):
     async def scenario(world):

@@ -44,14 +44,20 @@ class _Mark(NamedTuple):
     key: str
     fingerprint: bytes
     voters: int
+    listed: str = ""
+    """The key of the latest list of coordinators. Homes write a lost list again, so any as late will do."""
 
     def is_in(self, view: View) -> bool:
+        if self.listed and _last_key(view, self.listed.rpartition("/")[0] + "/") < self.listed:
+            return False
         return (value := view.get(self.key)) is not None and fingerprint_of(value) == self.fingerprint
 
 
 class Marks:
-    def __init__(self, ledger: Ledger, ledger_cache: LedgerCache, eras: Eras) -> None:
+    def __init__(self, ledger: Ledger, ledger_cache: LedgerCache, eras: Eras, list_prefix: str) -> None:
         self._ledger, self._ledger_cache, self._eras = ledger, ledger_cache, eras
+        self._list_prefix = list_prefix
+        self._mark: _Mark | None = None
         self._prefix, self._notice = "", b""
         self._cipher: AESSIV | None = None
         self._checked: LRUCache[str, bool] = LRUCache(CHECKED_MARKS)
@@ -79,14 +85,16 @@ class Marks:
             reported = (msgpack.decode(value, type=_Mark) for _, value in view.scan(self._prefix + "lost/"))
             # An old disk may have missed a record, and have reported that as it caught up with the others.
             self._lost = {mark for mark in (*self._lost, *reported) if not mark.is_in(view)}
+            mark = self._mark
             for key, value in view.newest_since(self._position):
                 if key == self._prefix + "notice":
                     break
                 if _matters(key, value):
                     mark = _Mark(key, fingerprint_of(value), len(self._ledger.mesh.voters))
-                    sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
-                    self._latest = (sealed + b"." + self._notice).decode()
                     break
+            if mark and (mark := mark._replace(listed=_last_key(view, self._list_prefix))) != self._mark:
+                sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
+                self._mark, self._latest = mark, (sealed + b"." + self._notice).decode()
             self._position = view.position
         if self._lost:
             raise Unavailable(LOST)
@@ -105,7 +113,7 @@ class Marks:
             await self._eras.note(notice, self._ledger.status().network)
             if self._cipher is None or self._prefix != prefix:
                 self._prefix, self._cipher, self._position, self._lost = prefix, AESSIV(secret), 0, set()
-                self._notice, self._latest = self._eras.repeat(notice), ""
+                self._notice, self._mark, self._latest = self._eras.repeat(notice), None, ""
         return self._cipher
 
     async def _judge(self, mark: _Mark) -> None:
@@ -134,6 +142,10 @@ class Marks:
         self._lost.add(mark)
         self._position = 0  # so that `latest` looks for it in the present view
         await self._ledger.create(f"{self._prefix}lost/{sha256(value := msgpack.encode(mark))}", value)
+
+
+def _last_key(view: View, prefix: str) -> str:
+    return max(view.keys(prefix), default="")
 
 
 def _matters(key: str, value: bytes) -> bool:

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
 from fedeffect.coordinator.cluster.eras import Eras
-from fedeffect.coordinator.cluster.home_record import HomeRecord
+from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
@@ -37,7 +37,8 @@ class Authoriser:
     ) -> None:
         self._record = record
         eras = Eras(home, book.has_removed, components.calendar)
-        self._book, self._marks = book, Marks(components.ledger, components.ledger_cache, eras)
+        self._book = book
+        self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
             components.presence,
