@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster import home_record
+from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
 from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
 from fedeffect.coordinator.state import records
@@ -227,19 +228,38 @@ async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
     assert (await roster_after([first])).sites["north"].withdrawn == (is_withdrawn is not False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a home knows only the history that it saw")
-async def test_a_removal_outlasts_restoring_a_later_backup_instead(authority, tmp_path):
-    monday = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
+MONDAY = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
+TUESDAY, REMOVED = replace(MONDAY, rows=200), replace(MONDAY, withdrawn=True, by_operator=True)
+
+
+@pytest.mark.parametrize(
+    ("left", "later", "era_time", "is_withdrawn"),
+    [
+        (REMOVED, [TUESDAY], None, True),
+        (REMOVED, [TUESDAY], 1000, True),
+        (replace(MONDAY, withdrawn=True), [TUESDAY], 1000, True),
+        (replace(MONDAY, withdrawn=True), [replace(TUESDAY, rejoin="back")], 2000, False),
+        (REMOVED, [REMOVED, TUESDAY], 2000, False),
+        (REMOVED, [TUESDAY], 3000, False),
+    ],
+)
+async def test_a_removal_outlasts_restoring_a_later_backup_instead(
+    authority, tmp_path, left, later, era_time, is_withdrawn
+):
+    """The site left in an era that began at 2000. In the last three cases the home has missed its return."""
     home = machine(authority, tmp_path / "home")
-    for last in (replace(monday, withdrawn=True, by_operator=True), replace(monday, rows=200)):
+    for members, began in (([left], 2000), (later, era_time)):
         shutil.rmtree(home.data, ignore_errors=True)
         home_record.found(home)
         async with opened(home) as store:
-            for number, member in enumerate([monday, last], 1):
+            if began:
+                notice = Eras(home, lambda _: False, lambda began=began: began).announce("era", 1, [])
+                await store.create("marks/era/notice", notice)
+            for number, member in enumerate([MONDAY, *members], 1):
                 await store.create(records.site_key("north", number), records.encode(member))
             await (kept := KeptWithdrawals(home)).restate(store)
             following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
             await eventually(lambda cache=cache: asyncio.sleep(0, cache.loaded))
             await kept.save(cache)
             following.cancel()
-    assert cache.roster.sites["north"].withdrawn
+    assert cache.roster.sites["north"].withdrawn == is_withdrawn

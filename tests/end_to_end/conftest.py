@@ -1,7 +1,16 @@
+from contextlib import ExitStack
+
 import pytest
 
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network
+
+
+@pytest.fixture
+def stack(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with ExitStack() as opened:
+        yield opened
 
 
 @pytest.fixture

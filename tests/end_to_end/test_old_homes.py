@@ -8,7 +8,7 @@ import ssl
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -27,13 +27,6 @@ from tests.end_to_end.test_deploying import enrol, step
 from tests.end_to_end.test_resizing import Machines
 
 pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
-
-
-@pytest.fixture
-def stack(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    with ExitStack() as opened:
-        yield opened
 
 
 def ask(machines, name, path, body=None, member="bo", headers=None):

@@ -21,9 +21,11 @@ from msgspec import DecodeError, msgpack
 from fedeffect.exact.message import sha256
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger import View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.timeline import FIRST_ERA
 
+MARKS = "marks/"
 _PURPOSE = b"fedeffect era\0"
 
 
@@ -48,6 +50,12 @@ def _decoded(notice: bytes) -> _Notice:
 def era_in(notice: bytes) -> Era:
     """For a notice from the ledger, which needs no check."""
     return _decoded(notice).era
+
+
+def last_rank(view: View) -> int:
+    """That of the last era in which this ledger has answered a call."""
+    own = (value for key, value in view.scan(MARKS) if key.split("/")[2:] == ["notice"])
+    return max((era_in(notice).rank for notice in own), default=0)
 
 
 def original_of(notice: bytes) -> bytes:

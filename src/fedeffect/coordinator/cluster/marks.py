@@ -22,7 +22,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import json, msgpack
 
-from fedeffect.coordinator.cluster.eras import Eras, era_in, original_of
+from fedeffect.coordinator.cluster.eras import MARKS, Eras, era_in, original_of
 from fedeffect.coordinator.services.series import SERIES
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -106,7 +106,7 @@ class Marks:
             key = (prefix := f"marks/{self._ledger.era}/") + "secret"
             secret = view.get(key) or await self._ledger.create(key, secrets.token_bytes(32))
             if (notice := view.get(prefix + "notice")) is None:
-                earlier = (value for key, value in view.scan("marks/") if key.endswith("/notice"))
+                earlier = (value for key, value in view.scan(MARKS) if key.endswith("/notice"))
                 notice = self._eras.announce(self._ledger.era, len(self._ledger.mesh.voters), earlier)
                 notice = await self._ledger.create(prefix + "notice", notice)
                 await self._ledger_cache.sync()

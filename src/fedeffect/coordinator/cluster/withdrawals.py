@@ -1,7 +1,8 @@
 """Keeps withdrawals and removals in a coordinator's home, since a site that has left may never say so again.
 
 Each names the site's records that came before it. A ledger that ends with one of those has lost the
-withdrawal. Any other has it, or has heard from the site since.
+withdrawal. So has one that lacks it and has served no later era, whatever it ends with. Any other has it, or
+may have heard from the site since.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import logging
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.coordinator.cluster.eras import MARKS, last_rank
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.state.records import SiteMembership
@@ -25,6 +27,21 @@ class _Withdrawal(msgspec.Struct, frozen=True):
     rejoin: str | None
     by_operator: bool
     follows: frozenset[str]
+    digest: str = ""
+    rank: int = 0
+    """That of the era in which this home learned of it."""
+
+    def is_lost_from(self, history: list[tuple[str, bytes]], rank: int) -> bool:
+        """`history` has the site's records, in a ledger whose last era has this rank."""
+        if _digest(*history[-1]) in self.follows:
+            return True
+        if rank > self.rank or any(_digest(*record) == self.digest for record in history):
+            return False
+        last = msgspec.json.decode(history[-1][1], type=SiteMembership)
+        if self.by_operator:
+            return not last.withdrawn
+        has_left = last.withdrawn and not last.by_operator
+        return not has_left and last.rejoin in (None, self.rejoin)
 
 
 def _digest(key: str, value: bytes) -> str:
@@ -44,14 +61,14 @@ class KeptWithdrawals:
 
     async def restate(self, ledger: Ledger) -> None:
         """Writes again those that a restored ledger has lost."""
-        view = await ledger.view_of(records.SITES)
+        rank = last_rank(view := await ledger.view_of(records.SITES, MARKS))
         for site, kept in self._kept.items():
-            for key, value in view.scan(f"{records.SITES}{site}/", limit=1, reverse=True):
-                if _digest(key, value) in kept.follows:
-                    member = msgspec.json.decode(value, type=SiteMembership)
-                    member = replace(member, withdrawn=True, by_operator=kept.by_operator, rejoin=kept.rejoin)
-                    await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
-                    log.warning("withdrawn again", extra={"site": site})
+            if (history := view.scan(f"{records.SITES}{site}/")) and kept.is_lost_from(history, rank):
+                key, value = history[-1]
+                member = msgspec.json.decode(value, type=SiteMembership)
+                member = replace(member, withdrawn=True, by_operator=kept.by_operator, rejoin=kept.rejoin)
+                await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
+                log.warning("withdrawn again", extra={"site": site})
 
     async def save(self, ledger_cache: LedgerCache) -> None:
         """Raises OSError if the home cannot be written."""
@@ -73,9 +90,11 @@ class KeptWithdrawals:
         if not history or not (last := msgspec.json.decode(history[-1][1], type=SiteMembership)).withdrawn:
             return {}
         follows = frozenset(_digest(*record) for record in history[:-1])
-        if site in self._kept:  # a later restore may be of the history that the last one left
-            follows |= self._kept[site].follows - {_digest(*history[-1])}
-        return {site: _Withdrawal(_number(history[-1][0]), last.rejoin, last.by_operator, follows)}
+        digest, rank = _digest(*history[-1]), last_rank(view)
+        if before := self._kept.get(site):  # a later restore may be of the history that the last one left
+            follows, rank = follows | (before.follows - {digest}), max(rank, before.rank)
+        number = _number(history[-1][0])
+        return {site: _Withdrawal(number, last.rejoin, last.by_operator, follows, digest, rank)}
 
     def _write(self, content: bytes) -> None:
         self._path.parent.mkdir(exist_ok=True)
