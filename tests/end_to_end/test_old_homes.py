@@ -115,7 +115,8 @@ def test_a_home_from_when_it_was_alone_takes_no_write_from_a_member_who_has_seen
     for name in ("c2", "c3"):
         machines.running[name].send_signal(signal.SIGSTOP)
     put_back(machines, "c1")
-    assert status_with(machines, mark := KeptMark(Home(Path("bo"))).text) == 503
+    mark = KeptMark(Home(Path("bo"))).text
+    assert status_with(machines, mark) == 503
     for name in ("c2", "c3"):
         machines.running[name].send_signal(signal.SIGCONT)
     machines.await_coordinators("c1", "c2", "c3")
