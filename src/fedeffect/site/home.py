@@ -62,6 +62,10 @@ class SiteHome(Home):
         return self.record_folder / "site.sqlite"
 
     @property
+    def dates_file(self) -> Path:
+        return self.record_folder / "extract-dates.json"
+
+    @property
     def snapshots_folder(self) -> Path:
         return self.data / "snapshots"
 

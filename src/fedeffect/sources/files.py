@@ -48,7 +48,14 @@ def check_tail(path: Path, most_zeros: int) -> None:
     with path.open("rb") as file:
         file.seek(max(path.stat().st_size - most_zeros - 1, 0))
         if file.read() == bytes(most_zeros + 1):
-            raise TableError(f"{path} ends in zero bytes, as an unfinished copy does. Copy it again.")
+            raise unfinished(path)
+
+
+def unfinished(path: Path) -> TableError:
+    return TableError(
+        f"{path} ends in zero bytes, as an unfinished copy does. Copy it again. If its last rows really "
+        "are all zeros, save it as Parquet or CSV."
+    )
 
 
 def last_change(source: Source) -> datetime.date:

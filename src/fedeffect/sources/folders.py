@@ -1,8 +1,10 @@
 """Which files of a folder are its table. The same list is signed and read."""
 
+import filecmp
 import os
 import re
 from collections.abc import Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -13,6 +15,7 @@ _COPY_MARK = re.compile(
     r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
 )
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
+_SAMPLE_ROWS = 4096
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -36,12 +39,16 @@ def check(folder: Path, files: Sequence[Path]) -> None:
             )
     if not files:
         raise TableError(f"{folder} holds no Parquet file.")
-    known, seen = {*paths}, dict[str, Path]()
+    known, seen, alike = {*paths}, dict[str, Path](), dict[object, list[Path]]()
     has_suffixes = any(path.suffix.lower() in PARQUET_SUFFIXES for path in paths)  # Hive's files have none
     for path in paths:
         original = Path(_COPY_MARK.sub("", path.as_posix()).lstrip("/"))
         if original == path or original not in known:
             original = seen.setdefault(os.path.realpath(folder / path), path)
+        if original == path:
+            peers = alike.setdefault(((folder / path).stat().st_size, *partition(path).items()), [])
+            original = next((peer for peer in peers if _is_copy(folder / path, folder / peer)), path)
+            peers.append(path)
         if original != path:
             raise TableError(
                 f"{folder / path} seems to be a copy of {original}, whose patients it would repeat. Move it "
@@ -52,6 +59,19 @@ def check(folder: Path, files: Sequence[Path]) -> None:
                 f"{folder / path} does not end in .parquet, as the table's other files do. Move it out of "
                 "the folder, or begin its name with an underscore."
             )
+
+
+def _is_copy(file: Path, other: Path) -> bool:
+    """Parts that are empty, or whose rows are all alike, can be the same by chance."""
+    import pyarrow.parquet as pq
+
+    if not filecmp.cmp(file, other, shallow=False):
+        return False
+    with pq.ParquetFile(file) as parquet:
+        columns = (
+            column for batch in islice(parquet.iter_batches(_SAMPLE_ROWS), 1) for column in batch.columns
+        )
+        return any(len(column) > 1 and column[1:] != column[:-1] for column in columns)
 
 
 def partition(path: Path) -> dict[str, str | None]:

@@ -10,7 +10,7 @@ from fedeffect.study.table import USUAL_BLANKS, fold
 SAMPLE_ROWS = 200  # read to judge a header; by judgement, more than any title takes
 
 _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
-_BLANKS = {*map(fold, USUAL_BLANKS), "\\n"}  # the last is PostgreSQL's and MySQL's
+_BLANKS = {*map(fold, USUAL_BLANKS)}
 
 
 def is_figure(cell: str) -> bool:

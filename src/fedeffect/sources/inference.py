@@ -69,6 +69,7 @@ class TypeTally:
     distinct_numbers: set[str] = field(default_factory=set)
     distinct_quantities: set[str] = field(default_factory=set)
     distinct_words: set[str] = field(default_factory=set)
+    distinct_dates: set[str] = field(default_factory=set)
     quantities: int = 0
     types: set[Any] = field(default_factory=set)
 
@@ -93,6 +94,8 @@ class TypeTally:
     def _add_others(self, cells: Any, others: Any, counts: NDArray[np.intp]) -> Any:
         dated = pc.match_substring_regex(cells, datetimes.LOOKS_LIKE)
         self.dates += _rows(dated, counts)
+        if dated.true_count:
+            _note_some(self.distinct_dates, cells.filter(dated))
         if dated.false_count:
             others = pc.and_not(others, dated)
             formatted = _rows(pc.and_(others, pc.match_substring_regex(cells, _FORMATTED_NUMBER)), counts)
@@ -126,7 +129,7 @@ class TypeTally:
 
     def doubt(self) -> str | None:
         """Why the column is not clearly one thing. Read as text, it would hide a typo."""
-        if self.dates > self.numbers + self.formatted + self.words:
+        if self.dates > self.numbers + self.formatted + self.words or self._are_dates_with_fillers():
             return self._doubt_of_dates()
         if len(self.distinct_quantities) > _MOST_CODES and 2 * self.quantities > self.words:
             return "has numbers written with their units. Write plain numbers, or list it under `text`"
@@ -146,6 +149,11 @@ class TypeTally:
                 "mixes numbers with text. List what means blank under `missing`, or the column under `text`"
             )
         return None
+
+    def _are_dates_with_fillers(self) -> bool:
+        """Most patients never have most events, so what stands for "no date" may outnumber the dates."""
+        fillers, dates = len(self.distinct_words | self.distinct_numbers), len(self.distinct_dates)
+        return dates > _MOST_CODES >= fillers or dates > 1 >= fillers
 
     def _doubt_of_dates(self) -> str | None:
         if self.numbers or self.formatted or self.words:

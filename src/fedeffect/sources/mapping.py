@@ -18,6 +18,7 @@ from fedeffect.sources.readers import RowRange, is_number, read_parts
 from fedeffect.sources.source import Source, TableError
 from fedeffect.sources.texts import as_text, count_rounded, without_trailing_zeros, without_zero_decimals
 from fedeffect.sources.unusable import is_bytes, problem_of
+from fedeffect.study.computing import as_written
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold, to_precision
@@ -179,7 +180,9 @@ class MappedSource:
             return cells
         if not is_number(cells.type):
             return self._set_aside(name, "does not hold only numbers, so it cannot have a `scale`", cells)
-        return pc.multiply(cells.cast(pa.float64(), safe=False), self._scale[name])
+        numbers = cells.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+        with np.errstate(all="ignore"):
+            return pa.array(as_written(numbers) * self._scale[name], from_pandas=True)
 
     def _inferred(self, name: str, cells: Any, tally: TypeTally) -> Any:
         """Most columns repeat a few values, so each different cell is looked at once."""

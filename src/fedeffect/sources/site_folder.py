@@ -1,7 +1,9 @@
 """Finds the sites in a folder of tables, for a network on one machine."""
 
 import os
+import zipfile
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import structs
@@ -12,7 +14,18 @@ from fedeffect.study.strict import convert, read_toml
 SETTINGS_SUFFIX = ".source.toml"
 
 _READ = (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES)
-_UNREAD = (".xlsx", ".xls", ".ods", ".sav", ".rds", ".feather", ".arrow", ".orc", ".csv.zip", ".csv.bz2")
+_UNREAD = (
+    *(".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".sav", ".zsav", ".por", ".rds", ".rda", ".rdata"),
+    *(".feather", ".arrow", ".orc", ".avro", ".parq", ".jsonl", ".ndjson", ".pkl", ".pickle", ".h5"),
+    *(".sqlite", ".sqlite3", ".db", ".duckdb", ".mdb", ".accdb", ".dbf", ".psv", ".tab"),
+)
+_MAYBE_TEXT = (".txt", ".dat")
+_PACKED = ("", ".gz", ".gzip", ".bz2", ".xz", ".zst", ".snappy", ".zip", ".7z")
+_SUFFIXES = (
+    *(suffix + packed for suffix in (*_READ, *_UNREAD) for packed in _PACKED),
+    *(suffix + packed for suffix in _MAYBE_TEXT for packed in _PACKED[1:]),
+)
+_SEPARATORS, _LINES, _LINE_BYTES = b",;\t|", 10, 1 << 16
 _HIDDEN = (".", "_", "~$")
 _PARQUET_START = b"PAR1"
 
@@ -66,11 +79,29 @@ def _read(settings: Path) -> Source:
 
 def _name(path: Path) -> str | None:
     """The site that a file or folder would be, if it holds a table in any format."""
-    for suffix in (*_READ, *_UNREAD):
+    for suffix in _SUFFIXES:
         if path.name.lower().endswith(suffix):
             return path.name[: -len(suffix)]
+    if path.is_file():
+        return path.stem if _holds_rows(path) else None
     has_tables = any(_is_parquet(file) or file.name.lower().endswith(_READ) for file in _within(path))
     return path.name if has_tables else None
+
+
+def _holds_rows(file: Path) -> bool:
+    """Tells a table from the notes and bundles that may lie beside the tables."""
+    with suppress(OSError, zipfile.BadZipFile):
+        if file.suffix.lower() == ".zip":
+            with zipfile.ZipFile(file) as archive:
+                return any(name.lower().endswith(_SUFFIXES) for name in archive.namelist())
+        if file.suffix.lower() in _MAYBE_TEXT:
+            with file.open("rb") as opened:
+                lines = [opened.readline(_LINE_BYTES) for _ in range(_LINES)]
+            return any(
+                min(line.count(mark) for line in lines) >= max(lines[0].count(mark), 2)
+                for mark in _SEPARATORS
+            )
+    return False
 
 
 def _is_readable(path: Path) -> bool:

@@ -10,7 +10,7 @@ from typing import Any
 import pyarrow as pa
 
 from fedeffect.sources.display_formats import from_sas, from_stata
-from fedeffect.sources.files import check_tail
+from fedeffect.sources.files import check_tail, unfinished
 from fedeffect.sources.sas_pages import SasPages
 from fedeffect.sources.source import Source, TableError, optional
 
@@ -38,7 +38,7 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
         _, metadata = read(path, metadataonly=True)
         rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
         batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
-        if suffix != ".sas7bdat":  # whose pages are padded with zeros, and state how many rows they hold
+        if suffix != ".sas7bdat":  # whose pages are padded with zeros, so its last rows are looked at
             check_tail(path, max(2 * sum(metadata.variable_storage_width.values()), _MOST_ZEROS))
         formats = metadata.original_variable_types
         for cells in batches(read, path, metadata, rows):
@@ -66,10 +66,18 @@ def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[st
             pages = SasPages(file, metadata.number_rows)
         except EOFError:
             raise TableError(f"{path} is cut short. Copy it again.") from None
-        for start in range(0, max(metadata.number_rows, 1), rows):
-            stop = min(start + rows, metadata.number_rows)
+
+        def between(start: int, stop: int) -> dict[str, Any]:
             excerpt, offset = pages.around(start, stop)
-            yield read(excerpt, row_offset=offset, row_limit=stop - start)[0]
+            return dict(read(excerpt, row_offset=offset, row_limit=stop - start)[0])
+
+        last = max(_MOST_ZEROS // max(sum(metadata.variable_storage_width.values()), 1), 2) + 1
+        if metadata.number_rows >= last:
+            tail = between(metadata.number_rows - last, metadata.number_rows).values()
+            if all(cell in (0, "") for cells in tail for cell in cells):
+                raise unfinished(path)
+        for start in range(0, max(metadata.number_rows, 1), rows):
+            yield between(start, min(start + rows, metadata.number_rows))
 
 
 def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:

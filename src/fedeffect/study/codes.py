@@ -35,8 +35,15 @@ def as_text(number: float) -> str:
 
 
 def are_spelt_numbers(levels: tuple[str, ...]) -> bool:
-    """Whether text is as numbers are spelt, so that it may have been saved as numbers once."""
+    """Whether numerals are as numbers are spelt, so that they may have been saved as numbers once.
+
+    A spreadsheet respells them cell by cell, so lettered codes beside them, such as V58.61, show nothing.
+    """
     return bool(_by_number(levels))
+
+
+def is_lettered(level: str) -> bool:
+    return any(map(str.isalpha, level))
 
 
 def among(texts: Iterable[str], levels: tuple[str, ...]) -> tuple[str, ...]:
@@ -55,7 +62,8 @@ def may_be_another_code(text: str, level: str, known: Iterable[str]) -> bool:
 
 @functools.lru_cache(maxsize=64)
 def _by_number(levels: tuple[str, ...]) -> Mapping[str, str]:
-    return {_without_zeros(level): level for level in levels} if all(map(_SPELT.fullmatch, levels)) else {}
+    numerals = [level for level in levels if not is_lettered(level)]
+    return {_without_zeros(each): each for each in numerals} if all(map(_SPELT.fullmatch, numerals)) else {}
 
 
 def _without_zeros(text: str) -> str:

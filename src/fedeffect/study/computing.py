@@ -121,7 +121,7 @@ class WithDerived:
 def _operand(name: str, kind: Kind, table: Table, start: int, stop: int) -> Values:
     if isinstance(table, WithDerived) and (values := table.unrounded(name, start, stop)) is not None:
         return values
-    return _as_written(table.read(name, start, stop)) if kind == "number" else table.read(name, start, stop)
+    return as_written(table.read(name, start, stop)) if kind == "number" else table.read(name, start, stop)
 
 
 def typed_operands(operation: Operation, kind_of: Callable[[str], Kind]) -> list[Typed]:
@@ -190,7 +190,7 @@ def _finite(values: Any) -> Floats:
     return np.where(np.isfinite(values), values, np.nan)
 
 
-def _as_written(values: Any) -> Floats:
+def as_written(values: Any) -> Floats:
     """Restores the decimal that a single-precision value was read from.
 
     A table holds 1.3 as 1.29999995. Taken so, a rise from 1.0 to 1.3 would fall short of 0.3.

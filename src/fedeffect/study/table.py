@@ -17,7 +17,7 @@ Kind = Literal["number", "text", "blank", "date", "time"]
 """Flags are numbers. Every kind but text is read as numbers: `blank` is a column with no values at all, and
 `dates` has the units of dates and times."""
 
-USUAL_BLANKS = ("", "NA", "N/A", "#N/A", "NaN", "NULL", ".")
+USUAL_BLANKS = ("", "NA", "N/A", "#N/A", "NaN", "NULL", "\\N", ".")
 """The text that means a blank, unless a site lists its own."""
 
 

@@ -39,6 +39,7 @@ SOUND = ["410.71", "486", "V58.1"]
     [
         ("dx NOT LIKE '038%'", DOTTED, float, DOTTED),
         ("dx NOT LIKE '038%'", STRIPPED, object, SOUND),
+        ("dx NOT LIKE '038%'", [*STRIPPED, "V58.61", "E849.0"], object, [*SOUND, "E849.0"]),
         ("dx LIKE '41%'", DOTTED, float, DOTTED),
         ("dx NOT LIKE '428.0%'", STRIPPED, object, SOUND),
         ("dx BETWEEN '390' AND '459'", UNDOTTED, float, [*UNDOTTED, "V5811"]),
@@ -56,6 +57,13 @@ def test_a_test_of_text_that_the_site_has_lost_is_refused(cohort, held, kind, el
         ("dx BETWEEN '390' AND '459'", [*DOTTED, "V58.1"], [*DOTTED, "999"], float),
         ("dx LIKE '428%' OR dx LIKE '43%'", UNDOTTED, UNDOTTED, float),
         ("dx IN ('038.9', '428.0')", DOTTED, STRIPPED, object),
+        ("dx IN ('038.9', '428.0')", [*DOTTED, "V58.61"], [*STRIPPED, "V58.61"], object),
+        (
+            "dx LIKE '486%' OR dx LIKE 'V%'",
+            [*DOTTED, "V58.1", "E849.0"],
+            [*STRIPPED, "V58.1", "E849.0"],
+            object,
+        ),
     ],
 )
 def test_codes_held_as_numbers_select_the_same_patients_as_their_text(cohort, codes, held, kind):

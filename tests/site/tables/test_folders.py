@@ -1,5 +1,7 @@
 """A folder's snapshot is of the very files that are its table."""
 
+import zipfile
+
 import pytest
 
 from fedeffect.sources.site_folder import find_sources
@@ -121,3 +123,32 @@ def test_a_padded_month_is_a_number(tmp_path):
     for month in ("01", "12"):
         part(tmp_path / f"t/month={month}/0.parquet", 80)
     assert sorted(snapshot_of(tmp_path / "t").read("month", 0, 2)) == [1, 12]
+
+
+@pytest.mark.parametrize("copy", ["year=1/0 2.parquet", "archive/year=1/0.parquet"])
+def test_a_copy_of_a_part_is_known_by_its_bytes(tmp_path, copy):
+    for name in ("year=1/0.parquet", "year=2/0.parquet"):
+        part(tmp_path / "t" / name, 70, 80)
+    for name in ("year=1/1.parquet", "year=1/2.parquet"):
+        part(tmp_path / "t" / name, 60, 60)
+    assert snapshot_of(tmp_path / "t").rows == 8
+    part(tmp_path / "t" / copy, 70, 80)
+    with pytest.raises(TableError, match="seems to be a copy"):
+        snapshot_of(tmp_path / "t")
+
+
+@pytest.mark.parametrize("name", ["county.sqlite", "county.txt", "county.parquet.gzip", "county.zip"])
+def test_a_table_in_any_other_format_is_not_left_out_in_silence(tmp_path, name):
+    def zipped(path, member):
+        with zipfile.ZipFile(path, "w") as archive:
+            archive.writestr(member, "")
+
+    part(tmp_path / "north.parquet", 80)
+    (tmp_path / "readme.txt").write_text("Three tables, all synthetic.\n" * 3 + "Ask Ann, Bob, or Cy.\n" * 9)
+    zipped(tmp_path / "result.zip", "estimate.json")
+    assert list(find_sources(tmp_path)) == ["north"]
+    (tmp_path / name).write_text("age\tdrug\tdied\n" + "70\t1\t0\n" * 20)
+    if name.endswith(".zip"):
+        zipped(tmp_path / name, "county.csv")
+    with pytest.raises(TableError, match=r"county.* cannot be read"):
+        find_sources(tmp_path)

@@ -16,7 +16,7 @@ import pytest
 from fedeffect.sources import statistical
 from fedeffect.sources.sas_pages import SasPages
 from fedeffect.sources.source import TableError
-from tests.site.tables.sas import write_sas7bdat
+from tests.site.tables.sas import write_sas7bdat, write_table
 from tests.site.tables.test_dates import matches
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
@@ -250,3 +250,41 @@ def test_a_stray_quote_is_found_between_rows_whose_blanks_are_words(tmp_path):
     rows = b"1,1,1,1,none\n" * 300 + b'1,1,NA,NA,"unwell\nNA,NA,1,1,none\n1,1,1,1,bed 5"\n'
     with pytest.raises(TableError, match=r"quote .* in row 302 "):
         snapshot_of(saved(tmp_path / "a.csv", b"a,b,c,d,note\n" + rows))
+
+
+def test_the_zeros_in_the_last_page_of_a_sas_file_are_not_patients(tmp_path):
+    write_table(path := tmp_path / "a.sas7bdat", {"age": np.arange(400.0), "lab": np.zeros(400)}, {})
+    assert snapshot_of(path).rows == 400
+    whole = path.read_bytes()
+    with pytest.raises(TableError, match="unfinished copy"):
+        snapshot_of(saved(path, whole[: len(whole.rstrip(b"\0")) - 1600].ljust(len(whole), b"\0")))
+
+
+@pytest.mark.parametrize("blank", ["None", "-", "0"])
+@pytest.mark.parametrize("days", [2, 28])
+def test_a_few_dates_among_many_fillers_are_not_read_as_text(tmp_path, blank, days):
+    cells = [*(f"2024-01-{day + 1:02}" for day in range(days)), *[blank] * 90]
+    path = saved(tmp_path / "a.csv", "\n".join(["age,came", *(f"70,{cell}" for cell in cells)]).encode())
+    assert "mixes dates with text" in snapshot_of(path).problems["came"]
+    assert snapshot_of(path, missing=(blank,)).kinds["came"] == "date"
+
+
+def test_titres_that_look_like_times_stay_text(tmp_path):
+    cells = ["1:10", "1:20", "1:40", "1:160", *["negative"] * 90]
+    path = saved(tmp_path / "a.csv", "\n".join(["age,ana", *(f"70,{cell}" for cell in cells)]).encode())
+    assert snapshot_of(path).kinds["ana"] == "text"
+
+
+def test_the_null_of_a_database_dump_is_a_blank(tmp_path):
+    path = saved(tmp_path / "a.csv", b"age,smokes,came\n70,1,\\N\n71,\\N,\\N\n72,\\N,2024-01-01\n")
+    table = snapshot_of(path)
+    assert [matches(table, f"{name} IS NULL") for name in ("smokes", "came")] == [2, 2]
+
+
+@pytest.mark.parametrize("stored", [np.float32, float])
+def test_a_scale_keeps_single_precision_values_on_their_thresholds(tmp_path, stored):
+    shares = np.array([0.3, 0.35, 0.55, np.nan], np.float32).astype(stored)  # Stata's floats come as doubles
+    table = snapshot_of(
+        write_parquet(tmp_path / "a.parquet", {"lvef": shares, "age": [70] * 4}), scale={"lvef": 100}
+    )
+    assert [matches(table, test) for test in ("lvef IN (30, 35, 55)", "lvef IS NULL")] == [3, 1]

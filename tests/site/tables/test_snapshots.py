@@ -2,6 +2,7 @@ import datetime
 import gzip
 import os
 import re
+import shutil
 from itertools import pairwise
 
 import numpy as np
@@ -253,3 +254,14 @@ def test_a_stated_extract_date_does_not_follow_the_path_to_other_rows(tmp_path, 
     snapshot_of(write_parquet(tmp_path / "january.parquet", patients()), extract_date=stated)
     later = write_parquet(tmp_path / "february.parquet", patients(rows) | {"cost": np.ones(rows)})
     assert snapshot_of(later, extract_date=stated, **settings).extract_date > stated
+
+
+def test_a_stale_extract_date_does_not_return_once_the_snapshots_are_lost(tmp_path):
+    stated, path = datetime.date(2020, 1, 1), tmp_path / "t.parquet"
+
+    def dated(rows):
+        shutil.rmtree(tmp_path / "snapshots", ignore_errors=True)
+        source = Source(path=str(write_parquet(path, patients(rows))), extract_date=stated)
+        return Snapshots(tmp_path / "snapshots", source, dates=tmp_path / "dates").current().extract_date
+
+    assert [dated(rows) == stated for rows in (300, 300, 400, 400, 300)] == [True, True, False, False, True]

@@ -2,11 +2,14 @@
 
 import datetime
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Literal
 
+import msgspec
 from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.identity.home import write_file
 from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.sources.files import last_change
 from fedeffect.sources.source import Source
@@ -51,3 +54,20 @@ def redated(
     if any(_is_later(new, old) or old.extract_date != old.stated_date for old in dated.values()):
         return structs.replace(new, extract_date=last_change(source))
     return new
+
+
+def remember(path: Path, manifests: Mapping[str, SnapshotManifest], stated: datetime.date) -> None:
+    """Keeps what `redated` needs, and nothing of any patient, for when the snapshots are lost."""
+    kept = {
+        version: structs.replace(each, columns={}, problems={}, notes=())
+        for version, each in manifests.items()
+        if each.stated_date == stated
+    }
+    write_file(path, msgspec.json.encode(kept))
+
+
+def remembered(path: Path | None) -> dict[str, SnapshotManifest]:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=dict[str, SnapshotManifest]) if path else {}
+    except (FileNotFoundError, ValueError):
+        return {}

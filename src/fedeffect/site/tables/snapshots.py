@@ -21,7 +21,7 @@ from fedeffect.disk import sync_path
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
-from fedeffect.site.tables.manifest import SnapshotManifest, redated
+from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
 from fedeffect.sources.files import signature
@@ -118,8 +118,9 @@ class Snapshots:
     They are synced before any study can begin on them: once the source is replaced, they cannot be rebuilt.
     """
 
-    def __init__(self, folder: Path, source: Source, threads: int = 1) -> None:
-        self._folder, self._source, self._threads = folder, source, threads
+    def __init__(self, folder: Path, source: Source, threads: int = 1, dates: Path | None = None) -> None:
+        """The file `dates` remembers which rows a stated extract date was given for."""
+        self._folder, self._source, self._threads, self._dates = folder, source, threads, dates
         self._checked: dict[str, Snapshot] = {}
         self._latest: tuple[str, str] | None = None
         self._checked_at = 0.0
@@ -248,7 +249,10 @@ class Snapshots:
     def _keep(self, scratch: Scratch, manifest: SnapshotManifest, pool: Executor) -> Snapshot:
         folder = scratch.folder
         version, sums = measure(folder, manifest, pool.map, scratch.checksums)
-        manifest = redated(manifest, version, dict(self._manifests()), self._source).sealed()
+        earlier = remembered(self._dates) | dict(self._manifests())
+        manifest = redated(manifest, version, earlier, self._source).sealed()
+        if self._dates and manifest.stated_date:
+            remember(self._dates, earlier | {version: manifest}, manifest.stated_date)
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
         list(pool.map(sync_path, [*folder.iterdir(), folder]))
         target = self._folder / version

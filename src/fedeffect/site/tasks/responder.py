@@ -96,7 +96,10 @@ class Responder:
         self._site, self._events = site, events
         self._home = home
         self._snapshots = Snapshots(
-            home.snapshots_folder, home.source(), threads((policy or home.policy()).resources)
+            home.snapshots_folder,
+            home.source(),
+            threads((policy or home.policy()).resources),
+            home.dates_file,
         )
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()

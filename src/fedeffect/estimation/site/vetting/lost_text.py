@@ -142,13 +142,14 @@ def _order_differs(test: Test, levels: Sequence[str]) -> list[bool]:
 
 
 def _zeros_matter(test: Test, levels: Sequence[str]) -> list[bool]:
-    has_points, doubts = _have_points(levels) or "." in str(test.constants[0]), []
-    for level, padded in zip(levels, _padded(levels), strict=True):
+    numerals = [level for level in levels if not codes.is_lettered(level)]
+    has_points, doubts = _have_points(numerals) or "." in str(test.constants[0]), {}
+    for level, padded in zip(numerals, _padded(numerals), strict=True):
         endings = ("", "0") if "." in level else ("", ".0", ".00") if has_points else ("",)
         checkpoints.check()
         restored = any(test.matches(padded + ending) for ending in endings)
-        doubts.append(restored != test.matches(level) and (restored or has_points))
-    return doubts
+        doubts[level] = restored != test.matches(level) and (restored or has_points)
+    return [doubts.get(level, False) for level in levels]
 
 
 def _have_points(levels: Sequence[str]) -> bool:
