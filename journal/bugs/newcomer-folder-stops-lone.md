@@ -6,6 +6,6 @@
 
 **The fix.** A ledger is named after the authority that it was begun under. A store with the present authority's name has no rival of another name, and is preferred as a source.
 
-**What remains.** After the authority is replaced, neither store has its name, so the lone coordinator waits until the folder is moved away.
+After the authority is replaced, neither store has its name: that has [its own entry](newcomer-folder-after-new-authority.md).
 
 **Test:** `test_newcomers_with_another_networks_folders_do_not_stop_a_lone_coordinator`.

@@ -6,6 +6,6 @@
 
 **The fix.** It also calls a coordinator whose [generation](reused-name-admits-old-keys.md) is later than its list, since that one cannot be among those that it knows to be removed.
 
-**What remains.** A coordinator that 0.3.0 added has no generation, so a member that has never heard of it still refuses it.
+A coordinator that 0.3.0 added has no generation: that has [its own entry](replaced-under-030-locks-out.md).
 
 **Test:** `test_a_member_who_was_away_calls_a_coordinator_that_has_joined_since`.

@@ -8,7 +8,7 @@ import ssl
 import time
 import urllib.error
 import urllib.request
-from contextlib import closing, suppress
+from contextlib import chdir, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -398,3 +398,51 @@ def test_a_coordinator_that_was_away_while_the_others_changed_returns(stack):
     machines.kill("c1")
     machines.start("c3")
     machines.await_coordinators("c2", "c3", "c4", "c5")
+
+
+def test_an_old_copy_of_the_authority_restores_a_network_that_has_used_a_name_again(stack):
+    machines, names = Machines(stack, ["c1", "c2", "c3"]), ("c1", "c2", "c3")
+    machines.await_coordinators(*names)
+    shutil.copytree("authority", "authority.old")
+    machines.follow("fedeffect network shrink c3 --authority authority --home operator")
+    machines.kill("c3")
+    Path("c3").rename("removed")
+    grow(machines, "c3")
+    machines.await_coordinators(*names)
+    machines.follow("fedeffect coordinator backup --home c1 --out backup")
+    time.sleep(1)  # certificates are dated to the second
+    shutil.rmtree("authority")
+    Path("authority.old").rename("authority")
+    for name in names:
+        machines.kill(name)
+        shutil.rmtree(name)
+        enrol(Path(), "coordinator", name)
+        machines.follow(f"fedeffect coordinator restore backup --home {name}")
+    for name in names:
+        machines.start(name)
+    eventually(lambda: machines.running["c3"].poll() or ask(machines, "c3", "/v1/health")[0] == 200)
+    assert machines.running["c3"].poll() is None
+    eventually(lambda: all(opened_by("c3")))
+    assert not any(opened_by("removed"))
+    third = replace(listed := Home(Path("operator")).network(), coordinators=listed.coordinators[2:])
+    write_toml(Path("bo/network.toml"), third)
+    with Client(Path("bo"), patience_s=PATIENCE_S) as bo:
+        assert bo.sites()
+
+
+def test_a_newcomers_foreign_folder_does_not_stop_a_lone_coordinator_under_a_new_authority(stack):
+    Path("staging").mkdir()
+    with chdir("staging"):
+        Machines(stack, ["c2"]).kill("c2")
+    machines = Machines(stack, ["c1"])
+    machines.kill("county")
+    replace_authority(machines, "c1")
+    machines.follow("fedeffect network grow c2=c2.example.org --authority authority --home operator")
+    shutil.copytree("staging/c2/data", enrol(Path(), "coordinator", "c2") / "data")
+    machines.start("c2")
+    for _ in range(2):
+        eventually(lambda: "data folder" in str(ask(machines, "c2", "/v1/ping")))
+        assert "another network's" in str(ask(machines, "c2", "/v1/ping"))
+        eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
+        machines.kill("c1")
+        machines.start("c1")

@@ -1,6 +1,7 @@
 """Grants that are not the latest: from an old copy of the authority, or for the first of two requests."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
-from fedeffect.identity.pki import Identity
+from fedeffect.identity.pki import Credential, Identity
 
 C1, C2 = Replica("c1", "one.example"), Replica("c2", "two.example")
 FOUNDED, SECOND = Network("test", (C1, C2)), Identity("coordinator", "c2")
@@ -38,16 +39,46 @@ def test_an_old_copy_of_the_authority_spoils_no_key_and_can_be_given_the_list(tm
         old.enrol(home.path, SECOND)
     assert home.credential() == before
     shutil.copy(home.path / "network.toml", old.path)
-    assert READDED.admits("c2", old.enrol(home.path, SECOND).credential().generation)
+    assert READDED.admits(old.enrol(home.path, SECOND).credential(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="an old copy of the authority must be given the list by hand")
+def held(name: str, issued: float, generation: int = 0) -> Credential:
+    return Credential(Identity("coordinator", name), "1", 9e9, issued, generation)
+
+
 def test_an_old_copy_of_the_authority_enrols_a_name_that_was_added_again(tmp_path: Path) -> None:
-    home = Authority.create(tmp_path / "old", FOUNDED).enrol(tmp_path / "c2", SECOND)
-    home.learn(READDED)  # as a restore does
+    old = Authority.create(tmp_path / "old", FOUNDED)
+    removed = old.enrol(tmp_path / "removed", SECOND)
+    again = FOUNDED.revised([C1], ["c1"]).revised([C1, C2], ["c1"], old.signed_until())
+    time.sleep(1.01)  # certificates are dated to the second
+    home = old.enrol(tmp_path / "c2", SECOND)
+    for each in (home, removed):
+        each.learn(again)  # as a restore does
     home.check_generation(home.credential())
+    with pytest.raises(HomeError, match="enrol renew"):
+        removed.check_generation(removed.credential())
+
+    old.keep_network(moved := again.revised([C1, Replica("c2", "new.example")], ["c1", "c2"], 2**32))
+    grant = old.regrant("c2")
+    assert grant is not None and moved.admits(home.accept(grant), 0)
+    gone = moved.revised([C1], ["c1", "c2"], old.signed_until()).left_with(())
+    for later in (gone, gone.revised([C1, C2], ["c1"], old.signed_until())):
+        assert not later.admits(home.credential(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="certificates of 0.3.0 do not say when their holders joined")
 def test_a_member_who_was_away_admits_a_coordinator_that_an_old_release_added() -> None:
-    assert FOUNDED.admits("c4", 0)
+    assert FOUNDED.admits(held("c4", issued=100), saved_at=200)
+    shrunk = Network("test", (C1,), revision=1)
+    assert shrunk.admits(held("c4", issued=300), saved_at=200)
+    assert not shrunk.admits(held("c2", issued=100), saved_at=200)
+
+
+def test_a_dated_list_needs_no_date_from_its_file() -> None:
+    shrunk = FOUNDED.revised([C1], ["c1", "c2"], signed_until=200).left_with(())
+    for saved_at in (0, 9e9):
+        assert [shrunk.admits(held("c2", issued), saved_at) for issued in (200, 201)] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="neither the lists nor the certificates of 0.3.0 say who came first")
+def test_a_copied_home_admits_a_name_that_an_old_release_added_again() -> None:
+    assert Network("test", (C1,), revision=1).admits(held("c2", issued=300), saved_at=400)

@@ -115,6 +115,34 @@ def test_newcomers_with_another_networks_folders_do_not_stop_a_lone_coordinator(
     simulate(scenario, 0, sizes=(3,))
 
 
+@pytest.mark.parametrize("newcomers", ["b", "bc"])
+def test_nor_do_they_once_the_authority_has_been_replaced(newcomers):
+    async def scenario(world):
+        world.majority = 1
+        clients, a = await serving(world, ONE), world.machines["a"]
+        theirs, world.event_hooks = relabelled(a.image(), timeline=("theirs",), voters=THREE), []
+        await clients.create(a.run, "list")
+        swap(a, relabelled(a.image(), timeline=("begun under the last authority",)))
+        for machine in world.machines.values():
+            machine.listed_in = "list"
+            machine.crash()
+            if machine.name in newcomers:
+                machine.load(theirs)
+        tell_all(world, THREE)
+        for _ in range(2):
+            world.boot_all()
+            await asyncio.sleep(8)
+            await eventually(world, a, clients.create, 5)
+            for name in newcomers:
+                assert "another network's" in world.machines[name].run.ledger.status().waiting_for
+            a.crash()
+        for name in newcomers:
+            swap(world.machines[name], None)
+        await check_kept(world, clients)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 @pytest.mark.parametrize("power_cut", [False, True])
 def test_an_old_disk_that_has_served_alone_gives_way_and_keeps_what_it_wrote(power_cut):
     async def scenario(world):

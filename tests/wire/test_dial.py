@@ -89,7 +89,7 @@ async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call
         return web.Response(body=b"forged")
 
     dialler = await dial(impostor, patience_s=0.3)
-    dialler._network = Network("test", (Replica("its successor", "127.0.0.1"),))
+    dialler._network = Network("test", (Replica("its successor", "127.0.0.1"),), revision=1)
     with pytest.raises(Unreachable, match="c0 is not one of the coordinators"):
         await dialler.fetch(api.BUNDLE, study="s")
     assert not calls

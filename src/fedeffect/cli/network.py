@@ -174,7 +174,11 @@ def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, R
     with Client(home) as client:
         before: Network = client.call(api.NETWORK)
         _require_its_own(Authority(authority), home)
-        change = api.Change(revision=before.revision, coordinators=tuple(revise(before).values()))
+        change = api.Change(
+            revision=before.revision,
+            coordinators=tuple(revise(before).values()),
+            signed_until=Authority(authority).signed_until(),
+        )
         after: Network = client.call(api.CHANGE, change)
     Authority(authority).keep_network(after)
     with suppress(OSError):  # a home that cannot be written learns the list in each run

@@ -2,8 +2,12 @@
 
 from collections.abc import Collection, Sequence
 from itertools import combinations
+from typing import TYPE_CHECKING
 
 import msgspec
+
+if TYPE_CHECKING:  # it reads the API's roles, and the API holds these lists
+    from fedeffect.identity.pki import Credential
 
 
 class HomeError(ValueError):
@@ -35,6 +39,8 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
     `revision` counts the changes to `coordinators`, and `since` gives the revision that set each address.
     Under NAME/joined it gives the one that last added that name: sites of 0.3.0 refuse any other field.
+    Every certificate that existed then had been signed by the time under NAME/signed, and every one that
+    existed at this revision by that under /signed. The lists of 0.3.0 have none of these three.
     Those who are `leaving` may have to vote a little longer, so the other coordinators keep their addresses.
     """
 
@@ -64,11 +70,28 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         removed coordinator of the same name."""
         return self.since.get(f"{name}/joined", 0)
 
-    def admits(self, name: str, generation: int) -> bool:
-        """Whether a certificate is a listed coordinator's, or that of one who has joined since this list."""
-        return generation > self.revision or (name in self.by_name and generation >= self.joined(name))
+    def signed_until(self, name: str = "") -> int:
+        return self.since.get(f"{name}/signed", 0)
 
-    def revised(self, coordinators: Sequence[Replica], voters: Collection[str]) -> "Network":
+    def is_current(self, held: "Credential") -> bool:
+        """False for the certificate of a removed coordinator whose name has been added again."""
+        return held.is_later(self.joined(held.identity.name), self.signed_until(held.identity.name))
+
+    def precedes(self, held: "Credential", saved_at: float) -> bool:
+        """Whether an unlisted coordinator has joined since this list, and so is not one that it removed.
+
+        0.3.0 gave no generations and dated no list. For those, the time at which it was saved must do.
+        """
+        if held.is_later(self.revision + 1, self.signed_until()) or not self.revision:
+            return True
+        return not (held.generation or self.signed_until()) and held.issued >= saved_at
+
+    def admits(self, held: "Credential", saved_at: float) -> bool:
+        return self.is_current(held) if held.identity.name in self.by_name else self.precedes(held, saved_at)
+
+    def revised(
+        self, coordinators: Sequence[Replica], voters: Collection[str], signed_until: int = 0
+    ) -> "Network":
         for one, other in combinations(coordinators, 2):
             if one.sockets & other.sockets:
                 raise HomeError(f"{one.name} and {other.name} would share a port on {one.host}")
@@ -82,12 +105,16 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         for replica in (*coordinators, *leaving):
             if joined := self.joined(replica.name) if replica.name in staying else revision:
                 since[f"{replica.name}/joined"] = joined
+            if signed := self.signed_until(replica.name) if replica.name in staying else signed_until:
+                since[f"{replica.name}/signed"] = signed
+        if signed_until:
+            since["/signed"] = signed_until
         return Network(self.name, tuple(coordinators), revision, since, leaving)
 
     def left_with(self, leaving: tuple[Replica, ...]) -> "Network":
         """The same list, once all but these have left."""
         names = {replica.name for replica in (*self.coordinators, *leaving)}
-        since = {key: at for key, at in self.since.items() if key.partition("/")[0] in names}
+        since = {key: at for key, at in self.since.items() if key.partition("/")[0] in {"", *names}}
         return msgspec.structs.replace(self, since=since, leaving=leaving)
 
     def updated(self, later: "Network") -> "Network":

@@ -5,6 +5,7 @@ certificate issued, so that a member can be revoked by name, with the revocation
 """
 
 import secrets
+import time
 from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
@@ -65,7 +66,7 @@ class Authority:
     def regrant(self, coordinator: str) -> Grant | None:
         """A grant for a coordinator's last key at its present address, or None if it has to enrol."""
         issued = self.issued_to(pki.Identity("coordinator", coordinator))
-        held = [each for each in issued if each.generation >= self.network().joined(coordinator)]
+        held = [each for each in issued if self.network().is_current(each)]
         if not held:
             return None
         last = self._certificate(max(held, key=lambda each: each.issued))
@@ -93,6 +94,10 @@ class Authority:
     def issued(self) -> list[pki.Credential]:
         credentials = (pki.credential(path.read_text()) for path in (self.path / "issued").glob("*.pem"))
         return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
+
+    def signed_until(self) -> int:
+        """No certificate so far is dated later: none of this copy's, and with sound clocks no other's."""
+        return int(max([time.time(), *(each.issued for each in self.issued())]))
 
     def issued_to(self, identity: pki.Identity) -> list[pki.Credential]:
         return [each for each in self.issued() if each.identity == identity]

@@ -74,6 +74,9 @@ class Home:
         self._require_enrolment()
         return read_toml(self.path / "network.toml", Network)
 
+    def network_saved_at(self) -> float:
+        return (self.path / "network.toml").stat().st_mtime
+
     def learn(self, later: Network) -> Network:
         """Takes in a later revision of the coordinators' addresses, unless another process has."""
         if (network := self.network()).revision < later.revision:
@@ -122,11 +125,11 @@ class Home:
     def check_generation(self, held: pki.Credential) -> None:
         """Refuses a coordinator's certificate that the others would take for a removed one's."""
         name = held.identity.name
-        if held.identity.role == "coordinator" and held.generation < self.network().joined(name):
+        if held.identity.role == "coordinator" and not self.network().is_current(held):
             raise HomeError(
                 f"the certificate for {self.path} is from before {name} was last added to the network; run "
-                "`fedeffect enrol renew`, and sign that with the authority that added it. If only an older "
-                f"copy of the authority is left, first copy {self.path / 'network.toml'} into it"
+                "`fedeffect enrol renew`, and have that signed. If an older copy of the authority has just "
+                f"signed it, check that machine's clock, or first copy {self.path / 'network.toml'} into it"
             )
 
     def _knows_later_than(self, grant: Grant) -> bool:

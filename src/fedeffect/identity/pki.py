@@ -58,6 +58,11 @@ class Credential(msgspec.Struct, frozen=True):
     issuer: str = ""
     """Names the root that signed it."""
 
+    def is_later(self, generation: int, signed_until: int) -> bool:
+        """Whether a coordinator's is of this generation at least, or was signed after that time, if there is
+        one. An old copy of the authority knows no later generation."""
+        return self.generation >= generation or 0 < signed_until < self.issued
+
 
 def new_key() -> Key:
     return ec.generate_private_key(ec.SECP256R1())

@@ -14,7 +14,8 @@ class Peer(Struct, frozen=True, forbid_unknown_fields=True):
     port: int
     arbiter_port: int
     generation: int = 0
-    """The least that its certificate may have."""
+    signed_until: int = 0
+    """Its certificate must be later than these: see `Credential.is_later`."""
 
 
 class Credentials(Struct, frozen=True):

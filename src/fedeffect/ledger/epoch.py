@@ -57,6 +57,13 @@ class Standing(Struct, frozen=True):
     """The names of the epochs that it has sealed since it installed one, or None if it cannot say."""
     native: bool = False
     """Its ledger was begun under the present authority. One that was not may still be this network's."""
+    listed: bool = False
+    """It holds this network's list of replicas, so it has served under the present authority."""
+
+    @property
+    def claim(self) -> tuple[bool, bool]:
+        """Of two networks' stores, the one with the greater is this network's."""
+        return self.native, self.listed
 
 
 class Heartbeat(Struct, frozen=True):
@@ -115,7 +122,8 @@ def sources(
         is_ahead = store.installed > theirs.installed and leads_to(theirs.timeline, store.timeline)
         is_witnessed = trusted or witnesses.keys() >= {*veterans, *needed(store, wanted)}
         if (names == own or is_ahead) and is_witnessed and not rivals(store, known, wanted):
-            found.append((trusted, store.native, len({*store.voters} & {*veterans}), store.installed, names))
+            claim = max(each.claim for each in witnesses.values() if each.timeline[:1] == store.timeline[:1])
+            found.append((trusted, claim, len({*store.voters} & {*veterans}), store.installed, names))
     return max(found)[-1] if found else ()
 
 
@@ -142,8 +150,8 @@ def rivals(store: Standing, standings: Mapping[str, Standing], wanted: Collectio
     """The replicas with other voters whose history may be the network's, in place of this store's.
 
     A replica gives way to a store that descends from its own, or if its own voters have chosen another.
-    Another network's gives way to a `native` one. Failing that, more disks must lead to the store than could
-    lead to its own, with all its absent voters.
+    Another network's gives way to a greater `claim`. Failing that, more disks must lead to the store than
+    could lead to its own, with all its absent voters.
     """
 
     def backers(of: Standing) -> int:
@@ -152,7 +160,7 @@ def rivals(store: Standing, standings: Mapping[str, Standing], wanted: Collectio
     def is_rival(name: str, other: Standing) -> bool:
         if other.voters == store.voters or other.restored or not other.installed:
             return False
-        if store.native and other.timeline[:1] != store.timeline[:1]:
+        if store.claim > other.claim and other.timeline[:1] != store.timeline[:1]:
             return False
         if _precedes(name, other, store) or (store.trusted and other.timeline == store.timeline):
             return False

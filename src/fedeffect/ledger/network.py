@@ -90,18 +90,18 @@ class HttpTransport:
         """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
         self._files, self._session, self._bulk = files, session, bulk
         self.config, self.tasks = config, Tasks()
-        self._channels: dict[tuple[str, int, bool], Channel] = {}
+        self._channels: dict[tuple[str, tuple[int, int], bool], Channel] = {}
         self._streams = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(STREAMS))
         self.redirect(config)
 
     def redirect(self, config: LedgerConfig) -> None:
         self.config = config
         self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
-        self._generations = {peer.name: peer.generation for peer in config.peers}
+        self._generations = {peer.name: (peer.generation, peer.signed_until) for peer in config.peers}
 
     def is_current(self, held: Credential) -> bool:
         """False for the key of a removed replica whose name is in use again."""
-        return held.generation >= self._generations.get(held.identity.name, 0)
+        return held.is_later(*self._generations.get(held.identity.name, (0, 0)))
 
     def admits(self, held: Credential) -> bool:
         return held.identity.name in self._urls and self.is_current(held)

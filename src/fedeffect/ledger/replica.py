@@ -89,7 +89,9 @@ class Replica:
     ) -> None:
         """Takes a new list, as `LedgerConfig` has it. A backup is restored among those who have voted."""
         mesh, store = self.mesh, self.store
-        is_informed = store.trusted or store.rows.position_of(listed_in) is not None
+        self._listed_in = listed_in
+        self._look_for_list()
+        is_informed = store.trusted or store.listed
         mesh.leaving = tuple(name for name in leaving if not is_informed or name in store.origin.voters)
         mesh.change(wanted=wanted, veterans=veterans)
         store.presumed = tuple(
@@ -97,6 +99,9 @@ class Replica:
         )
         if not store.trusted:
             mesh.change(voters=store.standing().voters)
+
+    def _look_for_list(self) -> None:
+        self.store.listed = self.store.rows.position_of(self._listed_in) is not None
 
     # Epochs
 
@@ -111,6 +116,7 @@ class Replica:
         while not await self._catch_up(epoch):
             await asyncio.sleep(RETRY_S if self.membership.able else BEAT_S)
         self.copies.note_install()
+        self._look_for_list()
         self.mesh.leaving = ()
         self.mesh.change(voters=epoch.voters, veterans=epoch.voters)
         self._look_for_rivals()

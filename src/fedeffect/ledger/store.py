@@ -49,6 +49,8 @@ class Store:
         """The voters according to this replica's settings, for a store that names none."""
         self.network = ""
         """The name that a ledger would take if it were begun now."""
+        self.listed = False
+        """It holds the record of the list that this replica has been given."""
         ((self.sealed, self.installed, checksum, origin),) = self._own.select("select * from mark")
         self.trusted = False
         self.gone = False
@@ -79,6 +81,7 @@ class Store:
             voters,
             seals,
             native,
+            self.listed,
         )
 
     def progress(self) -> tuple[int, int, int]:

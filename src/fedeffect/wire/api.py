@@ -445,10 +445,15 @@ class Revoked(Wire, frozen=True):
 
 
 class Change(Wire, frozen=True):
-    """All the coordinators that the network should have, in place of those of this revision."""
+    """All the coordinators that the network should have, in place of those of this revision.
+
+    `signed_until` is a Unix time by which every certificate so far had been signed. If it is given, an older
+    copy of the authority can still enrol a name that this adds again.
+    """
 
     revision: int
     coordinators: tuple[Replica, ...]
+    signed_until: Count = 0
 
 
 class Tidings(Wire, frozen=True):

@@ -66,9 +66,9 @@ class Dialler:
 
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
         self._home, self._is_learning = home, False
-        self._dial(home.network())
+        self._dial(home.network(), home.network_saved_at())
         self._context = trust_only(
-            home.client_context(), lambda held: self._network.admits(held.identity.name, held.generation)
+            home.client_context(), lambda held: self._network.admits(held, self._listed_at)
         )
         self._mark, self._marked_at = KeptMark(home), -math.inf
         self._marking: asyncio.Task[None] | None = None
@@ -90,7 +90,8 @@ class Dialler:
         self._open_endpoints(self._first_beat_s)
         return self
 
-    def _dial(self, network: Network) -> None:
+    def _dial(self, network: Network, listed_at: float) -> None:
+        self._listed_at = listed_at
         self._network, self._urls = network, [replica.url for replica in network.coordinators]
         random.shuffle(self._urls)  # so that a dead coordinator's callers spread over the others
 
@@ -106,7 +107,7 @@ class Dialler:
                 async with asyncio.timeout(SECOND_OPINION_S[1]):
                     answer = await endpoint.request("GET", NETWORK.path, aiohttp.ClientResponse.read)
                 later = msgspec.json.decode(answer, type=Network)
-                self._dial(self._network.updated(later))
+                self._dial(self._network.updated(later), dt.datetime.now(dt.UTC).timestamp())
                 self._open_endpoints(endpoint.beat_s)
                 with suppress(OSError, HomeError):
                     await asyncio.to_thread(self._home.learn, later)

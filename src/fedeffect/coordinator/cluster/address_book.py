@@ -58,7 +58,14 @@ def _key(home: Home, network: Network) -> str:
 
 def _peer(network: Network, name: str) -> ledger.Peer:
     replica = network.coordinator(name)
-    return ledger.Peer(name, replica.host, replica.peer_port, replica.arbiter_port, network.joined(name))
+    return ledger.Peer(
+        name,
+        replica.host,
+        replica.peer_port,
+        replica.arbiter_port,
+        network.joined(name),
+        network.signed_until(name),
+    )
 
 
 def check_certificate(home: Home) -> None:
@@ -122,18 +129,12 @@ class AddressBook:
             raise ledger.Unavailable(f"it cannot keep the list of coordinators: {error}") from error
 
     def has_removed(self, held: pki.Credential) -> bool:
-        """Whether its holder was once a coordinator, as far as this home or its records can tell, and is not.
-
-        A certificate of a later revision than this home's list shows that the name has been admitted again.
-        Those of 0.3.0 have only their dates to show it.
-        """
-        if held.generation < self.network.joined(held.identity.name):
+        """Whether its holder was once a coordinator, as far as this home can tell, and is not."""
+        if not self.network.is_current(held):
             return True
         if held.identity.name in self._ledger.mesh.known or held.identity.name not in self._named:
             return False
-        if held.generation:
-            return held.generation <= self.network.revision
-        return held.issued < (self._home.path / "network.toml").stat().st_mtime
+        return not self.network.precedes(held, self._home.network_saved_at())
 
     def lingering(self) -> set[str]:
         is_recent = now() < self._adopted_at + LINGER_S
@@ -174,7 +175,7 @@ class AddressBook:
         if (network := await self.latest()).coordinators == change.coordinators:
             return network
         try:
-            revised = network.revised(change.coordinators, self._ledger.mesh.voters)
+            revised = network.revised(change.coordinators, self._ledger.mesh.voters, change.signed_until)
             await self._check(network, revised)
             is_ours = change.revision == network.revision and await self._store(revised) == revised
         except (HomeError, ledger.LedgerError) as error:
