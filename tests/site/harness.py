@@ -73,6 +73,7 @@ class Script:
     finished: set = field(default_factory=set)
     calls: list = field(default_factory=list)
     registered: bool = False
+    removed: bool = False
     entry: api.Entry = field(default_factory=api.Entry)
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
@@ -153,6 +154,7 @@ class Script:
         finished = tuple(self.finished.intersection(poll.pinned))
         tasks = tuple(self.tasks)
         told = {"registered": self.registered, "protocol": self.protocol, "entry": self.entry}
+        told |= {"removed": self.removed}
         return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told))
 
     async def _register(self, _):

@@ -99,12 +99,19 @@ def test_a_withdrawal_spends_a_rejoining_that_the_network_never_saw(network, tmp
     eventually((home / "withdrawn").exists)
 
 
-def test_removing_a_running_site_says_that_it_will_rejoin(network):
-    eventually(lambda: {site["state"] for site in network.json("status")["sites"]} == {"online"})
-    assert (
-        "will then rejoin"
-        in fedeffect("network", "remove", "county", "--home", network.home / "operator").stderr
-    )
+def test_a_running_site_that_is_removed_stays_out_until_it_is_restarted(network, tmp_path):
+    def states():
+        return {site["site"]: site["state"] for site in network.json("status")["sites"]}
+
+    network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    said = fedeffect("network", "remove", "county", "--home", network.home / "operator").stderr
+    for seed in (2, 3):
+        result = network.json("submit", write_study(tmp_path / "s.toml", seed=seed), "--wait")
+        assert "county" not in {site["site"] for site in result["sites"]}
+    assert states()["county"] == "withdrawn" and "restart" in said
+    network.kill("county")
+    network.restart("county")
+    eventually(lambda: set(states().values()) == {"online"})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the network does not know a site's policy")

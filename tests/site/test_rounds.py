@@ -67,6 +67,12 @@ async def test_a_site_registers_again_with_a_network_that_has_gone_back_in_time(
     await until(lambda: len(registrations(site)) == 2)
 
 
+async def test_a_site_registers_again_after_a_removal_that_is_not_of_its_last_registration(site):
+    await until(lambda: site.script.sent("poll"))
+    site.script.entry, site.script.removed = api.Entry(number=7, digest="restored"), True
+    await until(lambda: len(registrations(site)) == 2)
+
+
 async def test_a_site_that_has_withdrawn_keeps_saying_so(site):
     await until(lambda: site.script.sent("poll"))
     await asyncio.to_thread(operator.withdraw, site.home.path)

@@ -157,15 +157,13 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
 @click.argument("site")
 @_operator
 def remove(site: str, home: Path) -> None:
-    """Take a SITE that has gone out of new studies. It rejoins if it registers again."""
+    """Take a SITE out of new studies. It rejoins when its node starts, or returns from being away."""
     with Client(home) as client:
         is_running = any(each.site == site and each.state in ("online", "stuck") for each in client.sites())
         client.call(api.WITHDRAW, site=site)
     note(
-        f"Removed {site}, but its node seems to be running, and will then rejoin at once. "
-        "To keep it out, revoke it, and remove it again."
-        if is_running
-        else f"New studies no longer include {site}."
+        f"New studies no longer include {site}."
+        + " Its node seems to be running, and rejoins at a restart unless you revoke it." * is_running
     )
 
 

@@ -47,6 +47,7 @@ WITHDRAW_EVERY_S = 5.0
 BREAK_S = 20.0
 """A gap between answered polls that counts as a break in contact. A poll is held for half of this at most."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
+REMOVED = "the network's operator has removed this site; restart the node to join again"
 
 
 def serve(path: Path) -> None:
@@ -111,6 +112,7 @@ class SiteNode:
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
+        self._is_removed = False
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
@@ -190,7 +192,7 @@ class SiteNode:
             await self._register_if_new()
 
     async def _register_if_new(self) -> None:
-        if self._offer is None or self._home.withdrawn_file.exists():
+        if self._offer is None or self._is_removed or self._home.withdrawn_file.exists():
             return
         rejoin = self._home.last_rejoin()
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
@@ -252,8 +254,9 @@ class SiteNode:
             )
             self._ahead = ahead
         heard_before, self._heard_at = self._heard_at, time.time()  # monotonic time stops in a suspend
-        if self._heard_at > heard_before + BREAK_S:
+        if was_away := self._heard_at > heard_before + BREAK_S:
             self._catch_up.contact_broke()
+        self._note_removal(work, was_away)
         if not (ahead or self._catch_up.done.is_set()):
             self._is_behind.set()
         self._catch_up.heard(work)
@@ -266,6 +269,14 @@ class SiteNode:
         self._events.last_contact.set_to_current_time()
         for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
+
+    def _note_removal(self, work: api.Work, was_away: bool) -> None:
+        """A site that was taken for gone comes back. So does one whose return a restore has undone."""
+        if not work.removed:
+            self._is_removed = False
+        elif not (self._is_removed or was_away) and work.entry.number == self._entry.number + 1:
+            self._is_removed = True
+            self._events.log("trouble", doing="polling", cause=REMOVED)
 
     def _is_forgotten(self, held: api.Entry) -> bool:
         """Whether the network holds another registration than this node's, as after it is restored.

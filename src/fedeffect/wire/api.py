@@ -185,6 +185,7 @@ class Work(Wire, frozen=True):
     the same answer again. `finished` are the pinned studies that will never ask this site for more.
     `registered` is false if the network has no registration for the site, which should then send one.
     So should a site whose `entry` is not the one that it was given, as after the network is restored.
+    `removed` says that an operator took it out. A node that was in contact then waits to be restarted.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
     `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
@@ -194,6 +195,7 @@ class Work(Wire, frozen=True):
     tasks: tuple[Task, ...] = ()
     finished: tuple[str, ...] = ()
     registered: bool = True
+    removed: bool = False
     entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None

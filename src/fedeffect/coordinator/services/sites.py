@@ -249,6 +249,7 @@ class SiteService:
             tasks=tasks,
             finished=finished,
             registered=registered,
+            removed=site in ledger_cache.roster.withdrawn and ledger_cache.roster.sites[site].by_operator,
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
