@@ -8,3 +8,4 @@ Found by a model tester of the clients and connectors. Script: `table_in_other_f
 - **Test.** `test_a_table_in_any_other_format_is_not_left_out_in_silence`
 - **Cost.** None.
 - **Not chosen.** Refusing every unknown file. Studies, notes and exported bundles lie beside tables, as 0.3.0 allowed.
+- **What failed.** The first fix knew a zipped table by its suffix, and the script still failed: pandas names the member of `county.zip` just `county`.

@@ -35,13 +35,14 @@ def predict(tmp_path, bundle, *lines):
     return profiles.effects(bundle, profiles.read_profiles(path, bundle), None)
 
 
-def test_a_profiles_effect_has_the_same_bits_whatever_others_are_asked_for():
+@pytest.mark.parametrize("site", [None, "site_1"])
+def test_a_profiles_effect_has_the_same_bits_whatever_others_are_asked_for(site):
     done = run(wards(20_000, 20_000, 20_000), modifiers=["age", "lab"], features=None)
     bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries)
     table = pa.table({"age": np.linspace(50, 80, 31), "lab": np.linspace(137, 142, 31)})
-    together = profiles.effects(bundle, table, None)
+    together = profiles.effects(bundle, table, site)
     assert all(together)
-    assert together == [profiles.effects(bundle, table.slice(at, 1), None)[0] for at in range(31)]
+    assert together == [profiles.effects(bundle, table.slice(at, 1), site)[0] for at in range(31)]
 
 
 def test_an_empty_line_is_a_profile_with_a_blank(tmp_path):

@@ -1,6 +1,8 @@
 """What the hospital has last said holds at the moment of sending, and a withdrawal leaves nothing behind."""
 
 import asyncio
+import errno
+import sqlite3
 import stat
 
 import pytest
@@ -8,7 +10,8 @@ from click.testing import CliRunner
 
 from fedeffect.cli.site import held
 from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.site import operator
+from fedeffect.identity.addresses import HomeError
+from fedeffect.site import home, operator
 from fedeffect.site.access.policy import ColumnRules
 from tests.site.harness import Hospital, question, until
 
@@ -219,3 +222,42 @@ async def test_a_damaged_record_does_not_stop_a_withdrawal(site):
         file.write_bytes(b"damaged" * 4096)
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
     assert site.script.sent("withdraw") and not list(site.home.data.iterdir())
+
+
+async def test_a_withdrawal_deletes_only_the_sites_own_copies_wherever_they_are_linked(site, tmp_path):
+    site.home.data.mkdir(exist_ok=True)
+    (own := site.home.data / "admissions.parquet").write_text("the hospital's only extract")
+    for folder in (site.home.snapshots_folder, site.home.work_folder):
+        (disk := tmp_path / "large" / folder.name).mkdir(parents=True)
+        folder.symlink_to(disk)
+    site.start()
+    await site.script.ask("s", PROFILE)
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert [path for top in (site.home.data, disk.parent) for path in top.rglob("*") if path.is_file()] == [
+        own
+    ]
+
+
+async def test_a_hospital_can_withdraw_when_its_copies_fill_the_disk(site, monkeypatch):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.kill()
+    real = home.write_file
+
+    def write_file(path, content):
+        if any(site.home.snapshots_folder.glob("*")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real(path, content)
+
+    monkeypatch.setattr(home, "write_file", write_file)
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert site.home.withdrawn_file.read_text()
+
+
+def test_a_decision_that_cannot_be_stored_says_why(site, monkeypatch):
+    def full(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    monkeypatch.setattr(operator.Approvals, "decide", full)
+    with pytest.raises(HomeError, match="disk is full"):
+        operator.reject(site.home.path, "s")

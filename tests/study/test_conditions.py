@@ -119,3 +119,41 @@ def test_spaces_pasted_from_a_document_separate_words():
 def test_an_unknown_function_gets_the_choices_and_no_loose_guess():
     with pytest.raises(StudyError, match=r"The choices are .*'ln'"):
         parse_condition("LOG(age) > 3")
+
+
+def holders(condition, *levels):
+    table = MemoryTable.of({"x": [*levels]})
+    return int(parse_condition(condition).evaluate(read_columns(table, ["x"], 0, table.rows)).holds.sum())
+
+
+@pytest.mark.parametrize(
+    ("condition", "levels"),
+    [
+        ("x >= '40mg'", ("5mg", "40mg", "80mg")),
+        ("x >= '65-74'", ("7-17", "18-64", "65-74")),
+        ("x >= '65-74'", ("<18", "18-64", "65-74")),
+        ("x > 'week 4'", ("week 4", "week 12")),
+        ("x >= '19:00'", ("07:45 p.m.", "08:30 a.m.")),
+        ("x < '07:00'", ("0630", "1945")),
+    ],
+)
+def test_text_whose_numbers_do_not_sort_as_its_letters_is_not_ordered(condition, levels):
+    with pytest.raises(ColumnMismatch, match="'x'"):
+        holders(condition, *levels)
+
+
+@pytest.mark.parametrize(
+    ("condition", "levels", "expected"),
+    [
+        ("x >= '40mg'", ("10mg", "40mg", "80mg"), 2),
+        ("x >= '65-74'", ("05-17", "18-64", "65-74", "75+"), 2),
+        ("x >= '3a'", ("1", "2", "3a", "3b", "4"), 3),
+        ("x >= '0d'", ("02703zz", "0dt40zz"), 1),
+        ("x >= 'i50'", ("i219", "i509", "i63"), 2),
+        ("x >= '2024-03'", ("2023-12", "2024-03", "2024-11"), 2),
+        ("x >= '19:00'", ("08:30", "19:45"), 1),
+        ("x < 'm'", ("east", "north", "ward 9", "ward 10"), 1),
+    ],
+)
+def test_text_that_sorts_as_it_reads_is_ordered(condition, levels, expected):
+    assert holders(condition, *levels) == expected

@@ -124,3 +124,16 @@ def test_a_misspelt_derived_column_is_not_dropped(section):
     assert (
         len(parse_series(main | others | {"variants": {"strict": {"derived": {"injury": "rise > 2"}}}})) == 4
     )
+
+
+@pytest.mark.parametrize(
+    ("outcome", "changes"),
+    [
+        ({"derived": {"event": "stroke = 1"}}, {"derived": {"event": "died = 1 AND cardiac = 1"}}),
+        ({"outcome": "stroke", "follow_up": {"time": "stroke_days"}}, {"follow_up": {"time": "known_days"}}),
+    ],
+)
+def test_a_variant_does_not_overwrite_what_defines_another_outcome(outcome, changes):
+    base = MAIN | {"outcome": "event", "derived": {"event": "died = 1"}}
+    members = parse_series(base | {"outcomes": {"stroke": outcome}, "variants": {"strict": changes}})
+    assert [member.name for member in members] == ["main", "strict", "stroke"]

@@ -31,11 +31,14 @@ def sweep_checks(home: SiteHome) -> None:
 
 
 def drop_copies(home: SiteHome) -> None:
-    """Removes every copy, but that of a check which is still running."""
+    """Removes every copy, but that of a check which is still running. The hospital's own files stay."""
     sweep_checks(home)
-    for path in home.data.glob("*"):
-        if path.name != "lost+found" and not path.name.startswith(_CHECK):
+    home.in_hand_file.unlink(missing_ok=True)
+    for folder in (home.snapshots_folder, home.work_folder, home.pins_folder):
+        for path in folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+        with suppress(OSError):  # a link to another disk, or a disk mounted there, stays
+            folder.rmdir()
 
 
 @contextmanager

@@ -74,6 +74,14 @@ class SiteHome(Home):
         return self.data / "work"
 
     @property
+    def pins_folder(self) -> Path:
+        return self.data / "pins"
+
+    @property
+    def in_hand_file(self) -> Path:
+        return self.data / "in-hand.json"
+
+    @property
     def copies_gone_file(self) -> Path:
         """This and `network_told_file` are how a running node answers `site withdraw`."""
         return self.record_folder / "withdrawal-copies-gone"

@@ -1,11 +1,13 @@
 """What a hospital's operator can do to its site, whether or not the node is running."""
 
 import asyncio
+import sqlite3
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+from fedeffect.disk import NO_ROOM
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.access.policy import Policy
@@ -88,7 +90,15 @@ def withdraw(home: Path) -> bool:
     `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
     """
     site = _site(home)
-    site.withdraw()
+    try:
+        site.withdraw()
+    except OSError as error:
+        if error.errno not in NO_ROOM:
+            raise
+        with suppress(OSError):
+            site.withdrawn_file.touch()  # an empty file takes no block, and stops the node copying again
+        drop_copies(site)
+        site.withdraw()
 
     async def without_a_node() -> None:
         with open_gate(site) as (gate, _):
@@ -150,5 +160,8 @@ def _site(path: Path) -> SiteHome:
 def _database(path: Path) -> Iterator[Database]:
     home = _site(path)
     home.make_folders()
-    with closing(Database(home.database_file)) as database:
-        yield database
+    try:
+        with closing(Database(home.database_file)) as database:
+            yield database
+    except sqlite3.OperationalError as error:
+        raise HomeError(f"Cannot use {home.database_file}: {error}. Is its disk full?") from None

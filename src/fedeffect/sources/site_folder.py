@@ -93,7 +93,9 @@ def _holds_rows(file: Path) -> bool:
     with suppress(OSError, zipfile.BadZipFile):
         if file.suffix.lower() == ".zip":
             with zipfile.ZipFile(file) as archive:
-                return any(name.lower().endswith(_SUFFIXES) for name in archive.namelist())
+                return any(
+                    name == file.stem or name.lower().endswith(_SUFFIXES) for name in archive.namelist()
+                )
         if file.suffix.lower() in _MAYBE_TEXT:
             with file.open("rb") as opened:
                 lines = [opened.readline(_LINE_BYTES) for _ in range(_LINES)]

@@ -35,6 +35,9 @@ _NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
 _LETTERED_CODE = re.compile(r"[a-z]\d")
 _NUMERIC_CODE = re.compile(r"(?!0[\d*?])[\d*?]*(\.[\d?]*[1-9]\*)?")
 """A pattern that numbers can match. They keep no zeros at their start, and no zeros or point at their end."""
+_MIXED_CODE = re.compile(r"\d*[a-z]+\d")
+_FIGURE = re.compile(r"(\d+(?:\.\d+)?)")
+_CLOCK = re.compile(r"\d\d:\d\d(:\d\d)?")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
 
@@ -190,13 +193,23 @@ class Test(Condition):
 
     def _check_order(self, levels: tuple[str, ...]) -> None:
         """As text, '9' comes after '18'. Only among codes such as '4280' and 'V70' is that what is meant."""
-        if self.operator in ("=", "in") or not _NUMERAL.fullmatch(bound := str(self.constants[0])):
+        if self.operator in ("=", "in"):
             return
-        compare = COMPARISONS[self.operator]
-        if not any(map(_LETTERED_CODE.match, levels)) and not all(
-            _NUMERAL.fullmatch(level) and compare(level, bound) == compare(float(level), float(bound))
-            for level in levels
-        ):
+        compare, bound = COMPARISONS[self.operator], str(self.constants[0])
+        if _CLOCK.fullmatch(bound) and not all(map(_CLOCK.fullmatch, levels)):
+            raise self._mismatch("text that is compared as a time of day. Write both as HH:MM")
+        if _NUMERAL.fullmatch(bound):
+            sorts = any(map(_LETTERED_CODE.match, levels)) or all(
+                _NUMERAL.fullmatch(level) and compare(level, bound) == compare(float(level), float(bound))
+                for level in levels
+            )
+        else:
+            sorts = (
+                not _FIGURE.search(bound)
+                or any(map(_MIXED_CODE.match, levels))
+                or all(compare(level, bound) == compare(_as_read(level), _as_read(bound)) for level in levels)
+            )
+        if not sorts:
             raise self._mismatch(
                 "text, which does not sort as numbers do. Compare it with a number without quotes, list "
                 "the codes with IN, or have the site save it as numbers"
@@ -212,6 +225,12 @@ class Test(Condition):
         if self.operator == "in":
             return np.isin(values, np.array(constants, dtype=values.dtype))
         return COMPARISONS[self.operator](values, constants[0])
+
+
+def _as_read(text: str) -> list[str | float]:
+    """Its words and numbers in turn, so that 5mg comes before 40mg, and <18 before 18-64."""
+    parts = _FIGURE.split(text.removeprefix("<"))
+    return [float(part) if at % 2 else part for at, part in enumerate(parts)]
 
 
 @dataclass(frozen=True)

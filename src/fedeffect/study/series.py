@@ -12,7 +12,7 @@ from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort, wider
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, parse_study
-from fedeffect.study.roles import without_unused
+from fedeffect.study.roles import reads, without_unused
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
@@ -75,7 +75,11 @@ def parse_series(document: Document) -> list[SeriesMember]:
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
             if is_followed and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
                 continue
-            if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
+            if (
+                outcome
+                and variant
+                and _replaces_outcome(of_variant, of_outcome, members[fold(outcome)].study)
+            ):
                 continue
             if fold(name) in members:
                 raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
@@ -102,6 +106,21 @@ def parse_series(document: Document) -> list[SeriesMember]:
                 + unknown("derived column", unused, used)
             )
     return list(members.values())
+
+
+def _replaces_outcome(variant: Document, outcome: Document, study: Study) -> bool:
+    """Whether the variant would overwrite what makes `study` one of this outcome."""
+
+    def both_set(key: str) -> set[str]:
+        one, other = (each.get(key) for each in (variant, outcome))
+        return (
+            {*map(fold, one)} & {*map(fold, other)}
+            if isinstance(one, dict) and isinstance(other, dict)
+            else set()
+        )
+
+    behind = {name for role, name in reads(study.question()) if role in ("outcome", "follow_up")}
+    return "outcome" in variant or "time" in both_set("follow_up") or bool(both_set("derived") & behind)
 
 
 def _section(document: Document, section: str, keys: tuple[str, ...]) -> dict[str, Document]:

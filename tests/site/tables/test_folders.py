@@ -149,6 +149,6 @@ def test_a_table_in_any_other_format_is_not_left_out_in_silence(tmp_path, name):
     assert list(find_sources(tmp_path)) == ["north"]
     (tmp_path / name).write_text("age\tdrug\tdied\n" + "70\t1\t0\n" * 20)
     if name.endswith(".zip"):
-        zipped(tmp_path / name, "county.csv")
+        zipped(tmp_path / name, "county")  # as pandas names it
     with pytest.raises(TableError, match=r"county.* cannot be read"):
         find_sources(tmp_path)

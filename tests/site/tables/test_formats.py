@@ -288,3 +288,11 @@ def test_a_scale_keeps_single_precision_values_on_their_thresholds(tmp_path, sto
         write_parquet(tmp_path / "a.parquet", {"lvef": shares, "age": [70] * 4}), scale={"lvef": 100}
     )
     assert [matches(table, test) for test in ("lvef IN (30, 35, 55)", "lvef IS NULL")] == [3, 1]
+
+
+def test_codes_that_pandas_wrote_with_decimals_in_some_chunks_are_one_code(tmp_path):
+    table = snapshot_of(
+        saved(tmp_path / "a.csv", b"age,dx\n1,4280\n2,V5861\n3,4280.0\n4,486.0\n"), text=("dx",)
+    )
+    assert table.read("dx", 0, 4).levels == ("4280", "486", "v5861")
+    assert matches(table, "dx = '4280'") == 2

@@ -3,7 +3,9 @@ import gzip
 import os
 import re
 import shutil
+import tempfile
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -11,7 +13,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.site.tables import ingest, ordering, permutation, spill
+from fedeffect.site.tables import ingest, ordering, permutation, snapshots, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.sources.site_folder import find_sources
 from fedeffect.sources.source import Source, TableError
@@ -265,3 +267,11 @@ def test_a_stale_extract_date_does_not_return_once_the_snapshots_are_lost(tmp_pa
         return Snapshots(tmp_path / "snapshots", source, dates=tmp_path / "dates").current().extract_date
 
     assert [dated(rows) == stated for rows in (300, 300, 400, 400, 300)] == [True, True, False, False, True]
+
+
+def test_the_copy_that_a_killed_node_left_makes_room_for_the_next(tmp_path, monkeypatch):
+    (tmp_path / "snapshots").mkdir()
+    left, real, seen = Path(tempfile.mkdtemp(dir=tmp_path / "snapshots")), snapshots.ingest, []
+    monkeypatch.setattr(snapshots, "ingest", lambda *given: seen.append(left.exists()) or real(*given))
+    snapshot_of(write_parquet(tmp_path / "t.parquet", patients()))
+    assert seen == [False]

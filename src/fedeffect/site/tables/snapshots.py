@@ -31,7 +31,7 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
 from fedeffect.threads import Threads
 
-_MANIFEST = "manifest.json"
+_MANIFEST, _SCRATCH = "manifest.json", "tmp"
 # These three are judgements.
 _ATTEMPTS = 3  # at reading a file that changes meanwhile
 QUERY_EVERY_S = 3600.0  # between an idle site's checks of a database, each of which runs the whole query
@@ -228,9 +228,11 @@ class Snapshots:
 
     def _build(self, state: str) -> tuple[str, Snapshot]:
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
+        for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
+            shutil.rmtree(left)
         for _ in range(_ATTEMPTS):
             with (
-                tempfile.TemporaryDirectory(dir=self._folder) as parent,
+                tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as parent,
                 Threads(self._threads) as pool,
             ):
                 scratch = Scratch(Path(parent) / "snapshot")

@@ -1,6 +1,7 @@
 """Writes columns to disk as their pieces arrive."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from itertools import islice
@@ -76,12 +77,11 @@ class ColumnWriter:
             if len(np.unique(self._numbering.values)) <= MOST_LISTED:
                 return self._finish_places(self._numbering)
             self._store_as(self._dtype)
-        if all(map(_POINT_ZERO.fullmatch, self._codes)):  # as pandas writes whole numbers beside a blank
-            self._codes = {level.removesuffix(".0"): code for level, code in self._codes.items()}
-        levels, dtype = tuple(sorted(self._codes)), np.promote_types(self._dtype, np.int8)
+        spelt = _without_point_zero([*self._codes])
+        levels, dtype = tuple(sorted({*spelt})), np.promote_types(self._dtype, np.int8)
         if levels:
-            table = np.full(1 << len(levels).bit_length(), -1, np.int16)
-            table[[self._codes[level] for level in levels]] = np.arange(len(levels))
+            table = np.full(1 << len(spelt).bit_length(), -1, np.int16)
+            table[[*self._codes.values()]] = [bisect_left(levels, level) for level in spelt]
             self._rewrite(look_up(table, codes.astype(np.int16)).astype(dtype) for codes in self._stored())
         if self._dtype != np.int8 or self._rows < LEAST_LISTED_ROWS:
             return StoredColumn(self._file, dtype.name, self._kind, levels)
@@ -246,3 +246,13 @@ def _as_bytes(numbers: NDArray[Any]) -> NDArray[np.int8] | None:
 
 def _narrowest(small: NDArray[np.int8]) -> NDArray[Any]:
     return small.view(bool) if small.view(np.uint8).max() <= 1 else small
+
+
+def _without_point_zero(levels: list[str]) -> list[str]:
+    """pandas writes whole numbers with .0 beside a blank: throughout, or in the chunks that have one.
+
+    Where any other decimal occurs, 428.0 is a code of its own.
+    """
+    whole = [level.removesuffix(".0") if _POINT_ZERO.fullmatch(level) else level for level in levels]
+    has_twins = len({*whole}) < len(levels) and not any("." in level for level in whole)
+    return whole if has_twins or all(map(_POINT_ZERO.fullmatch, levels)) else levels

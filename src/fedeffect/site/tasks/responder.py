@@ -104,7 +104,7 @@ class Responder:
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._studied: str | None = None  # the version on which a study last began
-        self._pins = Pins(database, self._snapshots, home.data / "pins")
+        self._pins = Pins(database, self._snapshots, home.pins_folder)
         self.approvals = Approvals(database)
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0

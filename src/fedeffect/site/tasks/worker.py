@@ -63,7 +63,7 @@ class Worker:
     """In the order that they began."""
 
     def __post_init__(self) -> None:
-        self._kills = Kills(self.home.data / "in-hand.json")
+        self._kills = Kills(self.home.in_hand_file)
 
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""

@@ -129,9 +129,13 @@ def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
     return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
 
 
+def _by_row(rows: Floats, matrix: Floats) -> Floats:
+    """A row at a time, since BLAS rounds a row of a larger product by its place among the others."""
+    return np.asarray((np.ascontiguousarray(rows)[:, None] @ matrix)[:, 0])
+
+
 def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
-    # A row at a time, since BLAS rounds a row of a larger product by its place among the others.
-    return np.asarray(((values[:, None] @ posterior.covariance)[:, 0] * values).sum(axis=1))
+    return np.asarray((_by_row(values, posterior.covariance) * values).sum(axis=1))
 
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
@@ -156,9 +160,9 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         psi[:, subgroups] = np.nan  # the detail holds their steps
         unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
-        (effect, error, _), values = curve.at(psi), values - psi[:, columns] @ explained
+        (effect, error, _), values = curve.at(psi), values - _by_row(psi[:, columns], explained)
         errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
         half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2] + unshown)
-        return list(map(around, effect + values @ fit.posterior.slope, half))
+        return list(map(around, effect + (values * fit.posterior.slope).sum(axis=1), half))
 
     return reading
