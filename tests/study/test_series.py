@@ -137,3 +137,12 @@ def test_a_variant_does_not_overwrite_what_defines_another_outcome(outcome, chan
     base = MAIN | {"outcome": "event", "derived": {"event": "died = 1"}}
     members = parse_series(base | {"outcomes": {"stroke": outcome}, "variants": {"strict": changes}})
     assert [member.name for member in members] == ["main", "strict", "stroke"]
+
+
+def test_a_key_that_was_written_below_the_derived_columns_is_not_dropped():
+    everyone = {key: value for key, value in MAIN.items() if key != "cohort"}
+    with pytest.raises(StudyError, match=r"`cohort` is under \[derived\]"):
+        parse_study(everyone | {"derived": {"cohort": "age >= 75"}})
+    assert parse_study(
+        MAIN | {"cohort": "cohort", "derived": {"cohort": "age >= 75", "spare": "age + 1"}}
+    ).derived

@@ -81,7 +81,10 @@ def count(value: int | None) -> str:
 
 
 def level(value: float | str) -> str:
-    return f"{value:g}" if isinstance(value, float) else str(value)
+    """A whole number may be a code, so it keeps all its digits."""
+    if not isinstance(value, float):
+        return str(value)
+    return f"{value:.17g}" if value.is_integer() and abs(value) < 2**53 else f"{value:g}"
 
 
 def percent(share: float | None, places: int = 0) -> str:

@@ -58,7 +58,12 @@ def parse_study(document: object) -> Study:
     _check_follow_up(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
-    study = without_unused(study)
+    defined, study = {*(study.derived or ())}, without_unused(study)
+    for key in sorted(defined.difference(study.derived or ()).intersection(Study.__struct_fields__)):
+        if isinstance(document, dict) and key not in document:
+            raise StudyError(
+                f"`{key}` is under [derived], where nothing reads it. Move it above the file's first section."
+            )
     _check_roles(study)
     _check_proxies(study)
     _check_choice(study)

@@ -150,9 +150,9 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     """The site's own curve over the small basis, plus the detail that the basis cannot express."""
     curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
     weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)
-    explained: Floats = np.linalg.solve(
+    explained = np.linalg.solve(
         weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
-    )
+    ).astype(np.float64)
     detail = fit.population.values @ fit.posterior.slope - fit.psi @ (explained @ fit.posterior.slope)
     unlike = _OWN_DETAIL**2 * float(fit.population.weights @ np.square(detail))
     subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
