@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -292,3 +293,13 @@ def test_the_timeouts_go_after_a_password_with_a_question_mark(own):
     address = _with_timeouts(f"postgresql://reader:why?not@db/records{own}")
     assert address.startswith("postgresql://reader:why?not@db/records?connect_timeout=10&")
     assert address.endswith(own[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/postgres-new-code-refused.md")
+def test_the_codes_that_a_site_registers_follow_a_reload(server, tmp_path):
+    execute(server, "CREATE TABLE reloaded AS SELECT 'male' AS sex")
+    snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM reloaded"))
+    snapshots.current()
+    execute(server, "INSERT INTO reloaded VALUES ('other')")
+    snapshots.check_if_due(nullcontext)
+    assert "other" in snapshots.recent().read("sex", 0, 9).levels
