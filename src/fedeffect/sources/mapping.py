@@ -28,7 +28,7 @@ AS_IDENTIFIER = "\0"
 """Prefixes the name of a column that is read as an identifier. If its name may mean something else, as `id`
 may, it is also read as ordinary values, under its plain name."""
 
-_CODE = r"-?\d+(\.\d+)?"
+_CODE = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
 _NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
 _UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
 
@@ -169,6 +169,8 @@ class MappedSource:
             cells = self._recoded(name, as_text(cells))
         elif name in self._text or name in self._codes or not tally:
             texts = self._folded(cells)
+            if name in self._scale and name in self._text:
+                return self._set_aside(name, "is listed under `text`, so it cannot have a `scale`", cells)
             if pa.types.is_floating(cells.type) and count_rounded(texts):
                 return self._set_aside(name, "holds codes too long for its numbers. Save them as text", cells)
             return texts
@@ -246,6 +248,10 @@ class MappedSource:
         position = pc.coalesce(pc.index_in(texts, theirs), whole)
         if pc.and_not(position.is_null(), self._is_missing(texts)).true_count:
             self.problems[name] = f"has values that [codes.{name}] does not list"
+        if len({(fold(code), meaning) for code, meaning in codes.items()}) > len({*map(fold, codes)}):
+            self.problems[name] = (
+                f"has codes in [codes.{name}] that differ only by letter case, which is not read"
+            )
         ours = [code if code != "" else None for code in codes.values()]
         if any(isinstance(code, str) for code in ours):
             ours = [code if code is None else as_text(pa.array([code]))[0].as_py() for code in ours]

@@ -296,3 +296,21 @@ def test_codes_that_pandas_wrote_with_decimals_in_some_chunks_are_one_code(tmp_p
     )
     assert table.read("dx", 0, 4).levels == ("4280", "486", "v5861")
     assert matches(table, "dx = '4280'") == 2
+
+
+@pytest.mark.parametrize(
+    ("settings", "problem"),
+    [
+        ({"codes": {"x": {"a": "one", "A": "other"}}}, "letter case"),
+        ({"text": ("x",), "scale": {"x": 10}}, "`scale`"),
+    ],
+)
+def test_a_setting_that_cannot_be_applied_is_not_ignored(tmp_path, settings, problem):
+    assert problem in snapshot_of(saved(tmp_path / "a.csv", b"age,x\n1,a\n2,A\n"), **settings).problems["x"]
+
+
+def test_a_code_for_a_blank_may_have_an_exponent(tmp_path):
+    table = snapshot_of(
+        write_parquet(tmp_path / "a.parquet", {"age": [1, 2], "x": [1e30, 4]}), missing=("1E30",)
+    )
+    assert matches(table, "x IS NULL") == 1
