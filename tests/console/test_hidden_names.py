@@ -64,3 +64,13 @@ def test_numbered_and_one_letter_names_are_hidden_in_a_series_changes_and_reason
 
 def test_a_long_number_is_hidden_in_the_analysts_own_words():
     assert "450102" not in report(estimate(["450102", "b", "c"]), title="Is 450102 different?")
+
+
+def test_a_list_of_hidden_sites_does_not_keep_the_order_of_their_names():
+    names = ["ash", "birch", "cedar"]
+    result = estimate(names)
+    result = replace(
+        result, sites=tuple(replace(each, rows=1000 * at) for at, each in enumerate(result.sites, 1))
+    )
+    html = report(result, replace(STUDY, sites=SiteChoice(only=tuple(names))))
+    assert re.findall(r"Site (\d)", html.partition("We chose only")[2])[:3] == ["1", "2", "3"]

@@ -13,8 +13,8 @@ from fedeffect.estimation.combining.estimate.types import Estimate
 
 T = TypeVar("T")
 
-_NAME_FIELDS = {"site", "sites", "omitted", "required", "waiting_for", "missed_planning", "extract_dates"}
-_NAME_FIELDS |= {"only", "exclude"}
+_NAME_SETS = {"omitted", "required", "waiting_for", "missed_planning", "only", "exclude"}
+_NAME_FIELDS = {"site", "sites", "extract_dates", *_NAME_SETS}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
 _CODE_FIELDS |= {"series"}
@@ -64,6 +64,8 @@ class Pseudonyms:
             hidden = self._text(value, field)
         elif isinstance(value, tuple):
             hidden = tuple(self.apply(item, field) for item in value)
+            if field in _NAME_SETS:  # which are stored in the order of the real names
+                hidden = tuple(sorted(hidden, key=lambda alias: (len(alias), alias)))
         elif isinstance(value, dict):
             hidden = {self.apply(key, field): self.apply(item) for key, item in value.items()}
         elif isinstance(value, msgspec.Struct):
