@@ -29,4 +29,4 @@ Taking the whole table's columns made the cheap third 5.5 times as wide.
 
 **Cost.** The last row. At twelve sites of 200, the log-normal is 1.5 times as wide, and the choice of two columns 2.9.
 
-**Open.** A value that is far out only because its divisor is near zero is still cut: `test_open_biases.py`.
+A value that is far out only because its divisor is near zero was [mended later](fence-cuts-small-divisors.md).

@@ -16,4 +16,4 @@ Measuring every choice among columns would let `LEAST` of many flags pick out a 
 
 **Tests.** The last three in `tests/estimation/pipeline/test_chosen_patient.py`. The third is a guard, and passed before.
 
-**Open.** Beside another column, or with one choice inside another, the span is as wide as before: `test_open_biases.py` has the first.
+A span beside another column, or with one choice inside another, was [mended later](span-beside-a-column.md).

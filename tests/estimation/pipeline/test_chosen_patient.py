@@ -95,6 +95,9 @@ def test_a_cohort_with_a_few_outside_a_subgroup_stands_for_it():
         derived("age + lab + 150 * hiv * (n = 700)", outcome="x"),
         derived("1e6 * hiv * (n = 700)", outcome="x"),
         derived("1 / (1e-3 + ABS(n - 700) + 1 - hiv)", outcome="x"),
+        derived("age + lab + 1e4 * GREATEST(hiv - (n - 700) * (n - 700), 0)", outcome="x"),
+        derived("age + 1e6 / ((n - 699.999 + (1 - hiv) / 2) * (n - 600.001))", outcome="x"),
+        derived("age + lab + 1 / ((n - 700) * (n - 700) + 1.0001 - hiv)", outcome="x"),
         derived("treated + 2 * hiv", outcome="x", cohort="hiv = 0 OR n = 700"),
         derived("treated + 2 * hiv * (n = 700)", outcome="x", cohort="n / 29 > FLOOR(n / 29)"),
         {"outcome": "hiv", "cohort": "n / 29 > FLOOR(n / 29)"},
@@ -196,6 +199,36 @@ def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
     assert np.median([each.high - each.low for each in found]) < 0.8  # a draw of the noise can double one
 
 
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "1 / GREATEST(pace, 0.0001)",
+        "LEAST(years, 1) / (pace + 1e-6)",
+        "1 / (ended - years)",
+        "ABS(years) / gaps",
+    ],
+)
+def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full(formula):
+    sites = long_stays()
+    for columns in sites.values():
+        columns["pace"] = pace = 1 / columns["days"]
+        columns |= {"ended": columns["years"] + pace, "gaps": np.where(np.arange(2500) % 50, pace, 0)}
+    found = run(sites, **derived(formula, outcome="x")).estimate
+    assert covers(found.effect, -0.4) and found.standard_error < 0.4
+
+
+def test_the_noise_on_a_cost_for_each_day_does_not_follow_the_longest_stays():
+    sites = dict(list(long_stays().items())[:4])
+    for columns in sites.values():
+        columns["cost"] = columns["days"] * columns["lab"]
+    assert (
+        run(
+            sites, **derived("cost / GREATEST(days, 1)", outcome="x"), covariates=["age"]
+        ).estimate.standard_error
+        < 0.5
+    )
+
+
 def test_a_cohorts_noise_does_not_follow_the_costs_of_other_patients():
     sites = wards(3000, 3000)
     for columns in sites.values():
@@ -223,6 +256,8 @@ def with_dates(sites):
     [
         "LEAST(died_on, left) - admitted",
         "LEAST(died_on, left, admitted + 90, '2030-01-01') - admitted + 1",
+        "LEAST(died_on, left) - admitted + sprain",
+        "COALESCE(LEAST(died_on, left), '2030-01-01') - admitted",
         "ended - GREATEST(admitted, '2010-01-01')",
     ],
 )

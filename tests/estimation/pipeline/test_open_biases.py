@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.estimation.messages.nuisance.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
-from tests.estimation.pipeline.test_chosen_patient import long_stays, with_dates
+from tests.estimation.pipeline.test_chosen_patient import long_stays
 from tests.estimation.pipeline.test_main_effects import skewed_bias
 from tests.estimation.pipeline.wards import covers, joined, run, wards
 
@@ -74,12 +74,12 @@ def test_fourier_features_adjust_for_confounding_by_default():
     assert Design.of(studied(network(0, linear, (2000,) * 2)).request).fourier
 
 
-@known("a divisor near zero could be aimed at one patient, so the noise cannot follow it")
-def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full():
+@known("such a divisor has no bound and could be aimed at one patient, so the noise cannot follow it")
+def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
     sites = long_stays()
     for columns in sites.values():
-        columns["pace"] = 1 / columns["days"]
-    found = run(sites, outcome="x", derived={"x": "1 / GREATEST(pace, 0.0001)"}).estimate
+        columns["sum"] = 1 / columns["days"] + columns["years"] + columns["diabetes"]
+    found = run(sites, outcome="x", derived={"x": "1 / (sum - years - diabetes)"}).estimate
     assert covers(found.effect, -0.4)
 
 
@@ -92,11 +92,3 @@ def test_a_second_far_patient_does_not_set_the_width(changes):
         return run(sites, **changes).estimate.standard_error
 
     assert error(2) < 5 * error(1)
-
-
-@known("beside another column a span could be aimed, so its range is worked out from those of its dates")
-def test_the_noise_on_a_stay_with_another_term_does_not_follow_the_years_of_admissions():
-    formula = "LEAST(died_on, left) - admitted + sprain"
-    assert (
-        run(with_dates(wards(3000, 3000)), outcome="x", derived={"x": formula}).estimate.standard_error < 0.25
-    )

@@ -20,7 +20,11 @@ from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
 
-_Extent = Literal["any", "likely", "median"]
+Reach = Literal["ends", "either side", "bulk"]
+"""How far a measured range goes: to the lowest and highest values; as far as the further of them on either
+side of the median, or NaN if too few patients differ; or as far on either side as enough patients lie."""
+Measure = Callable[[Typed, Question | None, Reach], Range]
+"""Gives a formula's range over the whole table, or over a study's cohort."""
 
 
 def is_shaped(question: Question) -> bool:
@@ -42,81 +46,118 @@ def _chooses_by_outcome(question: Question) -> bool:
     return any(sources([question.outcome], derived) & each for each in (treatment, *mixed))
 
 
-def outcome_ranges(
-    question: Question, table: Table, measure: Callable[[Typed, Question | None], tuple[Range, float]]
-) -> tuple[Range, Range]:
+def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[Range, Range]:
     """Bounds on the outcome for any patient, and the range that its columns make likely, or NaN if unknown.
 
-    `measure` gives a plain formula's range and median, over the whole table or a study's cohort. The likely
-    range is the cohort's, unless that could be aimed, with each divisor at its median and no operand blank. A
-    formula with no bounds, such as a quotient of differences, is given those of its largest part.
-    Dates move together, so the likely range of a span between them is measured directly.
-    """
-    derived, measured = formulas(question), dict[tuple[Formula, bool], tuple[Range, float]]()
-    cohort = question if question.cohort and not _chooses_by_outcome(question) else None
-    outcome = ColumnReference(question.outcome)
-    span = _span(outcome, derived, table)
+    The likely range is the cohort's, unless that could be aimed, with no operand blank. A formula with no
+    bounds, such as a quotient of differences, is given those of its largest part, or its likely range.
 
-    def bounds(formula: Formula, computed: Typed, extent: _Extent) -> Range:
+    A range's end is one patient's value, which a function or a division around it could magnify. So there
+    only bare parts are measured to their ends. A span between choices of dates is measured to either side,
+    and the inverse of a divisor that may be zero by its bulk. All else is interval arithmetic.
+    """
+    derived, measured = formulas(question), dict[tuple[Formula, bool, Reach], Range]()
+    cohort = question if question.cohort and not _chooses_by_outcome(question) else None
+    kind_of = table.kinds.__getitem__
+
+    def taken(formula: Formula, computed: Typed, is_likely: bool, reach: Reach = "ends") -> Range:
+        among = cohort if is_likely else None
+        if (key := (formula, among is None, reach)) not in measured:
+            measured[key] = measure(computed, among, reach)
+        return measured[key]
+
+    def bounds(formula: Formula, computed: Typed, is_likely: bool, is_inner: bool = False) -> Range:
         if isinstance(formula, Condition):
             return Range(0.0, 1.0)
-        if _degree(formula, derived) <= _MOST_DEGREE or (formula == span and extent != "any"):
-            among = None if extent == "any" else cohort
-            if (key := (formula, among is None)) not in measured:
-                measured[key] = measure(computed, among)
-            found, median = measured[key]
-            return Range(median, median) if extent == "median" else found
+        if _is_bare(formula, derived) or (not is_inner and _degree(formula, derived) <= _MOST_DEGREE):
+            return taken(formula, computed, is_likely)
         if isinstance(formula, ColumnReference):
-            return bounds(derived[formula.name], computed, extent)
+            return bounds(derived[formula.name], computed, is_likely, is_inner)
         assert isinstance(formula, Operation)
-        if formula.operator in COMPARISONS:
+        operator, operands = formula.operator, typed_operands(formula, kind_of)
+        if operator in COMPARISONS:
             return Range(0.0, 1.0)
-        extents = [extent] * len(formula.operands)
-        if formula.operator == "/" and extent == "likely":
-            extents[1] = "median"
-        parts = list(map(bounds, formula.operands, typed_operands(formula, table.kinds.__getitem__), extents))
-        if formula.operator == "sqrt":
+        is_span = operator == "-" and operands[1].kind in TEMPORAL and _is_choice(formula.operands, derived)
+        if is_span and is_likely and np.isfinite(span := taken(formula, computed, True, "either side")).all():
+            return span
+        is_inner |= operator not in ("+", "-")
+        parts = [bounds(*each, is_likely, is_inner) for each in zip(formula.operands, operands, strict=True)]
+        if operator == "/":
+            above, below = formula.operands
+            if parts[1].low > 0 or parts[1].high < 0:
+                if _is_bare(above, derived) and _follows_bare(below, derived):
+                    return taken(formula, computed, is_likely)
+            elif is_likely:
+                inverse = Operation("/", (1.0, below))
+                reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
+                operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), True, reach)
+        if operator == "sqrt":
             return Range(*np.sqrt(np.maximum(parts[0], 0.0)))
-        ends = [*range_of(formula.operator, parts)]
-        if formula.operator in ("least", "greatest") and extent == "any":
+        ends = [*range_of(operator, parts)]
+        if operator in ("least", "greatest") and not is_likely:
             # An operand stands alone where the others are blank.
             varying = [part for part in parts if part.low < part.high]
             ends += [end for part in parts if len(varying) > 1 or part not in varying for end in part]
         return Range(np.fmin.reduce(ends), np.fmax.reduce(ends))
 
-    computed = typed(outcome, table.kinds.__getitem__)
-    found, likely = bounds(outcome, computed, "any"), bounds(outcome, computed, "likely")
-    largest = np.fmax.reduce(np.abs([0.0, *(end for ends, _ in measured.values() for end in ends)]))
-    return (
-        found if np.isfinite(found).all() else Range(-largest, largest),
-        likely if np.isfinite(likely).all() else Range(np.nan, np.nan),
-    )
+    computed = typed(outcome := ColumnReference(question.outcome), kind_of)
+    found, likely = bounds(outcome, computed, False), bounds(outcome, computed, True)
+    likely = likely if np.isfinite(likely).all() else Range(np.nan, np.nan)
+    largest = np.fmax.reduce(np.abs([0.0, *likely, *(end for ends in measured.values() for end in ends)]))
+    return found if np.isfinite(found).all() else Range(-largest, largest), likely
 
 
-def _span(formula: Formula, derived: Formulas, table: Table) -> Formula | None:
-    """The difference of two plain dates, or choices among them, if the formula varies with that alone.
+def _is_bare(formula: Formula, derived: Formulas) -> bool:
+    """Whether it is a short product or quotient of stored columns and their differences.
 
-    Beside another term, a span that is zero for all but one patient would pass for an outcome that many have.
+    It has no constant with which to choose the patients at the ends of its range.
     """
-    if isinstance(formula, ColumnReference) and formula.name in derived:
-        return _span(derived[formula.name], derived, table)
-    if not isinstance(formula, Operation):
-        return None
-    if formula.operator == "-" and typed_operands(formula, table.kinds.__getitem__)[1].kind in TEMPORAL:
-        dates = [date for end in formula.operands for date in _choices(end, derived)]
-        is_plain = all(max(_degree(d, derived), len(sources(names(d), derived))) <= 1 for d in dates)
-        return formula if is_plain else None
-    varying = [each for each in formula.operands if names(each)]
-    return _span(varying[0], derived, table) if len(varying) == 1 else None
+    return _factors(formula, derived) <= _MOST_DEGREE
 
 
-def _choices(formula: Formula, derived: Formulas) -> tuple[Formula, ...]:
-    match formula:
-        case ColumnReference(name) if name in derived:
-            return _choices(derived[name], derived)
-        case Operation("least" | "greatest" | "coalesce", operands):
-            return operands
-    return (formula,)
+def _factors(formula: Formula, derived: Formulas) -> float:
+    match _defined(formula, derived):
+        case ColumnReference():
+            return 1
+        case Operation("*" | "/", operands):
+            return sum(_factors(each, derived) for each in operands)
+        case Operation("-", operands) if all(
+            isinstance(_defined(each, derived), ColumnReference) for each in operands
+        ):
+            return 1
+        case Operation() | Condition() if sources(names(formula), derived):
+            return np.inf
+    return 0
+
+
+def _follows_bare(formula: Formula, derived: Formulas) -> bool:
+    """Whether it is a bare formula, but for being shifted, scaled or capped by constants."""
+    match _defined(formula, derived):
+        case Operation("/", (above, below)) if not names(below):
+            return _follows_bare(above, derived)
+        case Operation("+" | "-" | "*" | "least" | "greatest", operands):
+            varying = [each for each in operands if names(each)]
+            if len(varying) == 1 and _follows_bare(varying[0], derived):
+                return True
+    return _is_bare(formula, derived)
+
+
+def _is_choice(dates: tuple[Formula, ...], derived: Formulas) -> bool:
+    """Whether each reads one column, or chooses among dates that do."""
+
+    def is_plain(date: Formula) -> bool:
+        match _defined(date, derived):
+            case Operation("least" | "greatest" | "coalesce", operands):
+                return _is_choice(operands, derived)
+        return max(_degree(date, derived), len(sources(names(date), derived))) <= 1
+
+    return all(map(is_plain, dates))
+
+
+def _defined(formula: Formula, derived: Formulas) -> Formula:
+    while isinstance(formula, ColumnReference) and formula.name in derived:
+        formula = derived[formula.name]
+    return formula
 
 
 def _degree(formula: Formula, derived: Formulas, *, divides: bool = False) -> float:

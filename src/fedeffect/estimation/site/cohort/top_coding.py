@@ -20,7 +20,7 @@ from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Outco
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.cohort.selection import first_rows, select
-from fedeffect.estimation.site.cohort.shaped_outcomes import is_shaped, outcome_ranges
+from fedeffect.estimation.site.cohort.shaped_outcomes import Reach, is_shaped, outcome_ranges
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
@@ -111,11 +111,11 @@ def cohort_fence(question: Question, sample: PatientSample, limits: Limits, work
 
 
 def _range(
-    table: Table, enough: int, workspace: Workspace, part: Typed, cohort: Question | None
-) -> tuple[Range, float]:
-    """A plain formula's range, without a lone extreme patient, and its median.
+    table: Table, enough: int, workspace: Workspace, part: Typed, cohort: Question | None, reach: Reach
+) -> Range:
+    """A formula's range, without a lone extreme patient.
 
-    They are the whole table's, unless `enough` patients of a `cohort` differ from its median.
+    It is the whole table's, unless `enough` patients of a `cohort` differ from its median.
     """
 
     def values(start: int, stop: int) -> Floats:
@@ -132,8 +132,15 @@ def _range(
         cohort
         and min(len(distances), patients_among(~np.isnan(leading), table.keys(0, len(leading)))) < enough
     ):
-        return _range(table, enough, workspace, part, None)
-    return Range(*Fence.of(median, distances).top_coded(ends)), median
+        return _range(table, enough, workspace, part, None, reach)
+    low, high = Fence.of(median, distances).top_coded(ends)
+    if reach == "ends":
+        return Range(low, high)
+    if reach == "bulk":
+        far = distances[enough - 1] if len(distances) >= enough else 0.0
+    else:
+        far = max(high - median, median - low) if len(distances) >= enough else np.nan
+    return Range(median - far, median + far)
 
 
 def _furthest(
