@@ -75,6 +75,8 @@ class Script:
     registered: bool = False
     removed: bool = False
     entry: api.Entry = field(default_factory=api.Entry)
+    next_entry: api.Entry | None = None
+    """Is told in place of `entry`, once."""
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
     refuses_summaries: bool = False
@@ -153,13 +155,13 @@ class Script:
                 await asyncio.sleep(0.02)
         finished = tuple(self.finished.intersection(poll.pinned))
         tasks = tuple(self.tasks)
-        told = {"registered": self.registered, "protocol": self.protocol, "entry": self.entry}
-        told |= {"removed": self.removed}
+        told = {"registered": self.registered, "protocol": self.protocol, "removed": self.removed}
+        told["entry"], self.next_entry = self.next_entry or self.entry, None
         return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told))
 
     async def _register(self, _):
         self.registered = True
-        return _reply(api.Done())
+        return _reply(api.Registered(entry=self.entry))
 
     async def _enquire(self, _):
         return _reply(api.Received())

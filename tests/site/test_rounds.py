@@ -67,6 +67,34 @@ async def test_a_site_registers_again_with_a_network_that_has_gone_back_in_time(
     await until(lambda: len(registrations(site)) == 2)
 
 
+async def replaces(site, **held):
+    """Whether the node registers in place of this entry."""
+    before = len(registrations(site))
+    site.script.next_entry = api.Entry(**held)
+    await until(lambda: site.script.next_entry is None)
+    polls = len(site.script.sent("poll"))
+    await until(lambda: len(site.script.sent("poll")) > polls)
+    return len(registrations(site)) > before
+
+
+async def test_another_copy_has_the_last_word_only_for_a_while_and_never_with_fewer_rows(tmp_path):
+    for memory_s, expected in ((3600, [True, False]), (0, [True, True])):
+        (folder := tmp_path / str(memory_s)).mkdir()
+        async with Hospital(folder) as site:
+            site.script.entry = api.Entry(number=5, digest="own", rows=3000)
+            site.start(f"import fedeffect.site.node; fedeffect.site.node.TWIN_S = {memory_s}")
+            await until(lambda: site.script.sent("poll"))
+            assert [await replaces(site, number=n, digest="twin", rows=3000) for n in (6, 8)] == expected
+            for number in (6, 8):
+                assert await replaces(site, number=number, digest="smaller", rows=1000)
+
+
+async def test_a_site_registers_again_when_a_restore_brings_back_an_entry_that_it_has_replaced(site):
+    await until(lambda: site.script.sent("poll"))
+    for number, digest in ((3, "tuesday"), (0, "monday"), (3, "tuesday")):
+        assert await replaces(site, number=number, digest=digest)
+
+
 async def test_a_site_registers_again_after_a_removal_that_is_not_of_its_last_registration(site):
     await until(lambda: site.script.sent("poll"))
     site.script.entry, site.script.removed = api.Entry(number=7, digest="restored"), True

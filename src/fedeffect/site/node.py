@@ -14,6 +14,7 @@ from typing import Any
 
 import threadpoolctl
 import uvloop
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from fedeffect.checked import Damaged
@@ -46,6 +47,8 @@ WITHDRAW_EVERY_S = 5.0
 """A site that has withdrawn says so again, since a network that is restored from a backup may not know."""
 BREAK_S = 20.0
 """A gap between answered polls that counts as a break in contact. A poll is held for half of this at most."""
+TWIN_S, TWIN_ENTRIES = 3600.0, 64
+"""How long another copy's registration is left standing, since that copy may have gone; and how many."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
 REMOVED = "the network's operator has removed this site; restart the node to join again"
 
@@ -111,7 +114,8 @@ class SiteNode:
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
-        self._entry, self._strange_entries, self._withdraw_at = api.Entry(), set[str](), 0.0
+        self._entry, self._withdraw_at = api.Entry(), 0.0
+        self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
         self._is_removed = False
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
@@ -281,14 +285,17 @@ class SiteNode:
     def _is_forgotten(self, held: api.Entry) -> bool:
         """Whether the network holds another registration than this node's, as after it is restored.
 
-        A later one may be that of another copy of the site. It is replaced only once, or they would take
-        turns for ever.
+        A later one may be that of another copy of the site. They must not take turns for ever, so it is
+        seldom replaced again, unless it has fewer rows: a site that falls silent must not count for too few.
         """
         if held.digest == self._entry.digest:
             return False
-        is_new = held.digest not in self._strange_entries
-        self._strange_entries.add(held.digest)
-        return is_new or held.number < self._entry.number
+        if held.number <= self._entry.number:
+            self._replaced.clear()
+        elif held.digest in self._replaced and held.rows >= self._entry.rows:
+            return False
+        self._replaced[held.digest] = True
+        return True
 
     async def _look_for_decisions(self) -> None:
         if held := self._scheduler.in_state("held"):

@@ -109,10 +109,11 @@ class Registration(Wire, frozen=True):
 
 
 class Entry(Wire, frozen=True):
-    """A site's latest record in the register: how many it has had, and a hash of that one."""
+    """A site's latest record in the register: how many it has had, a hash of that one, and its rows."""
 
     number: int = 0
     digest: str = ""
+    rows: int = 0
 
 
 class Registered(Wire, frozen=True):

@@ -154,7 +154,7 @@ class Roster:
             self._numbers[site] = int(number)
             self.sites[site], self._entries[site] = (
                 member,
-                Entry(number=int(number), digest=sha256(value)[:16]),
+                Entry(number=int(number), digest=sha256(value)[:16], rows=member.rows),
             )
             (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
             self._columns = None
