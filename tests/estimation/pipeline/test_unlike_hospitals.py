@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from benchmarks.unlike_hospitals import MIXES, STUDIES, Mix, hospital
 from tests.estimation.pipeline.test_coding import coded, network, refused
@@ -98,3 +99,15 @@ def test_a_reversed_outcome_among_children_shows_in_their_other_covariates(count
     sites = among_general(Mix(age=(7, 5), ageing=0.3, logit=0), count, seed=1)
     sites["site_0"]["died"] = 1 - sites["site_0"]["died"]
     assert "other way round" in refused(estimate(sites))["site_0"]
+
+
+@pytest.mark.parametrize(("sway", "expected"), [(-0.08, []), (-1.5, ["site_0"])])
+def test_a_large_site_is_reversed_only_if_it_mirrors_what_small_sites_show(sway, expected):
+    def site(at, rows, sway):
+        random = np.random.default_rng([6, at])
+        sign, treated = random.normal(size=rows), 1.0 * (random.random(rows) < 0.5)
+        return {"sign": sign, "treated": treated, "died": 1.0 * (random.random(rows) < expit(sway * sign))}
+
+    sites = {f"site_{at}": site(at, 300, 1.5) for at in range(2, 10)}
+    sites |= {"site_0": site(0, 20_000, sway), "site_1": site(1, 20_000, 0.0)}
+    assert list(refused(estimate(sites, covariates=["sign"]))) == expected

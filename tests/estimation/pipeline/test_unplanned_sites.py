@@ -109,10 +109,11 @@ def test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped(
     assert entry(found, "late").status == status
 
 
-def test_swapped_arms_at_a_late_third_site_are_refused_under_a_steep_policy():
+@pytest.mark.parametrize(("level", "sway"), [(0, 4), (-5, 2.2)], ids=["a common drug", "a rare drug"])
+def test_swapped_arms_at_a_late_third_site_are_refused_under_a_steep_policy(level, sway):
     sites, random = early(2) | {"late": site(8000, 9)}, np.random.default_rng(3)
     for name, own in sites.items():
-        treated = random.random(len(own["a"])) < expit(4 * own["a"])
+        treated = random.random(len(own["a"])) < expit(level + sway * own["a"])
         own["days"] = own["a"] + EFFECT * treated + random.normal(0, 1, len(treated))
         own["treated"] = 1.0 * (treated ^ (name == "late"))
     assert entry(run(sites, {"late": ["late"]}, **COVARIATES).estimate, "late").status == "not_estimable"

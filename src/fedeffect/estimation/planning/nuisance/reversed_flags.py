@@ -27,7 +27,7 @@ from fedeffect.exact.message import Message
 _MOST_TERMS = 48  # only the map's leading terms are compared
 _LEAST_SITES = 3  # so that two others can agree
 _AGREEING_Z, _OPPOSED_Z = 2.0, 2.5  # the z scores at which the others agree, and at which a site opposes them
-_LEAST_SLOPE = 0.25  # the site's reversed slope must also be this share of the others'
+_LEAST_SLOPE = 0.25  # the site's reversed slope must also be this share of a typical other site's
 _FULL_VOTE = 40.0  # the Wald statistic beyond noise at which a site has a whole vote, however large it is
 
 
@@ -81,14 +81,18 @@ def _opposed(fits: Mapping[str, _Fit]) -> list[str]:
     shares = traces / total(traces)
     whitened = linalg.solve_lower(factor, scores.T).T
     votes = whitened / np.sqrt(shares)[:, None]  # standard normal, if nothing predicts the label
-    votes *= np.sqrt((terms + _FULL_VOTE) / np.maximum(dot(votes, votes), terms + _FULL_VOTE))[:, None]
+    caps = np.sqrt((terms + _FULL_VOTE) / np.maximum(dot(votes, votes), terms + _FULL_VOTE))
+    votes, weights = votes * caps[:, None], caps * np.sqrt(shares)
     inverse, lengths, found = linalg.solve_lower(factor, np.eye(terms)), dot(votes, votes), []
     for at, site in enumerate(fits):
         others = total(votes, 0) - votes[at]
         agreement = (dot(others, others) - total(lengths) + lengths[at]) / 2 / math.sqrt(pairs * terms)
         along = matvec(inverse.T, others)
-        own, rest = float(dot(scores[at], along)), float(dot(total(scores, 0) - scores[at], along))
+        own = float(dot(scores[at], along))
         chance = _OPPOSED_Z * math.sqrt(max(float(dot(along, matvec(curvatures[at], along))), 0.0))
-        material = _LEAST_SLOPE * rest * shares[at] / max(1 - shares[at], 1e-9)
+        # Each other site's slope along the remaining votes. A mean over rows would be a large site's alone.
+        weight = float(total(weights)) - weights[at]
+        slopes = (matvec(votes, others) - lengths) / np.maximum(weights * (weight - weights), 1e-100)
+        material = _LEAST_SLOPE * shares[at] * weight * float(np.median(np.delete(slopes, at)))
         found += [site] * bool(agreement > _AGREEING_Z and -own > max(chance, material))
     return found if 2 * len(found) < len(fits) else []

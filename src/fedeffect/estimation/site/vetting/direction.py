@@ -37,7 +37,7 @@ from fedeffect.study.roles import uses
 from fedeffect.study.table import Labels, Table
 
 # These are judgements, between missing a reversed flag and refusing a sound site.
-_ROWS = 8192
+_ROWS, _HALVINGS = 8192, 20
 _LEAST_Z = 3.5  # a label that nothing predicts then fails at 1 site in 4,000, and others far less often
 _LEAST_CORRELATION = 0.05
 _LEAST_SLOPE, _CLEAR_CORRELATION = 0.5, 0.2
@@ -141,7 +141,11 @@ def _is_slight(x: Floats, y: Floats) -> bool:
     """Whether the arms run against the model far less than swapped ones would. Two sites' policies are no
     norm, so a third may differ by this much."""
     untreated = np.count_nonzero(y < 0) / len(y)  # who would be the treated, were the arms swapped
-    return bool(-total(x * y) < _LEAST_SLOPE * total(x * expit(x + logit(untreated))))
+    low, high = float(logit(untreated)) - x.max(), float(logit(untreated)) - x.min()
+    for _ in range(_HALVINGS):  # to the level at which the model treats as many
+        level = (low + high) / 2
+        low, high = (level, high) if total(expit(x + level)) < untreated * len(x) else (low, level)
+    return bool(-total(x * y) < _LEAST_SLOPE * total(x * expit(x + low)))
 
 
 def _is_unrelated(x: Floats, y: Floats, is_logistic: bool, strictness: float) -> bool:
