@@ -126,6 +126,26 @@ async def test_a_backup_that_is_stopped_leaves_nothing_and_one_that_is_killed_is
     assert [*backups.iterdir()] == [backups / "monday"]
 
 
+async def test_a_slow_backup_keeps_the_files_that_the_coordinator_lets_go_meanwhile(
+    authority, tmp_path, monkeypatch
+):
+    async def tidy():
+        await store.release("round")
+        return sum([await store.collect() for _ in range(3)])
+
+    def copy_late(*arguments):
+        asyncio.run_coroutine_threadsafe(tidy(), loop).result()
+        return copy_files(*arguments)
+
+    loop, copy_files = asyncio.get_running_loop(), ledger.backup._copy_files
+    monkeypatch.setattr(ledger.backup, "_copy_files", copy_late)
+    home_record.found(home := machine(authority, tmp_path / "home"))
+    async with opened(home) as store:
+        await store.create("round", b"", working_files=[await store.put_file(b"summary")])
+        assert await asyncio.to_thread(ledger.back_up, ledger_folder(home), tmp_path / "backup") == 1
+        assert await tidy() == 1
+
+
 @pytest.mark.parametrize("way", ["restored", "in place"])
 async def test_a_store_of_format_1_opens(authority, backup, tmp_path, way):
     with closing(sqlite3.connect(backup / "records.db")) as db, db:

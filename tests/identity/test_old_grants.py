@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -27,6 +28,22 @@ def test_a_coordinator_that_accepted_either_of_two_grants_can_move(tmp_path: Pat
         copy.accept(grant)
         copy.accept(moved)
         copy.client_context()
+
+
+@pytest.mark.parametrize(("host", "is_refused"), [("new.example", True), (C2.host, False)])
+def test_a_grant_from_before_a_move_spoils_no_certificate(
+    tmp_path: Path, host: str, is_refused: bool
+) -> None:
+    authority = Authority.create(tmp_path / "authority", FOUNDED)
+    home = Home(tmp_path / "c2")
+    renewal = authority.sign(home.request_enrolment(SECOND), SECOND)
+    authority.keep_network(FOUNDED.revised([C1, Replica("c2", host, 8443)], ["c1", "c2"]))
+    moved = authority.regrant("c2")
+    assert moved is not None
+    present = home.accept(moved)
+    with pytest.raises(HomeError, match="moved") if is_refused else nullcontext():
+        home.accept(renewal)
+    assert (home.credential() == present) == is_refused
 
 
 def test_an_old_copy_of_the_authority_spoils_no_key_and_can_be_given_the_list(tmp_path: Path) -> None:

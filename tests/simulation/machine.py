@@ -304,6 +304,9 @@ class Files:
     async def shelf(self, shelf):
         return [digest for digest in self._machine.files if digest[0] == shelf]
 
+    async def is_being_copied(self):
+        return False
+
     async def remove(self, digests):
         await self._run.disk_delay()
         for digest in digests:

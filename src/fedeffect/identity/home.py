@@ -108,6 +108,7 @@ class Home:
         granted, knows_later = pki.credential(grant.certificate), self._knows_later_than(grant)
         if knows_later:
             self.check_generation(granted)
+            self._check_host(grant, granted.identity)
         if grant.revoked:
             self.keep_revoked(grant.revoked)
         if not knows_later:
@@ -130,6 +131,17 @@ class Home:
                 f"the certificate for {self.path} is from before {name} was last added to the network; run "
                 "`fedeffect enrol renew`, and have that signed. If an older copy of the authority has just "
                 f"signed it, check that machine's clock, or first copy {self.path / 'network.toml'} into it"
+            )
+
+    def _check_host(self, grant: Grant, identity: pki.Identity) -> None:
+        """A coordinator's certificate names its host, and its peers dial no other."""
+        network, name = self.network(), identity.name
+        if identity.role != "coordinator" or network.since.get(name, 0) <= grant.network.since.get(name, 0):
+            return
+        if (host := network.coordinator(name).host) != grant.network.coordinator(name).host:
+            raise HomeError(
+                f"this grant is from before {name} moved to {host}, so {self.path} keeps its "
+                "certificate. For a new one, give `fedeffect network move` again with that address"
             )
 
     def _knows_later_than(self, grant: Grant) -> bool:

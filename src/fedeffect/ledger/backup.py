@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fedeffect.disk import sync_path
 from fedeffect.ledger import reached
-from fedeffect.ledger.files import digest_of, make_shelves, path_of
+from fedeffect.ledger.files import digest_of, kept_whole, make_shelves, path_of
 from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked
 from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
@@ -40,7 +40,8 @@ def back_up(folder: Path, destination: Path, accept: Accept | None = None) -> in
     if destination.exists() and any(destination.iterdir()):
         raise LedgerError(f"{destination} is not empty; move its contents away first")
     patience_s = FETCHED_WITHIN_S if (folder / f"{RECORDS}-wal").exists() else 0
-    return _copy(folder, destination, partial(_checked_copy, patience_s=patience_s), accept)
+    with kept_whole(folder / FILES):
+        return _copy(folder, destination, partial(_checked_copy, patience_s=patience_s), accept)
 
 
 def restore(backup: Path, folder: Path, accept: Accept | None = None) -> int:

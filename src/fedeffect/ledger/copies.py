@@ -198,6 +198,8 @@ class Copies:
         async with self._deleting:
             due = self._marked.copy()
         await term.settle()
+        if await self.files.is_being_copied():  # one that begins later cannot need those that are due
+            return 0
         async with self._deleting:
             term.check()
             kept = {*keep, *(digest for hold in self._holds for digest in hold.digests)}

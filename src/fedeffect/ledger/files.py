@@ -7,6 +7,7 @@ The sizes here are judgements, which trade memory against hand-offs to the file 
 # ruff: noqa: PTH108, PTH104, PTH105, PTH110, PTH116, PTH123, PTH202, PTH208
 
 import asyncio
+import fcntl
 import hashlib
 import importlib
 import os
@@ -93,6 +94,26 @@ class _Draft:
     def discard(self) -> None:
         with suppress(OSError):
             os.unlink(self.path)
+
+
+@contextmanager
+def kept_whole(folder: Path) -> Iterator[None]:
+    """No replica collects the folder's files until the block ends, or this process does."""
+    with _locking(folder, fcntl.LOCK_SH):
+        yield
+
+
+@contextmanager
+def _locking(folder: Path, kind: int) -> Iterator[bool]:
+    """Gives whether another's lock is in the way. A folder that cannot be locked has none."""
+    with ExitStack() as stack:
+        try:
+            stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+            fcntl.flock(descriptor, kind)
+            is_held = False
+        except OSError as error:
+            is_held = isinstance(error, BlockingIOError)
+        yield is_held
 
 
 class FileFolder:
@@ -277,6 +298,13 @@ class FileFolder:
         await self._run_pages(sync_shelves, sorted({digest[0] for digest in sound}))
         self._evicted(list(digests))
         return unsound
+
+    async def is_being_copied(self) -> bool:
+        def is_held() -> bool:
+            with _locking(self._folder, fcntl.LOCK_EX | fcntl.LOCK_NB) as held:
+                return held
+
+        return await self._run(is_held)
 
     async def remove(self, digests: Collection[str]) -> None:
         def unlink() -> None:

@@ -71,4 +71,7 @@ class Files(Protocol):
 
     async def shelf(self, shelf: str) -> list[str]: ...
 
+    async def is_being_copied(self) -> bool:
+        """Whether a backup is under way. Its records may need files that the replica's no longer do."""
+
     async def remove(self, digests: Collection[str]) -> None: ...
