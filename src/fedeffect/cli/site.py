@@ -51,9 +51,10 @@ def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_
     if sha256:
         return click.echo(operator.released_bytes(home, sha256), nl=False)
     try:
-        entries = [entry for entry in operator.release_log(home) if study in (None, entry.study)]
+        whole = operator.release_log(home)
     except operator.LogBroken as error:
         raise Failure(error, FAILED) from error
+    entries = [entry for entry in whole if study in (None, entry.study)]
     if as_json:
         return options.print_json(entries)
     listed = [entry for entry in entries if everything or entry.kind != "poll"]
@@ -63,13 +64,14 @@ def log(home: Path, study: str | None, sha256: str | None, everything: bool, as_
     )
     gaps = sum(entry.kind == "gap" for entry in entries)
     recovered = sum(entry.recovered for entry in entries)
+    is_cut = recovered or any(entry.kind == "gap" for entry in whole)
     polls, size = len(entries) - len(listed), sum(entry.bytes for entry in entries)
     return show(
         table([">No.", "Time", "Kind", "Study", "Analyst", ">Bytes", "Note"], rows),
         f"\n{plural(len(entries) - gaps, 'message')}, {plural(size, 'byte')} in all."
         + f" Of these, {polls:,} only asked for work; --all lists them." * bool(polls)
         + f" The log had lost {recovered:,}, which the network's record restored." * bool(recovered)
-        + " The log is not complete: only counted answers can be restored." * bool(recovered or gaps),
+        + " The log is not complete: only counted answers can be restored." * bool(is_cut),
     )
 
 

@@ -10,6 +10,7 @@ from fedeffect.study.table import USUAL_BLANKS, fold
 SAMPLE_ROWS = 200  # read to judge a header; by judgement, more than any title takes
 
 _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
+_SERIAL = re.compile(r"\d{4,}")
 _BLANKS = {*map(fold, USUAL_BLANKS)}
 
 
@@ -33,6 +34,8 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
         if is_figure(name):
             figures += 1
             figures_alike += _could_be_among(name, below)
+        elif _is_numbered_like(name, below):
+            figures_alike += 1
         elif name in below:
             words_alike += 1
         elif 2 * sum(map(is_figure, below)) > len(below):
@@ -40,7 +43,15 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     if words_above_figures:
         return figures_alike > 0 and figures_alike + words_alike > words_above_figures
     names = sum(fold(name) not in _BLANKS for name in header)
-    return figures_alike > 0 or words_alike > 1 or 0 < figures == names or (figures > 0 and words_alike > 0)
+    if figures and (words_alike or not rows):
+        return True
+    return figures_alike > 0 or words_alike > 1 or 0 < figures == names
+
+
+def _is_numbered_like(name: str, cells: Sequence[str]) -> bool:
+    """As a record's number is: a long run of digits, among the same letters as in most cells."""
+    shape = _SERIAL.sub("\0", name)
+    return shape != name and 2 * sum(_SERIAL.sub("\0", cell) == shape for cell in cells) > len(cells)
 
 
 def _could_be_among(figure: str, cells: Sequence[str]) -> bool:

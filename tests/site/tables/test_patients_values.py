@@ -79,3 +79,19 @@ async def test_a_table_with_none_of_the_policys_columns_is_not_registered(tmp_pa
         site.replace_table({"jane doe": patients()["ward"], "hiv positive": patients()["drug"]})
         await until(lambda: len(site.script.sent("register")) > 1 or b'"table"' in site.script.calls[-1].body)
         assert not any(b"jane" in call.body for call in site.script.calls)
+
+
+@pytest.mark.parametrize("rows", [0, 40])
+def test_a_first_row_with_a_word_for_its_only_number_is_no_header(tmp_path, rows):
+    rest = "".join(f"MRN77{n:04},Sam Roe,{40 + n},{'yes' if n % 3 else 'no'}\n" for n in range(1, rows))
+    with pytest.raises(TableError, match="no header"):
+        snapshot_of(saved(tmp_path, f"MRN770000,Jane Doe,{'90+' if rows else 69},yes\n{rest}"))
+
+
+async def test_a_refresh_that_keeps_none_of_the_names_is_not_registered(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start()
+        await until(lambda: site.script.sent("register"))
+        site.replace_table({"jane doe": patients()["ward"], "hiv positive": patients()["drug"]})
+        await until(lambda: len(site.script.sent("register")) > 1 or b'"table"' in site.script.calls[-1].body)
+        assert not any(b"jane" in call.body for call in site.script.calls)

@@ -82,12 +82,13 @@ class Approvals:
         }
 
     def decide(self, study: str, decision: Decision) -> bool:
-        """Records a decision. Returns False if the study is not waiting for one.
+        """Records a decision. Returns False if there is none to make. An approved study can still be rejected.
 
         Once a question has been shown under an id, approving that id covers no other.
         """
-        statement = "UPDATE approvals SET decision = ? WHERE study = ? AND decision IS NULL"
+        statement = "UPDATE approvals SET decision = ? WHERE study = ?"
         if decision == "approved":
+            statement += " AND decision IS NULL"
             statement += " AND ((study, question) IN shown OR study NOT IN (SELECT study FROM shown))"
         return self._database.change(statement, decision, study) > 0
 

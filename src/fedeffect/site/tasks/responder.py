@@ -81,8 +81,12 @@ def _study_of(request: Message) -> Question:
     return question
 
 
-def _check_names(names: Collection[str], policy: Policy) -> None:
+def _check_names(names: Collection[str], policy: Policy, before: Collection[str]) -> None:
     """A table that has lost its header has a patient's values for names, which `*` would let out."""
+    if before and {*before}.isdisjoint(names):
+        raise TableError(
+            "The table has none of the columns that it had. Has it lost its header? If not, restart the site."
+        )
     roles = {role for name in names for role in policy.columns.roles(name)}
     named = policy.columns.named()
     if roles and named and named.isdisjoint(names) and not roles >= {"treatment", "outcome"}:
@@ -103,6 +107,7 @@ class Responder:
         )
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
         self._kept_versions: set[str] = set()
+        self._names: tuple[str, ...] = ()  # of the columns that were last offered
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self._snapshots, home.pins_folder)
         self.approvals = Approvals(database)
@@ -117,7 +122,8 @@ class Responder:
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
         )
-        _check_names(table.kinds, policy)
+        _check_names(table.kinds, policy, self._names)
+        self._names = tuple(table.kinds)
         selecting = tuple(name for name in allowed if "cohort" in policy.columns.roles(name))
         key = (table.version, limits, allowed, selecting)
         if key not in self._offers:
