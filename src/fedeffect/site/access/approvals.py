@@ -82,7 +82,7 @@ class Approvals:
         }
 
     def decide(self, study: str, decision: Decision) -> bool:
-        """Records a decision. Returns False if there is none to make. An approved study can still be rejected.
+        """Records a decision. Returns False if there is none to make. An approval can be taken back.
 
         Once a question has been shown under an id, approving that id covers no other.
         """
