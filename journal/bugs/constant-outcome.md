@@ -10,6 +10,6 @@
 
 **A failed try.** The dates passed in process, though not on a network: `local.inprocess` tallied the outcome's columns only for survival. It now does for any condition.
 
-**Still open.** A filler that gives everyone the usual answer, such as a `survived` of all 1, passes. Only the last few patients tell it from a hospital with a few deaths, and no new refusal may turn on them. The older check on a flag of zeros does turn on them, as a fact about a whole column. For the same reason, zeros pass in an outcome of many values that is mostly 0 elsewhere. So does a continuous outcome that a formula makes constant from columns that vary.
+**Still open.** A filler that gives everyone the usual answer passes, unless it is [a stored flag](outcome-flag-of-ones.md). Only the last few patients tell it from a hospital with a few deaths, and no new refusal may turn on them. The older check on a flag of zeros does turn on them, as a fact about a whole column. For the same reason, zeros pass in an outcome of many values that is mostly 0 elsewhere. So does a continuous outcome that a formula makes constant from columns that vary.
 
-**Tests:** `test_constant_outcomes.py`. The open form is its expected failure.
+**Tests:** `test_constant_outcomes.py`.

@@ -15,4 +15,4 @@ site counts as having a number there, as it would for a stored column.
 
 **It was incomplete.** The next tester's `late_site_refuses_derived` had a formula that reads text. The made-up rows now draw a text column from its registered levels.
 
-**Left.** The made-up columns are unrelated, so a difference of two closely related ones gets too wide a scale, and a late site may still refuse.
+The made-up columns are unrelated, so a difference of two closely related ones gets too wide a scale. That was [mended later](tiny-change-is-not-adjusted.md).

@@ -6,4 +6,4 @@ Found by a model tester of the connectors and clients. Script: `sex_zeros_truste
 - **Cause.** We took any mention of the column in the cohort to mean a cohort of one sex.
 - **Fix.** `planning/cohort/one_sex.py` tries each criterion that reads only that column on its two commonest values. The column is trusted only if one of them is barred.
 - **Test.** `test_a_sex_of_zeros_is_not_trusted_in_a_cohort_of_both_sexes`
-- **Cost.** A women's hospital is refused where the cohort bars men only within an OR, as it was in 0.3.0.
+- **Cost.** A women's hospital was refused where the cohort bars men only within an OR, until [a later fix](womens-hospital-under-or.md).

@@ -83,6 +83,21 @@ def test_a_site_that_the_second_plan_finds_unfit_is_not_published_from_the_first
         assert status.state == "failed" and ONE_ARM.reason in status.reason
 
 
+def test_a_fault_that_a_second_plan_finds_midway_is_not_forgotten_when_it_is_given_up(simulated):
+    @simulated
+    async def _(net):
+        study, site = await waiting_for_s3(net), net.sites["s1"]
+        site.took_s = 0.4
+        net.sites["s3"].start()
+        await in_second_plan(net, study, "fit")
+        site.refusal, site.answered = ONE_ARM, []
+        while (study, "fit") not in site.answered:
+            await asyncio.sleep(0.001)
+        site.stop()
+        status = await net.analyst.until(study)
+        assert status.state == "failed" and ONE_ARM.reason in status.reason
+
+
 @pytest.mark.parametrize("fault", ["declines", "leaves"])
 def test_a_site_that_told_the_first_plan_its_small_cohort_still_counts_at_that(simulated, fault):
     @simulated

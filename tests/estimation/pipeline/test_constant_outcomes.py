@@ -62,6 +62,7 @@ def test_an_outcome_that_a_filler_makes_the_same_for_everyone_is_refused(form, f
         (ROWS, "survived", lambda at: at >= 4, BINARY | {"outcome": "survived"}),
         (ROWS, "unwell", lambda at: at >= 40, BINARY | {"outcome": "unwell"}),
         (100, "died", lambda at: at < 0, BINARY),
+        (250, "survived", lambda at: at >= 0, BINARY | {"outcome": "survived"}),
         (100, "unwell", lambda at: at >= 5, BINARY | {"outcome": "unwell"}),
     ],
 )
@@ -102,7 +103,6 @@ def test_a_flag_of_noes_is_lacking_in_a_table_that_the_plan_never_saw(no, tmp_pa
     assert scored_late(request, broken, tmp_path).summary
 
 
-@pytest.mark.xfail(strict=True, reason="A few deaths must look like none: journal/bugs/constant-outcome.md")
 def test_a_filler_that_gives_everyone_the_usual_answer_is_refused():
     sites = hospitals()
     sites["site_0"] = filled(sites["site_0"], "survived", 1.0)

@@ -86,6 +86,28 @@ def test_a_late_site_keeps_a_derived_count_that_is_zero_at_the_others(formula):
     assert errors(entry(found, "late").own) < 3
 
 
+@pytest.mark.parametrize("share", [1.0, 0.04])
+@pytest.mark.parametrize(
+    "covariate", ["change", "x"], ids=["derived at a late site", "stored in other units"]
+)
+def test_a_change_that_is_tiny_on_the_networks_scale_is_adjusted_for(covariate, share):
+    sites, is_late = {}, covariate == "change"
+    for at, name in enumerate(["a", "b", "c", "last"]):
+        random = np.random.default_rng(at)
+        before, change = np.rint(random.normal(0, [[2000], [1.5]], (2, 6000)))
+        if name == "last":
+            change *= (random.random(6000) < share) / share**0.5
+        elif is_late:
+            change *= 0
+        treated = 1.0 * (random.random(6000) < expit(0.3 * change))
+        days = 2 * change + EFFECT * treated + random.normal(0, 1, 6000)
+        sites[name] = {"before": before, "after": before + change, "treated": treated, "days": days}
+        sites[name]["x"] = change / 2000 if name == "last" else change
+    study = {"covariates": ["before", covariate], "derived": {"change": "after - before"}}
+    found = entry(run(sites, {"late": ["last"] * is_late}, **study).estimate, "last")
+    assert found.status == "included" and abs(found.own.estimate - EFFECT) < 0.2
+
+
 def test_no_such_refusal_turns_on_a_few_patients(tmp_path):
     request, columns = run(others(), **NARROW).request, site(900, 9)
     few = np.flatnonzero(columns["age"] > 68)[:20]

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline import hidden
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.wards import BINARY, covers, run, wards
 
@@ -79,9 +78,3 @@ def test_among_four_sites_one_may_treat_the_least_sick():
         np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
     )
     assert not refused(run(sites).estimate)
-
-
-@still_open("A small site that withholds its moments of two flags must show their strength alone.")
-def test_strong_proxies_that_are_flags_serve_at_small_sites():
-    world = hidden.Hidden(sizes=(120,) * 10, flags=True, loading=1.5)
-    assert not any(hidden.run(world.study(), world.draw(seed)).non_contributors for seed in range(3))

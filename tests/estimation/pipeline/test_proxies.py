@@ -263,3 +263,8 @@ def test_an_arm_of_one_patient_harms_the_bridges_no_more_than_it_does_plain_weig
     plain = run(study, sites, limits=relaxed).estimate.face_value
     assert effect.low < world.effect < effect.high
     assert effect.high - effect.low < 1.1 * (plain.high - plain.low) < 2
+
+
+def test_strong_proxies_that_are_flags_serve_at_small_sites():
+    world = Hidden(sizes=(120,) * 10, flags=True, loading=1.5)
+    assert not any(run(world.study(), world.draw(seed)).non_contributors for seed in range(3))

@@ -35,7 +35,27 @@ def test_a_womens_hospital_is_in_the_subgroup_of_women():
     assert not refused(found) and not found.subgroups["women"].omitted
 
 
-@pytest.mark.parametrize("cohort", ["male IS NOT NULL", "male IN (0, 1)", "male = 1 OR age >= 30"])
+@pytest.mark.parametrize(
+    "cohort",
+    [
+        "(male = 0 AND age >= 50) OR (male = 0 AND worst > 1)",
+        "COALESCE(male, 1) = 0",
+        "NOT (male OR age < 18)",
+    ],
+)
+def test_a_womens_hospital_stays_in_however_the_cohort_bars_men(cohort):
+    assert not refused(estimate(among_general(MIXES["women's"]), cohort=cohort))
+
+
+@pytest.mark.parametrize(
+    "cohort",
+    [
+        "male IS NOT NULL",
+        "male IN (0, 1)",
+        "male = 1 OR age >= 30",
+        "COALESCE(male, 0) = 0 OR age IS NOT NULL",
+    ],
+)
 def test_a_sex_of_zeros_is_not_trusted_in_a_cohort_of_both_sexes(cohort):
     sites = among_general(Mix())
     sites["site_0"]["male"] = 0 * sites["site_0"]["male"]

@@ -132,8 +132,9 @@ class Stages:
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
                 missed.update(active.stage.missed_planning)
                 wider = None
-                if round.step == "profile":
+                if round.step == "profile" or active.stage.first_plan:
                     participants = rounds.with_unfit(participants)
+                if round.step == "profile":
                     wider = None if active.stage.replanned else await wider_stage(self._ledger, active)
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
@@ -201,9 +202,7 @@ class Stages:
         """
         stage = active.stage
         if stage.first_plan and stage.round and stage.format == PROTOCOL and not active.published:
-            participants = rounds.close(active.participants, active.answers)
-            if stage.round.counts_cohorts:
-                participants = rounds.with_unfit(participants)
+            participants = rounds.with_unfit(rounds.close(active.participants, active.answers))
             log.info("second plan given up", extra={"study": active.id, "reason": reason})
             await self._resume(active, stage.first_plan, participants)
             return

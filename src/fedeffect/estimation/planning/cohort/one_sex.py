@@ -1,32 +1,45 @@
 """Finds whether a study's cohort is of one sex."""
 
 from collections import Counter
-from contextlib import suppress
-
-import numpy as np
 
 from fedeffect.estimation.messages.cohort.column_names import is_sex
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.study.conditions import ColumnMismatch, conjuncts
+from fedeffect.study.computing import WithDerived
+from fedeffect.study.conditions import All, ColumnMismatch, Condition, Not
+from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
-from fedeffect.study.roles import condition_of
-from fedeffect.study.table import Labels
+from fedeffect.study.roles import condition_of, formulas, uses
+from fedeffect.study.table import Table, read_columns
 
 
 def columns_of_one_sex(question: Question, registered: RegisteredSites) -> set[str]:
-    """The columns named as a sex, of whose two commonest values some criterion of the cohort bars one."""
-    found = set()
-    for criterion in conjuncts(condition_of(question, question.cohort)) if question.cohort else ():
-        column, *others = criterion.columns()
-        if others or not is_sex(column):
-            continue
+    """The columns named as a sex, of whose two commonest values the cohort bars one, whatever else is so."""
+    if not question.cohort:
+        return set()
+    found, cohort = set(), condition_of(question, question.cohort)
+    for column in (name for role, name in uses(question) if role == "cohort" and is_sex(name)):
         patients: Counter[str] = Counter()
-        for site in registered.descriptions(column).values():
+        sites = registered.descriptions(column).values()
+        for site in sites:
             patients.update(site.levels)
-        sexes = tuple(sorted(level for level, _ in patients.most_common(2)))
-        with suppress(ColumnMismatch):  # each site refuses it by name
-            if not criterion.evaluate(
-                {column: Labels(np.arange(len(sexes), dtype=np.int32), sexes)}
-            ).holds.all():
-                found.add(column)
+        is_number = all(site.numeric for site in sites if site.levels)
+        for sex, _ in patients.most_common(2):
+            patient = MemoryTable.of({column: [float(sex) if is_number else sex]})
+            try:
+                if not _may_be(cohort, True, WithDerived(patient, formulas(question))):
+                    found.add(column)
+            except ColumnMismatch:  # each site refuses it by name
+                continue
     return found
+
+
+def _may_be(condition: Condition, wanted: bool, patient: Table) -> bool:
+    """Whether a patient can have this answer, given any values in the columns that their table lacks."""
+    if isinstance(condition, Not):
+        return _may_be(condition.operand, not wanted, patient)
+    if isinstance(condition, All):
+        return (all if wanted else any)(_may_be(each, wanted, patient) for each in condition.operands)
+    if not patient.kinds.keys() >= set(condition.columns()):
+        return True
+    truth = condition.evaluate(read_columns(patient, condition.columns(), 0, 1))
+    return bool((truth if wanted else ~truth).holds[0])

@@ -6,6 +6,7 @@ from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Desc
 from fedeffect.estimation.messages.cohort.fillers import Varied
 from fedeffect.estimation.planning.cohort.bound import mostly_holds
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.exact.maths import coarse
 from fedeffect.study.conditions import Not
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, uses
@@ -30,8 +31,11 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
             if 2 * sum(mostly_holds(opposite, each) for each in profiles) > len(sites)  # risks truly differ
         )
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
-    if columns and (unusual or measured):
-        yield Varied(columns[0], unusual, measured)
+    flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
+    noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
+    least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else 0.0
+    if columns and (unusual or measured or least_noes):
+        yield Varied(columns[0], unusual, measured, least_noes)
 
 
 def _is_spread(site: Description | None) -> bool:

@@ -16,6 +16,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.study.table import Table
 
 _MOST_CLIPPED = 0.02  # of patients, whose different values may share an end code; a judgement
+_NARROWEST = 12  # times less spread than the network's, at which the models could hardly see it; likewise
 
 
 def rescaled(column: Number, values: Floats, table: Table, limits: Limits, about: object) -> Number | None:
@@ -72,4 +73,11 @@ def _move_of_all(column: Number, values: Floats, limits: Limits) -> tuple[float,
     centre, spread = float(ordered[len(ordered) // 2]), rough_spread(ordered)
     if (typical := column.typical) is None:
         return 1 / (spread or 1.0), -centre / (spread or 1.0)
-    return typical.conversion(centre, spread) if typical.in_other_units(column.name, centre, spread) else None
+    if typical.in_other_units(column.name, centre, spread):
+        return typical.conversion(centre, spread)
+    # A difference, or a number that is mostly 0, has the same median on any scale.
+    gaps = np.sort(np.abs(ordered[ordered != centre] - centre))
+    if not is_enough(len(gaps), limits, "narrow", column.name, least=SURE_CELLS * limits.min_cell):
+        return None
+    spread = float(gaps[len(gaps) * 19 // 20]) / 2
+    return typical.conversion(centre, spread) if typical.spread > _NARROWEST * spread else None

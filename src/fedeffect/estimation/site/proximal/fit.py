@@ -62,8 +62,10 @@ def fit_bridges(
     site = site_moments(expansion, cohort, _FIT_ROWS)
     borrowed = borrow(site.whole, network, linear)
     whole, squared = borrowed.moments, strength(borrowed.moments.gram, linear)
-    if (found := float((squared * whole.gram_rows).min())) < linear.least_strength:
+    # Against the variance that is left, as in an F statistic: a few rows can show a close relation.
+    if (squared * whole.gram_rows < linear.least_strength * (1 - squared)).any():
         raise NotEstimable(_TOO_WEAK)
+    found = float((squared * whole.gram_rows).min())
     widths = np.array([sides_of(layout, kinds, usable).width for kinds in range(1, layout.kinds + 1)])
     kinds = max(int(np.count_nonzero(widths * _STRENGTH_A_TERM <= found)), 1)
     sides, count = sides_of(layout, kinds, usable), len(linear.regressors)
@@ -105,7 +107,7 @@ def _bias_allowance(bridges: Bridges, borrowed: Borrowed, sides: Sides, linear: 
     """
     gram, gap = borrowed.moments.gram, borrowed.moments.gap
     added = np.abs(dot(bridges.outcome - bridges.plain, gap[:, sides.regressors]))
-    strengths = strength(gram, linear) * borrowed.rows
+    strengths = np.maximum(strength(gram, linear) * borrowed.rows, linear.least_strength)
     fieller = Z_95 * Z_95 / (strengths - 0.9 * np.sqrt(linear.least_strength * strengths))
     unmended = np.abs(dot(bridges.plain, bridges.unbalanced(gap, gram, sides)))
     return added * (fieller + borrowed.misfit / 2) + unmended

@@ -1,20 +1,21 @@
 """Refuses an outcome that a filler has made the same for everyone, so that the site would show no effect.
 
 A hospital may truly have no events, or little else. So one outcome for all is not enough. Either most
-patients elsewhere have the other, or a measurement that it reads has one value too.
+patients elsewhere have the other, or a measurement that it reads has one value too. A stored flag that is
+1 in every row is judged as one that is 0 in every row: by how many should have the other value.
 """
 
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
-from fedeffect.estimation.messages.cohort.fillers import Varied
+from fedeffect.estimation.messages.cohort.fillers import SURELY_EXPECTED, Varied
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import numbers, truth
 from fedeffect.estimation.site.vetting.unrecorded import has_patients
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
 from fedeffect.study.model import Question
-from fedeffect.study.table import Labels, Table
+from fedeffect.study.table import Labels, Table, spans
 
 _LEAST_CELLS = 20
 """The patients with the one value, in smallest cells. A few others cannot be told from none, so they must be
@@ -42,12 +43,22 @@ def check(question: Question, varied: Varied, table: Table, stop: int, limits: L
                 f"Column {column!r} is the same for all or nearly all patients here, though not at other "
                 "sites, so the outcome seems not to be recorded. Check the site's extract and mapping."
             )
+    if varied.least_noes * table.rows >= SURELY_EXPECTED and _is_all_ones(varied.column, table):
+        raise NotEstimable(
+            f"Column {varied.column!r} is the same for every patient here, though not at other sites, so "
+            "it seems not to be recorded. Check the site's extract and mapping."
+        )
     if answer in varied.unusual:
         raise NotEstimable(
             f"The outcome {question.outcome!r} is the same for all or nearly all patients here, though most "
             "at other sites have the other answer. Check the site's extract and mapping, and list any value "
             "that stands for a blank under `missing`."
         )
+
+
+def _is_all_ones(column: str, table: Table) -> bool:
+    values = (table.read(column, *span) for span in spans(table))
+    return all(not isinstance(each, Labels) and (each == 1).all() for each in values)
 
 
 def _only_value(values: Floats, keys: Keys, limits: Limits, *about: object) -> float | None:
