@@ -257,3 +257,13 @@ async def test_replicas_never_fall_back_when_etcd_is_missing(tmp_path, monkeypat
     monkeypatch.setenv("PATH", str(tmp_path))
     with Ports() as ports:
         assert "need etcd" in await refusal(configure(tmp_path, 3, "etcd", ports)[0])
+
+
+async def test_a_backup_to_the_top_of_a_disk_is_refused_before_it_is_made(
+    ledger, config, tmp_path, monkeypatch
+):
+    (disk := tmp_path / "usb").mkdir()
+    monkeypatch.setattr(os.path, "ismount", lambda path: path == disk)
+    with pytest.raises(LedgerError, match="folder inside"):
+        back_up(config.folder, disk)
+    assert back_up(config.folder, disk / "monday") == 0

@@ -37,6 +37,8 @@ def back_up(folder: Path, destination: Path, accept: Accept | None = None) -> in
     """
     if not (folder / RECORDS).exists():
         raise LedgerError(f"{folder} holds no ledger")
+    if os.path.ismount(destination.resolve()):  # a copy takes its name once it is whole, which a disk cannot
+        raise LedgerError(f"{destination} is the top of a disk; use a folder inside it")
     if destination.exists() and any(destination.iterdir()):
         raise LedgerError(f"{destination} is not empty; move its contents away first")
     patience_s = FETCHED_WITHIN_S if (folder / f"{RECORDS}-wal").exists() else 0

@@ -42,6 +42,7 @@ class HealthMonitor:
 
     def report(self) -> HealthReport:
         status, own = self._ledger.status(), self._calendar()
+        self._reports = {name: each for name, each in self._reports.items() if name in status.replicas}
         fault, stuck = status.fault or self._workers_fault(), self._stuck()
         trouble = status.waiting_for or fault
         if trouble is None and stuck:
