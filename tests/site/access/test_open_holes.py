@@ -14,7 +14,6 @@ from fedeffect.site.access.policy import Release
 from fedeffect.site.database import Database
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import FOR_ONE, ROWS, answered, hospital, in_turn
 from tests.site.harness import question
 
@@ -67,15 +66,3 @@ def test_the_sums_for_fitting_have_noise():
 def test_the_seconds_that_a_site_reports_have_noise():
     below, above = ({coarse_s(seconds) for _ in range(50)} for seconds in (0.999_999, 1.000_001))
     assert below & above
-
-
-@pytest.mark.xfail(strict=True, reason="an arm counts as closed only where it has nobody at all")
-def test_whether_an_arm_is_closed_does_not_turn_on_one_patient():
-    def is_widened(secret):
-        columns = wards.ward(2000, 0)
-        columns["treated"][:60], columns["treated"][60] = 0, 1
-        columns["marked"] = (np.arange(2000) < 60 + secret) * 1.0
-        found = wards.run({"site": columns}, **wards.BINARY, covariates=["marked"]).estimate
-        return any("widened" in warning for warning in found.warnings)
-
-    assert is_widened(0) == is_widened(1)

@@ -62,6 +62,19 @@ def drawn_margins(noise: Noise, count: int, limits: Limits) -> NDArray[np.int64]
     return noise.dice(_faces(limits), 2 * count).reshape(count, 2).sum(1)
 
 
+def leeway(count: int, limits: Limits, *about: object) -> NDArray[np.int64]:
+    """For each of `count` patterns, the patients by which the data may miss it and still count as having it.
+
+    It is one die, the least noise under which a patient changes the chance by a sixth. Sound data come near
+    to a pattern, so two dice would find it in them too often: journal/bugs/empty-arm-reads-one-patient.md.
+    """
+    return Noise(limits, b"leeway", canonical_json(about)).dice(_faces(limits), count)
+
+
+def most_leeway(limits: Limits) -> int:
+    return _faces(limits) - 1
+
+
 def slack(limits: Limits, *about: object) -> float:
     """A margin as a share of the most that it can be, for a threshold that is not a count of patients."""
     return int(margins(1, limits, *about)[0]) / max(always_enough(limits) - limits.min_cell, 1)

@@ -14,8 +14,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect.estimation.disclosure.decisions import counted_by
 from fedeffect.estimation.messages.cohort.encoding import Encoding
-from fedeffect.estimation.messages.request import CURVE_POINTS
+from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.estimation.messages.request import CURVE_POINTS, ScoreRequest, core_of, question_of
 from fedeffect.estimation.messages.score.summary import FURTHEST_MEAN
 from fedeffect.estimation.site.cohort.encoded import Block, EncodedCohort
 from fedeffect.estimation.site.cohort.selection import Census
@@ -24,6 +26,7 @@ from fedeffect.estimation.site.score import kinds
 from fedeffect.estimation.site.score.scores import Response, Scores, least_chance
 from fedeffect.estimation.site.score.unobserved import Stretches, Unobserved
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import sha256
 from fedeffect.exact.tracing import total
 from fedeffect.study.conditions import Mask
 
@@ -41,7 +44,9 @@ class OffSupport:
     by_propensity: Mask
 
     @classmethod
-    def find(cls, encoding: Encoding, census: Census, sample: Block, propensity: Floats) -> "OffSupport":
+    def find(
+        cls, encoding: Encoding, census: Census, sample: Block, propensity: Floats, judges: kinds.Judges
+    ) -> "OffSupport":
         """The evidence is counted in patients, since a patient's rows may all be in one arm."""
         counted = sample.first & sample.matched
         patients = slice(None) if counted.all() else counted
@@ -50,12 +55,14 @@ class OffSupport:
         least = least_chance(len(propensity)) * 2 * shares
         by_covariate = {}
         for index, (column, values) in enumerate(zip(encoding.columns, codes, strict=True)):
-            if (closed := kinds.closed_along(column, values, treated, shares, least)).any():
+            if (
+                closed := kinds.closed_along(column, values, treated, shares, least, judges.covariates)
+            ).any():
                 by_covariate[index] = closed
         counts = kinds.by_group(kinds.chance_bins(propensity), kinds.BINS, treated)
         clipped = np.count_nonzero([1 - propensity < least[0] / 3, propensity < least[1] / 3], axis=1)
-        closed = kinds.closed_ends(counts, least, clipped >= _CLIPPED_SHARE * len(propensity))
-        return cls(encoding, by_covariate, closed)
+        unclipped = judges.models.lacking(clipped, _CLIPPED_SHARE * len(propensity))
+        return cls(encoding, by_covariate, kinds.closed_ends(counts, least, judges.models, unclipped))
 
     def __bool__(self) -> bool:
         return bool(self.by_covariate or self.by_propensity.any())
@@ -77,16 +84,25 @@ class BlindSpots:
     causes: Floats  # the covariate that most sets apart those to whom each arm is closed, and the unobserved
 
     @classmethod
-    def find(cls, encoding: Encoding, cohort: EncodedCohort, predictor: Predictor) -> "BlindSpots":
+    def find(
+        cls, request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor, limits: Limits
+    ) -> "BlindSpots":
+        encoding, core = request.encoding, core_of(request.message)
+        question = question_of(core)
+        judges = kinds.Judges(
+            kinds.Judge(limits, (counted_by(question), question.derived or {})),
+            kinds.Judge(limits, (sha256(core.encode()),)),
+        )
         sample = cohort.block(0, min(_SAMPLE_ROWS, cohort.rows))
         means = predictor.predict(sample.labelled(cohort.models)).means
-        closed = OffSupport.find(encoding, cohort.census, sample, means["treatment"])
-        unobserved = Unobserved.find(encoding, sample, means)
+        closed = OffSupport.find(encoding, cohort.census, sample, means["treatment"], judges)
+        unobserved = Unobserved.find(encoding, sample, means, judges)
         causes = [
-            kinds.most_apart(encoding, sample.codes, rows)
-            for rows in closed.among(sample, means["treatment"])
+            kinds.most_apart(encoding, sample.codes, rows, judges.models.on(arm))
+            for arm, rows in enumerate(closed.among(sample, means["treatment"]))
         ]
-        return cls(closed, unobserved, np.array([*causes, unobserved.cause(sample, means)], float))
+        causes.append(unobserved.cause(sample, means, judges.models.on("unobserved")))
+        return cls(closed, unobserved, np.array(causes, float))
 
     def __bool__(self) -> bool:
         return bool(self.closed or self.unobserved)

@@ -60,7 +60,7 @@ def answer(
     scorer = proximal or plain_scorer(cohort, survey)
     if request.times:
         scorer = survival_scorer(cohort, recall("hazards", lambda: fit_hazards(predictor, cohort)), survey)
-    blind = recall("barred", lambda: positivity.BlindSpots.find(request.encoding, cohort, predictor))
+    blind = recall("barred", lambda: positivity.BlindSpots.find(request, cohort, predictor, limits))
     rows = sum(release.rows_to_spare(request.question, cohort.census, limits))
     fourier = FourierAccumulator.if_allowed(request.basis.fourier, rows, limits)
     row_pass = RowPass(

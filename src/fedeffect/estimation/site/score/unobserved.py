@@ -36,39 +36,51 @@ class Unobserved:
     by_arm: Stretches  # one bin for everyone
 
     @classmethod
-    def find(cls, encoding: Encoding, sample: Block, means: Means) -> "Unobserved":
+    def find(cls, encoding: Encoding, sample: Block, means: Means, judges: kinds.Judges) -> "Unobserved":
         """Each arm is searched by itself, and then both together, which gives a small site more evidence."""
         found = cls(encoding, {}, np.zeros((2, kinds.BINS), np.uint8), np.zeros((2, 1), np.uint8))
         bins, counted = _chance_bins(means, len(sample.first)), sample.first & sample.matched
         own = np.where(sample.treated, bins[1], bins[0])
         for arms, patients in (([0], ~sample.treated), ([1], sample.treated), ([0, 1], True)):
             suspects: Iterable[int] = range(len(encoding.columns))
+            theirs = kinds.Judges(*(judge.on("seen", arms) for judge in judges))
             for stretch, seen, lost in _stages(sample, survival="censored" in means):
-                if np.count_nonzero(lost & counted & patients) < kinds.CLIFF:
+                if np.count_nonzero(lost & counted & patients) < kinds.LEAST_CLIFF:
                     break
                 rows = (seen | lost) & counted & patients
-                suspects = found._mark(arms, stretch, sample.codes[:, rows], own[rows], seen[rows], suspects)
+                codes = sample.codes[:, rows]
+                suspects = found._mark(arms, stretch, codes, own[rows], seen[rows], suspects, theirs)
         return found
 
     def _mark(
-        self, arms: list[int], stretch: int, codes: Codes, bins: Codes, seen: Mask, suspects: Iterable[int]
+        self,
+        arms: list[int],
+        stretch: int,
+        codes: Codes,
+        bins: Codes,
+        seen: Mask,
+        suspects: Iterable[int],
+        judges: kinds.Judges,
     ) -> list[int]:
-        """Gives `stretch` to the kinds in which nobody is `seen`. Returns the covariates that have any."""
+        """Gives `stretch` to the kinds in which few are `seen`. Returns the covariates that have any."""
 
         def extend(table: Stretches, closed: Mask) -> None:
             table[arms] = np.maximum(table[arms], np.uint8(stretch) * closed)
 
-        if not seen.any():
-            extend(self.by_arm, np.ones(1, bool))
+        sides = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)])
+        whole = judges.covariates.spans(sides[1:] + judges.covariates.lacking(sides[:1], kinds.CLIFF))
+        extend(self.by_arm, whole)
+        if whole.any() or not seen.any():
             return list(suspects)
-        shares = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)]) / len(seen)
+        shares = sides / len(seen)
         least = least_chance(len(seen)) * 2 * shares
         wide = max(_WIDE_SHARE * len(seen), 3 * kinds.CLIFF / shares[1])
-        extend(self.by_chance, kinds.closed_ends(kinds.by_group(bins, kinds.BINS, seen), least, wide=wide)[1])
+        counts = kinds.by_group(bins, kinds.BINS, seen)
+        extend(self.by_chance, kinds.closed_ends(counts, least, judges.models, wide=wide)[1])
         marked = []
         for index in suspects:
             column = self.encoding.columns[index]
-            closed = kinds.closed_along(column, codes[index], seen, shares, least, wide)[1]
+            closed = kinds.closed_along(column, codes[index], seen, shares, least, judges.covariates, wide)[1]
             if closed.any():
                 extend(self.by_covariate.setdefault(index, np.zeros((2, len(closed)), np.uint8)), closed)
                 marked.append(index)
@@ -85,11 +97,11 @@ class Unobserved:
             found = np.maximum(found, table[:, kinds.bins(self.encoding.columns[index], block.codes[index])])
         return found
 
-    def cause(self, sample: Block, means: Means) -> int:
+    def cause(self, sample: Block, means: Means, judge: kinds.Judge) -> int:
         """The covariate that most sets these patients apart, or the outcome's place if it is a whole arm."""
         if self.by_arm.any():
             return len(self.encoding.described)
-        return kinds.most_apart(self.encoding, sample.codes, self.among(sample, means).max(0) > 0)
+        return kinds.most_apart(self.encoding, sample.codes, self.among(sample, means).max(0) > 0, judge)
 
 
 def _stages(sample: Block, *, survival: bool) -> list[tuple[int, Mask, Mask]]:

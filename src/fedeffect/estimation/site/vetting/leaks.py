@@ -1,27 +1,32 @@
 """Finds a covariate that gives the outcome away, such as where a patient was discharged to.
 
 Such a column is recorded after the outcome. Adjusting for it removes the effect, whatever that was.
+
+The refusal leaves the site. So a group's *gap* is the patients who would have to differ for it to give the
+outcome away, and the site refuses if keyed noise spans the least gap of any group.
 """
+
+import math
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from fedeffect.estimation.disclosure.decisions import counted_by, slack
+from fedeffect.estimation.disclosure.decisions import counted_by, is_enough, leeway, most_leeway
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.estimation.site.profile.sample import PatientSample
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Values, is_blank
 
 # All thresholds here are judgements, between missing a leak and refusing a strong predictor.
 _PURE = 0.99  # the share of a group that must be in the rarer class
-_LEAST_PATIENTS = 11
+_LEAST_PAST_A_CUT = 0.85  # of the rarer class
+_BY_CHANCE = 5  # patients of the rarer class whom any level may hold alone
 _FEW_OTHERS = 1024  # patients of the commoner class, on whom a covariate is screened first
-_NOISY = "leak: impure", "leak: beyond"  # the two draws that blur every threshold here
 _SURPRISE = 15
 """A group of n patients counts if chance would put at least this many of them in the other class."""
+_SURPRISE_A_PATIENT = 1.5  # how much more of it excuses one patient of the other class
 
 
 class Leaks:
@@ -29,7 +34,7 @@ class Leaks:
 
     def __init__(self, question: Question, sample: PatientSample, limits: Limits) -> None:
         self._limits, self._about = limits, (counted_by(question), question.derived or {})
-        self._impure = self._beyond = 0.0
+        self._most = most_leeway(limits)
         self._measured = question.outcome_type == "continuous"
         if self._measured:
             self._known = np.flatnonzero(~np.isnan(sample.outcome))
@@ -47,74 +52,81 @@ class Leaks:
         )
 
     def check(self, column: str, values: Values) -> None:
-        self._impure, self._beyond = (slack(self._limits, label, column, self._about) for label in _NOISY)
         values = values if len(self._known) == len(values) else values[self._known]
-        if self._is_copy(values) if self._measured else self._separates(values):
+        if self._is_copy(column, values) if self._measured else self._separates(column, values):
             raise NotEstimable(
                 f"The covariate {column!r} gives the outcome away, so it seems to be recorded after it. "
                 "Adjusting for it would hide the effect. Remove it from the covariates."
             )
 
-    def _is_copy(self, values: Values) -> bool:
-        if (
-            isinstance(values, Labels)
-            or len(both := np.flatnonzero(~is_blank(values))[:2048]) < 100 + 10 * self._beyond
-        ):
+    def _leeway(self, column: str) -> int:
+        return int(leeway(1, self._limits, "leak", column, self._about)[0])
+
+    def _is_copy(self, column: str, values: Values) -> bool:
+        if isinstance(values, Labels):
+            return False
+        both, least = np.flatnonzero(~is_blank(values))[:2048], max(100, min(len(values), 2048) // 2 + 1)
+        if not is_enough(len(both), self._limits, "copy", column, self._about, least=least):
             return False
         x, y = (np.clip(each[both], -1e30, 1e30) for each in (values, self._outcome))
-        kept = len(x) - round(self._impure * min(len(x) / 50, 10))
+        kept = len(x) - min(self._leeway(column), len(x) // 4)
         for rough in (True, False):  # without a few patients, who may be far out or off the line
             x, y, slope = _centred(x, y)
             nearest = np.argsort(np.abs(x if rough else y - slope * x), kind="stable")[:kept]
             x, y, kept = x[nearest], y[nearest], 2 * kept - len(x)
         x, y, slope = _centred(x, y)
         # By absolute errors, not squares, or one outlier in both columns would make them seem the same.
-        size = total(np.abs(y))
-        return bool(total(np.abs(y - slope * x)) < 0.005 * size and 2 * len(both) > min(len(values), 2048))
+        return bool(total(np.abs(y - slope * x)) < 0.005 * total(np.abs(y)))
 
-    def _separates(self, values: Values) -> bool:
-        if len(self._members) < _LEAST_PATIENTS:
+    def _separates(self, column: str, values: Values) -> bool:
+        if not len(self._members):
             return False
-        if isinstance(values, Labels):
-            everyone = np.bincount(values.codes + 1)
-            marked = np.bincount(values.codes[self._members] + 1, minlength=len(everyone))
-            pure = (everyone - marked <= self._most_impure(everyone)) & (everyone >= _LEAST_PATIENTS)
-            return self._telling(int(marked[pure].sum()), int(everyone[pure].sum()), self._least_share)
-        ordered = np.sort(values.take(self._members))
-        filled = int(ordered.searchsorted(np.nan))
-        if 2 * filled <= len(ordered) and self._holds(np.isnan(values), self._least_share):
-            return True
-        if not filled:
-            return False
-        low, middle, high = ordered[[filled // 10, filled // 2, filled - 1 - filled // 10]]
-        tests = (
-            (np.equal, middle, self._least_share),
-            (np.greater_equal, low, 0.85),
-            (np.less_equal, high, 0.85),
-        )
+        gap = self._gap_of_levels(values) if isinstance(values, Labels) else self._gap_of_numbers(values)
+        return gap <= self._most and gap <= self._leeway(column)
+
+    def _gap_of_levels(self, values: Labels) -> float:
+        """Of each level alone, and of the purest levels together."""
+        everyone = np.bincount(values.codes + 1)
+        marked = np.bincount(values.codes[self._members] + 1, minlength=len(everyone))
+        others, counted = everyone - marked, marked - _BY_CHANCE
+        some = np.flatnonzero(counted > 0)
+        purest = some[np.argsort(others[some] / counted[some], kind="stable")]
+        marked, others = np.r_[marked, counted[purest].cumsum()], np.r_[others, others[purest].cumsum()]
+        return self._gap(marked, others, self._least_share)
+
+    def _gap_of_numbers(self, values: Floats) -> float:
+        """Of the blanks, of each value, and of all the values past any cut."""
+        members, gaps = np.sort(values.take(self._members)), [math.inf]
+        members = members[: members.searchsorted(np.nan)]
+        if (blank := len(self._members) - len(members)) >= (fewest := self._fewest(self._least_share)):
+            gaps.append(self._gap(blank, np.count_nonzero(np.isnan(values)) - blank, self._least_share))
         # A few patients of the other class are enough to clear most covariates.
-        others, most = values.take(self._others), (1 - _PURE) / _PURE * len(ordered) + 11
-        return any(
-            np.count_nonzero(test(others, bound)) <= most and self._holds(test(values, bound), share)
-            for test, bound, share in tests
-        )
+        few, most = values.take(self._others), (len(members) * (1 - _PURE) + self._most) / _PURE
+        for value in members[fewest - 1 :: fewest]:
+            if np.count_nonzero(few == value) <= most:
+                marked = np.count_nonzero(members == value)
+                gaps.append(self._gap(marked, np.count_nonzero(values == value) - marked, self._least_share))
+        fewest = self._fewest(_LEAST_PAST_A_CUT)
+        for sign in (1, -1) if fewest <= len(members) else ():
+            cuts = sign * members[::sign]
+            if np.count_nonzero(sign * few <= cuts[fewest - 1]) <= most:
+                marked = cuts.searchsorted(cuts, "right")
+                others = np.sort(sign * values[~self._marked]).searchsorted(cuts, "right")
+                gaps.append(self._gap(marked, others, _LEAST_PAST_A_CUT))
+        return min(gaps)
 
-    def _holds(self, group: Mask, least_share: float) -> bool:
-        marked, patients = map(int, map(np.count_nonzero, (group & self._marked, group)))
-        return self._telling(marked, patients, least_share)
+    def _fewest(self, least_share: float) -> int:
+        """Of the rarer class, in any group whose gap the noise can span."""
+        return max(int(least_share * len(self._members) - self._most / 2), _BY_CHANCE)
 
-    def _telling(self, marked: int, patients: int, least_share: float) -> bool:
-        """Whether a group with `marked` of its `patients` in the rarer class is too pure to be chance."""
+    def _gap(self, marked: ArrayLike, others: ArrayLike, least_share: float) -> float:
+        """The least among groups with so many patients in the rarer class, and in the other."""
+        patients = floats(marked) + floats(others)
+        impure = np.maximum(floats(others) - (1 - _PURE) * patients, 0)
         expected_others = patients * (1 - len(self._members) / len(self._marked))
-        return bool(
-            patients - marked <= self._most_impure(patients)
-            and marked >= least_share * len(self._members) + self._beyond * min(len(self._members) / 10, 10)
-            and expected_others >= _SURPRISE + 5 * self._beyond
-        )
-
-    def _most_impure(self, patients: ArrayLike) -> Floats:
-        """Noise allows up to ten more of the other class, but no more than a strong predictor would have."""
-        return (1 - _PURE) * floats(patients) + self._impure * np.minimum(floats(patients) / 10, 10)
+        too_small = np.maximum(self._most + (_SURPRISE - expected_others) / _SURPRISE_A_PATIENT, 0)
+        too_few = least_share * len(self._members) + self._most / 2 - floats(marked)
+        return float(np.maximum(impure + too_small, too_few).min())
 
 
 def _centred(x: Floats, y: Floats) -> tuple[Floats, Floats, float]:

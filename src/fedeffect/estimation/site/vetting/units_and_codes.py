@@ -5,7 +5,7 @@ from functools import cache
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.decisions import is_enough, lowered
+from fedeffect.estimation.disclosure.decisions import is_enough, leeway, lowered, most_leeway
 from fedeffect.estimation.messages.cohort.conventions import (
     Clock,
     Codes,
@@ -17,14 +17,14 @@ from fedeffect.estimation.messages.cohort.conventions import (
 from fedeffect.estimation.messages.cohort.description import Description
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.profile.describing import describe
-from fedeffect.estimation.site.profile.sample import PatientSample
+from fedeffect.estimation.site.profile.sample import PatientSample, in_order
 from fedeffect.estimation.site.vetting.numeral_text import as_numbers
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, conditions, feeds_a_formula, uses
-from fedeffect.study.table import Values
+from fedeffect.study.table import Labels, Values
 
 _EXACT = Limits(min_cell=1, rows_per_entry=1.0)
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}
@@ -37,11 +37,14 @@ def check(
 ) -> frozenset[str]:
     """Raises NotEstimable, or returns the miscoded covariates with which the site can stay in the study."""
 
-    @cache
-    def described(column: str, numeric: bool) -> Description:
+    def read(column: str, numeric: bool) -> Values:
         values = sample.read(column)
         numbers = as_numbers(values) if numeric else None
-        return describe(values if numbers is None else numbers, _EXACT)[0]
+        return values if numbers is None else numbers
+
+    @cache
+    def described(column: str, numeric: bool) -> Description:
+        return describe(read(column, numeric), _EXACT)[0]
 
     miscoded = set()
     for each in conventions:
@@ -49,7 +52,7 @@ def check(
         roles = {role for role, name in uses(question) if name == column}
         is_plain = not feeds_a_formula(question, column)
         if isinstance(each, Units) and kind not in TEMPORAL:
-            own = described(column, each.of_text)
+            own = describe(_blurred(read(column, each.of_text), limits, column), _EXACT)[0]
             events = _event_share(question, sample, limits) if each.events else 0.0
             fault = each.fault(own, events)
             if fault and is_plain and roles <= {"cohort", *_ADAPTABLE}:
@@ -62,6 +65,19 @@ def check(
             raise NotEstimable(fault)
         miscoded |= {column} if fault else set()
     return frozenset(miscoded)
+
+
+def _blurred(values: Values, limits: Limits, column: str) -> Values:
+    """The numbers, with a secret few more or fewer at each end, so that no patient decides their units.
+
+    Those that are added have the value at which `rough_spread` brings that end in.
+    """
+    if isinstance(values, Labels) or not len(ordered := in_order(values)):
+        return values
+    low, high = (leeway(2, limits, "units", column) - most_leeway(limits) // 2).tolist()
+    outer = min(len(ordered) // 20 + 1, len(ordered) - 1)
+    added = np.repeat(ordered[[outer, -1 - outer]], [max(-low, 0), max(-high, 0)])
+    return np.r_[ordered[max(low, 0) : max(len(ordered) - max(high, 0), 0)], added]
 
 
 def _holds(condition: Condition, sample: PatientSample, changed: dict[str, Values]) -> Mask:
