@@ -11,10 +11,12 @@ import numpy as np
 from msgspec.structs import asdict
 
 from fedeffect import checked
+from fedeffect.estimation.disclosure.decisions import margins
 from fedeffect.estimation.messages.cohort.pairs import Pairs
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.cohort.selection import first_rows
+from fedeffect.estimation.site.profile.next_to_nobody import few_have_a_value, is_constant
 from fedeffect.estimation.site.profile.pair_counts import count_pairs
 from fedeffect.estimation.site.profile.tallying import standing_profile
 from fedeffect.estimation.site.table.cache import TableCache
@@ -24,8 +26,8 @@ from fedeffect.study.table import Labels, Table, spans
 from fedeffect.wire import api
 
 MOST_LEVELS = 32
-"""Text with more values than this, or with only one, is not a category that a study would misspell. This and
-the longest value that is named are judgements."""
+"""Text with more values than this, and a margin of noise, is not a category that a study would misspell.
+This and the longest value that is named are judgements."""
 LONGEST_LEVEL = 64
 _THREADED_ROWS = 1_000_000  # with fewer, two threads only queue for the GIL: journal/small-runs.md
 
@@ -43,7 +45,7 @@ def registration(
             found = msgspec.json.decode(checked.read(path).data, type=_Kept)
     if found is None:
         workspace = replace(workspace, threads=1) if table.rows < _THREADED_ROWS else workspace
-        offers = {name: offer(table, name, limits.min_cell) for name in sorted(table.kinds)}
+        offers = {name: offer(table, name, limits) for name in sorted(table.kinds)}
         profile = standing_profile(table, allowed, limits, workspace)
         pairs = count_pairs(table, {name: profile[name] for name in selecting}, limits, workspace)
         found = offers, profile, pairs
@@ -53,11 +55,15 @@ def registration(
     return api.Registration(rows=table.rows, columns=columns, profile=found[1], pairs=found[2])
 
 
-def offer(table: Table, column: str, min_cell: int) -> Offer:
-    """A text value is named only if at least `min_cell` patients share it."""
-    kind = table.kinds[column]
+def offer(table: Table, column: str, limits: Limits) -> Offer:
+    """A text value is named only if at least `min_cell` patients share it. Rarer values do not show."""
+    kind, min_cell = table.kinds[column], limits.min_cell
+    if few_have_a_value(table, column, min_cell):
+        return Offer("blank")
     first = table.read(column, 0, 1) if kind == "text" else None
-    if not isinstance(first, Labels) or not 2 <= len(first.levels) <= MOST_LEVELS:
+    if not isinstance(first, Labels):
+        return Offer(kind)
+    if len(first.levels) > MOST_LEVELS + int(margins(1, limits, "levels", column)[0]):
         return Offer(kind)
     patients = np.zeros(len(first.levels), np.int64)
     for start, stop in spans(table):
@@ -72,4 +78,6 @@ def offer(table: Table, column: str, min_cell: int) -> Offer:
         for level, count in zip(first.levels, patients, strict=True)
         if count >= min_cell and len(level) <= LONGEST_LEVEL
     )
-    return Offer(kind, levels, complete=levels == first.levels)
+    if not levels or is_constant(table, column, min_cell, levels):
+        return Offer(kind)
+    return Offer(kind, levels, levels == first.levels or few_have_a_value(table, column, min_cell, levels))

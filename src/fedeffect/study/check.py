@@ -9,7 +9,7 @@ from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.roles import conditions, every_test, formulas, measures, operands, uses
-from fedeffect.study.spelling import some_of, unknown
+from fedeffect.study.spelling import misspells, some_of, unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
 
 
@@ -20,7 +20,7 @@ class Offer(Struct, frozen=True):
     levels: tuple[str, ...] = ()
     """The text values that enough patients share to be named."""
     complete: bool = False
-    """Whether `levels` is every value that the column may hold."""
+    """Whether `levels` are the values of all but too few patients to name."""
 
 
 Catalog = Mapping[str, Collection[Offer]]
@@ -111,6 +111,10 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
+def _is_a_slip(value: str, unlisted: Collection[str]) -> bool:
+    return value in map(fold, USUAL_BLANKS) or any(misspells(value, level) for level in unlisted)
+
+
 def _check_test(test: Test, offers: Collection[Offer]) -> None:
     kinds = _kinds(offers)
     if len(kinds) != 1:
@@ -127,7 +131,10 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     # A value too rare to be named is still a fair member of a list, so there one known value is enough.
     sought = zip(map(str, test.constants), test.sought(tuple(sorted(levels))), strict=True)
     unknown_values = [written for written, value in sought if value not in levels]
-    if unknown_values and (complete or len(unknown_values) == len(test.constants)):
+    if len(unknown_values) < len(test.constants):
+        unlisted = levels.difference(test.sought(tuple(sorted(levels))))
+        unknown_values = [each for each in unknown_values if complete and _is_a_slip(each, unlisted)]
+    if unknown_values:
         if unknown_values[0] in map(fold, USUAL_BLANKS):
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
         raise StudyError(unknown(f"{test.column!r} value", unknown_values[0], levels))

@@ -17,6 +17,12 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
     return sentence
 
 
+def misspells(word: str, known: str) -> bool:
+    """Whether the two are nearly the same. Codes that differ in a digit are not."""
+    is_alike = bool(difflib.get_close_matches(word[:100], [known], cutoff=0.8))
+    return is_alike and [*filter(str.isdigit, word)] == [*filter(str.isdigit, known)]
+
+
 def some_of(names: Iterable[str], most: int, separator: str = ", ") -> str:
     """Such as "a, b and 3 more". Estimates hold these words, so a change to them changes digests."""
     listed = list(names)

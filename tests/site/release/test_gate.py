@@ -100,9 +100,11 @@ def test_a_refusal_never_understates_the_patients_who_are_left_out(gate, rows, t
 def test_only_values_that_enough_patients_share_are_registered():
     ward = ["north"] * 11 + ["south"] * 10 + ["east"] * 30
     table = MemoryTable.of({"patient_id": [*range(21), *[99] * 30], "ward": ward, "same": ["x"] * 51})
-    assert offer(table, "ward", 11) == Offer("text", ("north",), complete=False)
-    assert offer(table, "ward", 1) == Offer("text", ("east", "north", "south"), complete=True)
-    assert offer(table, "same", 11) == Offer("text")
+    assert offer(table, "ward", Limits()) == Offer("text", ("north",), complete=False)
+    assert offer(table, "ward", Limits(min_cell=1)) == Offer(
+        "text", ("east", "north", "south"), complete=True
+    )
+    assert offer(table, "same", Limits()) == Offer("text")
 
 
 def test_seconds_leave_only_rounded_and_do_not_change_an_answers_length(gate, answer):

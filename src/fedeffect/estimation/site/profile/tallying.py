@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Iterator
 from itertools import count, pairwise
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure.decisions import noise_room, raised
@@ -13,6 +14,7 @@ from fedeffect.estimation.messages.cohort.standing import ColumnProfile, Tally
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
 from fedeffect.estimation.site.profile.describing import describe
+from fedeffect.estimation.site.profile.next_to_nobody import few_have_a_value, is_constant
 from fedeffect.estimation.site.profile.sample import PatientSample, in_order
 from fedeffect.estimation.site.table.cache import CachedTable, TableCache
 from fedeffect.estimation.site.table.distinct import Distinct
@@ -20,7 +22,7 @@ from fedeffect.estimation.site.table.masks import stored_flag
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import count_bits
-from fedeffect.study.table import Labels, Table, Values, to_precision
+from fedeffect.study.table import Labels, Table, Values, is_blank, to_precision
 
 # These are judgements: tight bounds against the profile's size, and quick studies against disk space.
 MOST_NAMED = 48  # levels of one text column
@@ -42,13 +44,22 @@ def _sample(table: Table, limits: Limits) -> PatientSample:
 def descriptions(table: Table, columns: Iterable[str], limits: Limits) -> dict[str, Description]:
     """That part of the standing profile which the planner reads, without a pass over all rows."""
     sample = _sample(table, limits)
-    return {name: _describe(sample.read(name), limits.min_cell) for name in columns if name in table.kinds}
+    found = (name for name in columns if name in table.kinds)
+    return {name: _describe(table, name, _read(sample, name, limits), limits.min_cell) for name in found}
 
 
-def _describe(values: Values, min_cell: int) -> Description:
-    """Text that is the same for everyone is no category, and may be any remark, so it is not named."""
-    constant = isinstance(values, Labels) and len(values.levels) == 1
-    return describe(values, Limits(min_cell=min_cell), 0 if constant else MOST_NAMED)[0]
+def _read(sample: PatientSample, column: str, limits: Limits) -> Values:
+    """A column that next to nobody has filled is read as one that nobody has."""
+    values = sample.read(column)
+    is_sparse = np.count_nonzero(~np.asarray(is_blank(values))) < limits.min_cell
+    is_empty = is_sparse and few_have_a_value(sample.table, column, limits.min_cell)
+    return np.full(len(values), np.nan) if is_empty else values
+
+
+def _describe(table: Table, column: str, values: Values, min_cell: int) -> Description:
+    found = describe(values, Limits(min_cell=min_cell), MOST_NAMED)[0]
+    is_hidden = found.kind == Kind.TEXT and is_constant(table, column, min_cell, found.levels)
+    return replace(found, levels={}) if is_hidden else found
 
 
 def standing_profile(
@@ -68,8 +79,10 @@ def is_worth_keeping(table: Table, columns: Iterable[str]) -> bool:
 
 
 def _column_profile(sample: PatientSample, column: str, limits: Limits) -> ColumnProfile:
-    table, values = sample.table, sample.read(column)
-    description = _describe(values, limits.min_cell)
+    table, values = sample.table, _read(sample, column, limits)
+    description = _describe(table, column, values, limits.min_cell)
+    if description.kind == Kind.BLANK and few_have_a_value(table, column, limits.min_cell):
+        return ColumnProfile(description, _tally_blanks(table, column, limits))
     if isinstance(values, Labels):
         return ColumnProfile(description, _tally_text(table, column, values.levels, description, limits))
     cuts = {float(level) for level in description.levels}
@@ -119,6 +132,15 @@ def _plain(values: Values) -> Floats:
     return floats(values.codes) if isinstance(values, Labels) else values
 
 
+def _tally_blanks(table: Table, column: str, limits: Limits) -> Tally:
+    """It has no sign of the column's type."""
+    read = (table.read(column, start, start + _BLOCK_ROWS) for start in range(0, table.rows, _BLOCK_ROWS))
+    blank = np.array([sum(np.count_nonzero(is_blank(values)) for values in read)], np.int64)
+    step = limits.min_cell
+    steps = int(raised(blank, limits, column)[0]) // step
+    return Tally(step, table.rows // step, steps, noise=noise_room(limits))
+
+
 def _tally_numbers(table: Table, column: str, cuts: Floats, limits: Limits) -> Tally:
     running, blank = np.zeros((len(cuts), 2), np.int64), 0
     for values, counts in _counted(table, column):
@@ -149,14 +171,16 @@ def _tally_text(
     for codes, some in _counted(table, column):
         np.add.at(counts, codes.astype(np.intp) + 1, some)
     step = limits.min_cell
-    blank, *steps = (raised(counts, limits, column) // step).tolist()
-    rows = dict(zip(levels, steps, strict=True))
-    named = {level: rows.pop(level) for level in described.levels}
+    rows = dict(zip(levels, counts[1:].tolist(), strict=True))
+    of_named = [rows.pop(level) for level in described.levels]
+    # The unnamed levels get one draw, whether there are none or many.
+    exact = np.array([counts[0], max(rows.values(), default=0), *of_named], np.int64)
+    blank, rarer, *steps = (raised(exact, limits, column) // step).tolist()
     return Tally(
         step,
         table.rows // step,
         blank,
-        levels=named,
-        rarer=max(rows.values(), default=0),
+        levels=dict(zip(described.levels, steps, strict=True)),
+        rarer=rarer,
         noise=noise_room(limits),
     )
