@@ -12,7 +12,7 @@ from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort, wider
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, parse_study
-from fedeffect.study.roles import reads, without_unused
+from fedeffect.study.roles import reads, uses, without_unused
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
@@ -93,7 +93,7 @@ def parse_series(document: Document) -> list[SeriesMember]:
             nested = _nested(study, parent.study) if parent else None
             study, shares = nested or study, parent.name if parent and nested else None
             if variant and "noise" not in base.keys() | of_variant.keys():
-                study = structs.replace(study, noise=_noise(len(variants)))
+                study = structs.replace(study, noise=_noise(study, len(variants)))
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
@@ -178,9 +178,16 @@ def measure_of(study: Study) -> str:
     return f"{'Mean' if study.outcome_type == 'continuous' else 'Risk'} difference in {study.outcome}"
 
 
-def _noise(variants: int) -> int | UnsetType:
-    """The `noise` at which so many variants fit a privacy budget, even if they differ by one patient."""
-    factor = min(1 + variants // _VARIANTS_PER_NOISE, MAX_NOISE)
+def _noise(study: Study, variants: int) -> int | UnsetType:
+    """The `noise` at which so many variants fit a privacy budget, even if they differ by one patient.
+
+    A column that both gives the outcome and picks patients is charged for each, so the variants count twice.
+    """
+    read = uses(study.question())
+    outcomes = {column for role, column in read if role in ("outcome", "follow_up")}
+    picking = {column for role, column in read if role in ("cohort", "treatment", "subgroup")}
+    charges = 1 if outcomes.isdisjoint(picking) else 2
+    factor = min(1 + charges * variants // _VARIANTS_PER_NOISE, charges * MAX_NOISE // 2)
     return factor if factor > 1 else UNSET
 
 

@@ -1,14 +1,16 @@
 """Each analyst's privacy budget: how far their recent studies may single out any one patient.
 
 Noise hides a patient in one study, but many studies aimed at that patient average it away. A study that
-would pass the budget waits for the hospital's approval. A site that has lost its record of spending
-rebuilds it from the network's list of the studies that it answered.
+would pass the budget waits for the hospital's approval. Every analyst can read the others' results, so
+there is a larger budget for them all together. A site that has lost its record of spending rebuilds it from
+the network's list of the studies that it answered.
 """
 
 import time
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -33,12 +35,24 @@ _NEGLIGIBLE = 0.02
 """An answer that costs less than this share of the budget is not recorded: it would take 200 such studies,
 with and without one patient, to fill it. They are the answers of large cohorts with many events."""
 
+_POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
+"""Judgements: the budgets that all analysts have together, the other analysts' latest entries that count,
+which bounds the time, and the share of a budget by which a study may raise an exposure that is past that."""
+
+
+class _Entry(NamedTuple):
+    key: str
+    analyst: str
+    asked: Asked
+    spent: float
+    shares: dict[str, float]
+
 
 class Budget:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._looks: dict[tuple[str, str], tuple[set[str], float]] = {}
-        """By analyst and column: the entries for which exposure was last computed, and its value then."""
+        self._looks: dict[tuple[str | None, str], tuple[set[str], float]] = {}
+        """By analyst, or None for all, and column: the entries at the last look, and their exposure."""
         self._reserved: list[tuple[str, str, Asked, float]] = []
         """Answers that are being computed: each one's key, analyst, question and greatest cost."""
 
@@ -163,32 +177,41 @@ class Budget:
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", key)
         if is_repeat or analyst in policy.approval.trusted:
             return False
-        query = "SELECT key, question, spent FROM spending WHERE analyst = ? AND at > ?"
-        rows = self._database.rows(query, analyst, time.time() - WINDOW_S)
-        reserved = list(self._reserved)
+        query = "SELECT key, analyst, question, spent FROM spending WHERE at > ? ORDER BY rowid"
+        rows = self._database.rows(query, time.time() - WINDOW_S)
+        reserved = [each for each in self._reserved if each[0] != key]
         with aside():
-            recent = [(*_read(text), entry, spent) for entry, text, spent in rows]
+            others = [row for row in rows if row[1] not in (analyst, *policy.approval.trusted)]
+            rows = [row for row in rows if row[1] == analyst] + others[-_MOST_POOLED:]
+            recent = [
+                _Entry(entry, whose, _read(text)[0], spent, _read(text)[1])
+                for entry, whose, text, spent in rows
+            ]
             recent += [
-                (asked, columns_read(asked), other, most)
-                for other, whose, asked, most in reserved
-                if whose == analyst and other != key
+                _Entry(*each, columns_read(each[2]))
+                for each in reserved
+                if each[1] not in policy.approval.trusted
             ]
             known: dict[Hashable, float] = {}
+
+            def exposed(column: str, studies: list[tuple[Asked, float]]) -> float:
+                return exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
+
             for column, share in sorted(columns_read(question).items()):
-                past = [
-                    (asked, entry, spent, shares[column])
-                    for asked, shares, entry, spent in recent
-                    if column in shares
-                ]
-                seen, found = self._looks.get((analyst, column), (set(), 0.0))
-                # Computing exposure reads the whole table, so it waits until the budget could be full.
-                since = sum(spent * part for _, entry, spent, part in past if entry not in seen)
-                if past and found + cost * share + since > budget:
-                    studies = [*((asked, spent) for asked, _, spent, _ in past), (question, cost)]
-                    found = exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
-                    self._looks[analyst, column] = {entry for _, entry, _, _ in past}, found
-                    if found > budget:
-                        return True
+                pooled = [each for each in recent if column in each.shares]
+                own = [each for each in pooled if each.analyst == analyst]
+                scopes = [(analyst, own, budget), (None, pooled, _POOLED * budget)]
+                for whose, past, most in scopes[: 1 + (len(pooled) > len(own))]:
+                    seen, found = self._looks.get((whose, column), (set(), 0.0))
+                    # Computing exposure reads the whole table, so it waits until the budget could be full.
+                    since = sum(each.spent * each.shares[column] for each in past if each.key not in seen)
+                    if past and found + cost * share + since > most:
+                        studies = [(each.asked, each.spent) for each in past]
+                        found = exposed(column, [*studies, (question, cost)])
+                        self._looks[whose, column] = {each.key for each in past}, found
+                        # A study that adds nothing is not held for others', or they could stop its analyst.
+                        if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):
+                            return True
         return False
 
 

@@ -10,6 +10,9 @@ The first regression asks only who can move each sum at all. That misleads where
 takes each as an unknown of its own, with its sign. A third leaves out the values that next to nobody has, as
 in `cost > 1e6`, since those hide nobody. The largest exposure counts.
 
+Nor is anybody hidden by a kind of patient that never has the value, as men in `pregnant`. So where a
+study's test of another column picks out such a kind, the first is repeated without them.
+
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
@@ -24,9 +27,10 @@ from numpy.typing import NDArray
 from fedeffect.estimation.site.cohort.selection import first_rows
 from fedeffect.site.access.groups import Asked, Group, groups
 from fedeffect.site.access.influence import Influence, trial_tables
-from fedeffect.study.conditions import Mask
-from fedeffect.study.formulas import Formula
-from fedeffect.study.table import Table, spans
+from fedeffect.study.conditions import Mask, Test
+from fedeffect.study.derived import sources
+from fedeffect.study.formulas import Formula, names, nodes
+from fedeffect.study.table import Labels, Table, spans
 
 _OTHERS_VARIANCE = 0.16
 """The variance assumed for another patient's unknown value: that of an outcome which one patient in five has.
@@ -34,6 +38,7 @@ It and the sizes below are judgements."""
 _BLOCK_ROWS = 16_384
 _BLOCKS_KEPT = 4  # from one pass to the next; a larger table's answers are mostly too cheap to be entered
 _SLICE_PATIENTS = 2048  # with every tried value, about as much memory as a block with one
+_UNLIKE_CHANCE = 3  # times the smallest cell: the patients with another value whom chance would have given
 _SLIGHT = 0.05
 """A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
 
@@ -55,7 +60,7 @@ def exposure(
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
     """
-    block = lru_cache(_BLOCKS_KEPT)(partial(_Block, table, column))
+    block = lru_cache(_BLOCKS_KEPT)(partial(_Block, table, column, min_cell))
 
     def blocks() -> Iterator[_Block]:
         for span in spans(table, _BLOCK_ROWS):
@@ -72,10 +77,13 @@ def exposure(
     key = frozenset(spent.items()), any(group.reader for group in spent) and column
     if key not in known:
         known[key] = look(spent, _Block.by_any_change)
+    found = known[key]
+    if any(each.foregone(tuple(spent)).any() for each in blocks()):
+        found = max(found, look(spent, partial(_Block.by_any_change, without=tuple(spent))))
     if not any(group.is_uneven(column) for group in spent):
-        return known[key]
+        return found
     spent = _spent(column, studies, by_value=True)
-    return max(known[key], *(look(spent, partial(_Block.by_value, least=each)) for each in (0, min_cell)))
+    return max(found, *(look(spent, partial(_Block.by_value, least=each)) for each in (0, min_cell)))
 
 
 def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
@@ -120,11 +128,12 @@ def _largest(precisions: list[float], movements: Callable[[], _Movements]) -> fl
 class _Block:
     """How far the patients in a range of rows move each group's sum, where a usual patient moves it by 1."""
 
-    def __init__(self, table: Table, column: str, start: int, stop: int) -> None:
+    def __init__(self, table: Table, column: str, min_cell: int, start: int, stop: int) -> None:
         self._table, self._column, self._span = table, column, (start, stop)
         self._firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
         self._influence = cache(lambda derived: Influence(table, dict(derived), column, start, stop))
-        self._trials = cache(self._try_values)
+        self._trials, self.foregone = cache(self._try_values), cache(self._find_foregone)
+        self._min_cell = min_cell
 
     def patients(self, group: Group) -> int:
         rows = self._rows(group)
@@ -132,13 +141,15 @@ class _Block:
             rows = rows & self._influence(group.derived).holds(group.subgroup)
         return int(np.count_nonzero(_by_patient(rows, self._firsts)))
 
-    def by_any_change(self, released: list[Group]) -> _Movements:
+    def by_any_change(self, released: list[Group], without: tuple[Group, ...] = ()) -> _Movements:
         layers = 2 if any(group.reader for group in released) else 1
         moved = np.empty((layers, len(released), self._span[1] - self._span[0]), np.float32)
         for at, group in enumerate(released):
             rows, influence = self._rows(group), self._influence(group.derived)
             found = influence.over(group.reader, rows) if group.reader else rows
             moved[:, at] = found * _sides(influence.holds(group.subgroup)) if group.subgroup else found
+        if without:
+            moved[..., self.foregone(without)] = 0
         moved = _by_patient(moved, self._firsts)
         yield moved[:1], moved[1] if layers > 1 else None
 
@@ -160,6 +171,30 @@ class _Block:
                 if group.subgroup:
                     added[:, place] *= _sides(values(group.subgroup)[:, rows])
             yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
+
+    def _find_foregone(self, read: tuple[Group, ...]) -> Mask:
+        """The rows on a side of some test where nearly all have one value, as chance would not give."""
+        found = np.zeros(self._span[1] - self._span[0], bool)
+        if self._table.kinds.get(self._column, "blank") == "blank":
+            return found
+        values = self._table.read(self._column, *self._span)
+        keys = values.codes if isinstance(values, Labels) else np.asarray(values)
+        _, codes, counts = np.unique(keys, return_inverse=True, return_counts=True)
+        tests = {
+            (node, group.derived)
+            for group in read
+            for part in filter(None, (*group.within, group.subgroup, group.reader))
+            for node in nodes(part)
+            if isinstance(node, Test) and self._column not in sources(names(node), dict(group.derived))
+        }
+        for test, derived in tests:
+            holds = self._influence(derived).holds(test)
+            for side in filter(np.any, (holds, ~holds)):
+                usual = (among := np.bincount(codes[side])).argmax()
+                expected = among.sum() * (1 - counts[usual] / len(codes))
+                if among.sum() - among[usual] < self._min_cell <= expected / _UNLIKE_CHANCE:
+                    found |= side & (codes == usual)
+        return found
 
     def _try_values(
         self, released: tuple[Group, ...], least: int

@@ -139,7 +139,7 @@ def _closed_levels(counts: Counts, shares: Floats, judge: Judge) -> Mask:
 def closed_ends(
     counts: Counts, least: Floats, judge: Judge, unclipped: Floats | None = None, wide: float = np.inf
 ) -> Mask:
-    """The longest stretch at either end in which an arm is rarer than `least`, so no weight makes up for it.
+    """The stretch at either end in which an arm is rarer than `least`, so that no weight makes up for it.
 
     Any smooth propensity leaves a short such stretch. So it counts only if the arm is common just past it,
     if `wide` rows of it have nobody at all, or, along the propensity, if the arm's weights are clipped by
@@ -152,9 +152,10 @@ def closed_ends(
             needless = judge.lacking(rows, wide) + inside  # for a cliff to be needless
             if unclipped is not None and step == 2 * arm - 1:
                 needless = np.minimum(needless, unclipped[arm])
-            without_cliff = np.maximum(needless.min(), inside - least[arm] / 2 * rows)
-            with_cliff = inside - np.minimum(_exceptions(rows, inside, judge), least[arm] * rows)
-            gaps[arm, end] = np.where(rows < rows[-1], np.minimum(with_cliff, without_cliff), np.inf)
+            excess = inside - least[arm] * rows
+            since_rarest = excess - np.minimum.accumulate(np.minimum(excess, 0))
+            unsure = np.minimum(inside - _exceptions(rows, inside, judge), needless.min())
+            gaps[arm, end] = np.where(rows < rows[-1], np.maximum(since_rarest, unsure), np.inf)
     ends = np.logical_or.accumulate(judge.on("ends").spans(gaps)[..., ::-1], axis=-1)
     closed: Mask = ends[:, 0, ::-1] | ends[:, 1]
     return closed
