@@ -6,6 +6,7 @@ stays in the estimate, and the interval allows for any outcome in the stretch th
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,10 +45,13 @@ class Unobserved:
         for arms, patients in (([0], ~sample.treated), ([1], sample.treated), ([0, 1], True)):
             suspects: Iterable[int] = range(len(encoding.columns))
             theirs = kinds.Judges(*(judge.on("seen", arms) for judge in judges))
-            for stretch, seen, lost in _stages(sample, survival="censored" in means):
+            for stretch, seen, lost, ended in _stages(sample, survival="censored" in means):
                 if np.count_nonzero(lost & counted & patients) < kinds.LEAST_CLIFF:
                     break
                 rows = (seen | lost) & counted & patients
+                if _is_all_unseen(seen[rows], ended[counted & patients], theirs.covariates):
+                    found.by_arm[arms] = np.maximum(found.by_arm[arms], stretch)
+                    continue
                 codes = sample.codes[:, rows]
                 suspects = found._mark(arms, stretch, codes, own[rows], seen[rows], suspects, theirs)
         return found
@@ -67,12 +71,9 @@ class Unobserved:
         def extend(table: Stretches, closed: Mask) -> None:
             table[arms] = np.maximum(table[arms], np.uint8(stretch) * closed)
 
-        sides = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)])
-        whole = judges.covariates.spans(sides[1:] + judges.covariates.lacking(sides[:1], kinds.CLIFF))
-        extend(self.by_arm, whole)
-        if whole.any() or not seen.any():
+        if not seen.any():
             return list(suspects)
-        shares = sides / len(seen)
+        shares = np.array([np.count_nonzero(~seen), np.count_nonzero(seen)]) / len(seen)
         least = least_chance(len(seen)) * 2 * shares
         wide = max(_WIDE_SHARE * len(seen), 3 * kinds.CLIFF / shares[1])
         counts = kinds.by_group(bins, kinds.BINS, seen)
@@ -104,15 +105,25 @@ class Unobserved:
         return kinds.most_apart(self.encoding, sample.codes, self.among(sample, means).max(0) > 0, judge)
 
 
-def _stages(sample: Block, *, survival: bool) -> list[tuple[int, Mask, Mask]]:
-    """From the horizon back: a stretch, those followed through its first interval, and those lost."""
+def _stages(sample: Block, *, survival: bool) -> list[tuple[int, Mask, Mask, NDArray[np.int8]]]:
+    """From the horizon back: a stretch, those followed through its first interval, and those lost by then.
+
+    The last is 1 for an event within that interval, and -1 for a loss within it.
+    """
     if not survival:
-        return [(CURVE_POINTS, sample.known, ~sample.known)]
+        return [(CURVE_POINTS, sample.known, ~sample.known, np.zeros(len(sample.known), np.int8))]
     cells, censored = hazards.cells_of(sample.outcome, sample.known), sample.ending == Ending.CENSORED
+    signs = 1 - 2 * censored.view(np.int8)
     return [
-        (stretch, cells >= edge, censored & (cells < edge))
-        for stretch, edge in enumerate(hazards.EDGES[:0:-1].tolist(), 1)
+        (stretch, cells >= edge, censored & (cells < edge), signs * ((start <= cells) & (cells < edge)))
+        for stretch, (edge, start) in enumerate(pairwise(hazards.EDGES[::-1].tolist()), 1)
     ]
+
+
+def _is_all_unseen(seen: Mask, ended: NDArray[np.int8], judge: kinds.Judge) -> bool:
+    """Whether next to nobody got through an interval, and not because most had their event in it."""
+    found, explained = np.count_nonzero(seen), max(int(ended.sum()), 0) / 2
+    return bool(judge.spans(found + explained + judge.lacking([len(seen) - found], kinds.CLIFF))[0])
 
 
 def _chance_bins(means: Means, rows: int) -> Codes:
