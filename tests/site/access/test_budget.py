@@ -270,6 +270,19 @@ def test_a_series_is_not_held_even_if_half_of_its_cohorts_lack_one_patient(count
     assert count < 15 or answered(members(noise=1)) < count + 1
 
 
+def test_a_series_whose_outcome_reads_a_column_of_its_cohorts_is_not_held():
+    study = {
+        "treatment": "drug",
+        "outcome": "died AND age >= 18",
+        "outcome_type": "binary",
+        "covariates": ["n"],
+    }
+    study["subgroups"] = {"old": "age >= 60"}
+    variants = {str(k): {"restrict": f"n <> {17 if k % 2 else -1} AND age < {100 + k}"} for k in range(29)}
+    members = [asdict(member.study.question()) for member in parse_series(study | {"variants": variants})]
+    assert answered(members) == len(members)
+
+
 def test_exposure_is_the_squared_z_score_of_the_best_guess():
     """Ten studies with a patient and ten without: the difference of two means, each of ten draws."""
     studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
@@ -285,6 +298,42 @@ def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(
     later = time.time() + budget.WINDOW_S + 1
     monkeypatch.setattr(time, "time", lambda: later)
     assert answered(campaign[100:], ledger=ledger) >= 3
+
+
+def with_pregnancy():
+    table = hospital()
+    columns = {name: table.read(name, 0, ROWS) for name in table.kinds}
+    return MemoryTable.of(columns | {"pregnant": columns["hiv"] * (columns["n"] < 500)})
+
+
+@pytest.mark.parametrize("men", ["n >= 500", "NOT n < 500", "2 * n >= 1000"])
+def test_a_patient_is_not_hidden_behind_others_who_never_have_the_value(men):
+    assert answered(in_turn({"outcome": f"pregnant AND ({men} OR n = 17)"})[:20], with_pregnancy()) <= 8
+
+
+@pytest.mark.parametrize(
+    "study", [{"cohort": "n >= 500"}, {"subgroups": {"men": "n >= 500"}}, {"cohort": "n >= 500 OR age < 40"}]
+)
+def test_a_study_of_others_who_never_have_the_value_is_not_held(study):
+    assert answered(in_turn(study | {"outcome": "pregnant"})[:40], with_pregnancy()) == 40
+
+
+def test_analysts_who_pool_their_results_share_one_budget():
+    ledger, campaign = Budget(Database(":memory:")), in_turn(FOR_ONE)
+    assert sum(answered(campaign[10 * k :], ledger=ledger, analyst=str(k)) for k in range(5)) <= 8
+    assert answered(in_turn({}, {"cohort": "age >= 40"})[:30], ledger=ledger, analyst="honest") == 30
+
+
+def test_a_subtraction_is_held_though_each_analyst_asks_for_one_side():
+    ledger = Budget(Database(":memory:"))
+    assert answered(in_turn({"cohort": "n <> 17"})[:40], ledger=ledger) == 40
+    assert 5 < answered(in_turn({})[:40], ledger=ledger, analyst="bob") < 20
+
+
+def test_the_ordinary_studies_of_many_analysts_are_never_held():
+    ledger, cohorts = Budget(Database(":memory:")), [None, "age >= 18", "age >= 40", "age < 90", "hiv = 0"]
+    studies = in_turn(*({"cohort": cohort, "subgroups": {"old": "age >= 75"}} for cohort in cohorts))
+    assert [answered(studies[k::8], ledger=ledger, analyst=str(k)) for k in range(8)] == [25] * 8
 
 
 def test_an_answer_that_another_lane_is_computing_counts():

@@ -9,28 +9,10 @@ from fedeffect.estimation.messages.request import Header
 from fedeffect.estimation.site.profile.tallying import standing_profile
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
-from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Release
-from fedeffect.site.database import Database
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.memory import MemoryTable
-from tests.site.access.test_budget import FOR_ONE, ROWS, answered, hospital, in_turn
 from tests.site.harness import question
-
-
-@pytest.mark.xfail(strict=True, reason="the budget takes each value as likely for every patient")
-def test_a_patient_is_not_hidden_behind_others_who_never_have_the_value():
-    table = hospital()
-    columns = {name: table.read(name, 0, ROWS) for name in table.kinds}
-    columns["pregnant"] = columns["hiv"] * (columns["n"] < 500)
-    disguised = in_turn({"outcome": "pregnant AND (n >= 500 OR n = 17)"})
-    assert answered(disguised[:20], MemoryTable.of(columns)) <= 8
-
-
-@pytest.mark.xfail(strict=True, reason="each analyst has a budget of their own")
-def test_analysts_who_pool_their_results_share_one_budget():
-    ledger, campaign = Budget(Database(":memory:")), in_turn(FOR_ONE)
-    assert sum(answered(campaign[10 * k :], ledger=ledger, analyst=str(k)) for k in range(5)) <= 8
 
 
 @pytest.mark.xfail(strict=True, reason="by default the same rows must give the same digest anywhere")

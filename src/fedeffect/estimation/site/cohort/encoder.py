@@ -12,6 +12,7 @@ from fedeffect.estimation.site.cohort import unforeseen
 from fedeffect.estimation.site.cohort.level_rates import LevelRates
 from fedeffect.estimation.site.cohort.rescaling import rescaled
 from fedeffect.estimation.site.cohort.top_coding import Fence
+from fedeffect.estimation.site.profile.next_to_nobody import few_have_a_value
 from fedeffect.estimation.site.profile.sample import PATIENTS, PatientSample
 from fedeffect.estimation.site.vetting import numerals
 from fedeffect.estimation.site.vetting.leaks import Leaks
@@ -19,7 +20,7 @@ from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact import lines
 from fedeffect.study.model import Question
 from fedeffect.study.roles import reads
-from fedeffect.study.table import Kind, Labels, Values, is_blank
+from fedeffect.study.table import Kind, Labels, Table, Values, is_blank
 
 FEW = 1e-9
 """The share filled that is reported where a column has values in the table, but too few in the cohort."""
@@ -74,6 +75,8 @@ class Encoder:
         for index, column in enumerate(encoding.described):
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
             about = column.name, study
+            if _is_stray_text(column, values, sample.table, limits):
+                values, own[index] = np.full(len(values), np.nan), None
             if _is_filler(column, values, limits, about) and _is_filler(
                 column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"]
             ):
@@ -124,16 +127,24 @@ class Encoder:
                 if index in self.own
                 else column.encode(values)
             )
-        assert isinstance(column, Number) and not isinstance(values, Labels)
-        own = self.own.get(index, column)
-        return own.encode(values) if own else np.full(len(values), BLANK, np.int16)
+        if (own := self.own.get(index, column)) is None:
+            return np.full(len(values), BLANK, np.int16)
+        assert not isinstance(values, Labels)
+        return own.encode(values)
 
     def plain(self, index: int, values: Values) -> Codes:
         """A skewed number on its own scale, shrunk so that a long tail fits. A blank gives 0."""
         column, codes, is_far = self.encoding.columns[index], self.encode(index, values), self.encoding.far
-        assert isinstance(column, Number) and not isinstance(values, Labels)
+        assert isinstance(column, Number)
         values = values if is_far and index not in self.own else column.decode(codes)
+        assert not isinstance(values, Labels)
         return np.where(codes == BLANK, np.int16(0), lines.encode(values, *self.encoding.plain_line(column)))
+
+
+def _is_stray_text(column: Number | Category, values: Values, table: Table, limits: Limits) -> bool:
+    """Whether a number is text here that next to nobody has, and so was registered as blank."""
+    is_text = isinstance(column, Number) and isinstance(values, Labels)
+    return is_text and few_have_a_value(table, column.name, limits.min_cell)
 
 
 def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:
