@@ -184,7 +184,7 @@ async def test_a_log_that_has_lost_its_end_says_so(site):
         operator.release_log(site.home.path)
     site.start()
     await site.script.ask("t", PROFILE)
-    assert [entry.kind for entry in operator.release_log(site.home.path)][:2] == ["registration", "gap"]
+    assert [entry.kind for entry in operator.release_log(site.home.path)][:2] == ["poll", "gap"]
 
 
 async def test_an_approval_does_not_cover_a_question_that_came_after_the_one_shown(site):

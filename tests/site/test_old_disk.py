@@ -114,7 +114,6 @@ def test_a_running_site_that_is_removed_stays_out_until_it_is_restarted(network,
     eventually(lambda: set(states().values()) == {"online"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the network does not know a site's policy")
 def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network, tmp_path):
     def status(seed):
         study = write_study(tmp_path / "s.toml", seed=seed, coverage={"min_patient_share": 0.5})
@@ -125,4 +124,12 @@ def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network,
     (network.home_of("county") / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
     denied = status(1)
     go_back_to(network, image)
+    home, logged = network.home_of("county"), len(operator.release_log(image))
     assert (denied, status(2)) == ("declined", "declined")
+    later = [each for each in operator.release_log(home)[logged:] if each.kind == "registration"]
+    assert not any(b'"early"' in operator.released_bytes(home, each.sha256) for each in later)
+
+    (home / "policy.toml").write_bytes((home / "policy.old.toml").read_bytes())
+    network.kill("county")
+    network.restart("county")
+    assert status(3) == "included"

@@ -10,7 +10,7 @@ from fedeffect.identity.addresses import HomeError
 from fedeffect.sources.source import TableError
 
 _log = logging.getLogger(__name__)
-_WARNINGS = ("trouble", "retrying", "fault", "damaged", "record_lost")
+_WARNINGS = ("trouble", "retrying", "fault", "damaged", "record_lost", "policy_restored")
 
 
 class Events:

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from fedeffect.checked import Damaged
 from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.logs import log_as_json
+from fedeffect.site.access.last_word import LastWord
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -98,7 +99,7 @@ class SiteNode:
         self._home, self._gate, self._events = home, gate, events
         self._responder, self._scheduler = Responder(home, site, database, events, policy), Scheduler()
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
-        self._link = Link(home, gate, self._dialler, events)
+        self._link, self._last_word = Link(home, gate, self._dialler, events), LastWord(home)
         self._worker = Worker(
             home,
             gate,
@@ -202,9 +203,12 @@ class SiteNode:
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
             return
         try:
+            if not isinstance(self._told, tuple):  # this disk may be an old one
+                await self._enquire(api.Enquiry(policy_only=True))
             if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
                 return
-            registered: api.Registered = await self._tell(offer[0])
+            sealed = await asyncio.to_thread(self._last_word.sealed, offer[1])
+            registered: api.Registered = await self._tell(replace(offer[0], policy=sealed))
         except (PolicyError, Recalled):
             return
         if registered.withdrawn:
@@ -220,8 +224,8 @@ class SiteNode:
         )
 
     async def _declare(self) -> None:
-        """Registers a table that has changed, since a study is planned from the standing profiles."""
-        if self._responder.table_is_new:
+        """Registers a table or a policy that has changed, before the first answer that rests on it."""
+        if self._responder.table_is_new or self._home.policy() != self._policy:
             await self._worker.call(self._make_offer)
         await self._register()
 
@@ -244,9 +248,16 @@ class SiteNode:
         if self._home.withdrawn_file.exists():
             self._is_behind.clear()
             return
-        if missing := await self._catch_up.run(self._tell, self._policy):
+        if missing := await self._catch_up.run(self._enquire, self._policy):
             self._events.log("record_lost", recovered=missing)
         self._is_behind.clear()
+
+    async def _enquire(self, enquiry: api.Enquiry) -> api.Received:
+        received: api.Received = await self._tell(enquiry)
+        if await asyncio.to_thread(self._last_word.catch_up, received.policy):
+            self._events.log("policy_restored", file=str(self._home.policy_file))
+            self._must_tidy.set()
+        return received
 
     def _take(self, work: api.Work, asked_at: float) -> None:
         self._cursor = work.cursor

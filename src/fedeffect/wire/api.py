@@ -79,7 +79,8 @@ class Problem(Wire, frozen=True):
 class Column(Wire, frozen=True):
     """A column that a site offers. `roles` are the uses that its policy allows; null allows all.
 
-    `levels` are the text values that enough patients share to be named; `complete` says that is all.
+    `levels` are the text values that enough patients share to be named; `complete` says that next to
+    nobody has another.
     """
 
     name: Name
@@ -87,6 +88,13 @@ class Column(Wire, frozen=True):
     levels: tuple[str, ...] = ()
     complete: bool = False
     roles: tuple[Name, ...] | None = None
+
+
+class SealedPolicy(Wire, frozen=True):
+    """A site's policy, which only that site can read. The one with the highest `number` is kept for it."""
+
+    number: Count
+    content: bytes
 
 
 class Registration(Wire, frozen=True):
@@ -106,6 +114,7 @@ class Registration(Wire, frozen=True):
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
+    policy: SealedPolicy | None = None
 
 
 class Entry(Wire, frozen=True):
@@ -204,9 +213,13 @@ class Work(Wire, frozen=True):
 
 
 class Enquiry(Wire, frozen=True):
-    """Asks for the site's own answers to the study `since` and all later ones; without it, to every study."""
+    """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
+
+    With `policy_only`, it asks for none.
+    """
 
     since: Name | None = None
+    policy_only: bool = False
 
 
 class ReceivedAnswer(Wire, frozen=True):
@@ -235,6 +248,7 @@ class Received(Wire, frozen=True):
     answers: tuple[ReceivedAnswer, ...] = ()
     studies: tuple[AnsweredStudy, ...] = ()
     next: str | None = None
+    policy: SealedPolicy | None = None
 
 
 class Extract(Wire, frozen=True):

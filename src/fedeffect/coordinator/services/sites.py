@@ -65,6 +65,7 @@ class SiteService:
             rejoin=registration.rejoin,
             most_rows=registration.most_rows,
             table=registration.table,
+            policy=registration.policy,
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
@@ -72,9 +73,14 @@ class SiteService:
         roster = self._ledger_cache.roster
         if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
-        await self._record(
-            site, lambda: roster.sites[site] if roster.keeps_out(site, member.rejoin) else member
-        )
+
+        def registered() -> SiteMembership:
+            if roster.keeps_out(site, member.rejoin):
+                return roster.sites[site]
+            policies = filter(None, (member.policy, self._sealed_policy(site)))
+            return replace(member, policy=max(policies, key=lambda each: each.number, default=None))
+
+        await self._record(site, registered)
         return api.Registered(withdrawn=site in roster.withdrawn, entry=roster.entry(site))
 
     async def withdraw(self, site: str, rejoin: str | None = None, *, by_operator: bool = False) -> None:
@@ -158,7 +164,15 @@ class SiteService:
 
     async def received(self, site: str, enquiry: api.Enquiry) -> api.Received:
         with self._components.presence.attending(site, now()):
-            return await receipts.received_from(self._ledger_cache, site, enquiry.since)
+            if enquiry.policy_only:
+                await self._ledger_cache.sync()
+                return api.Received(policy=self._sealed_policy(site))
+            received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
+            return replace(received, policy=self._sealed_policy(site))
+
+    def _sealed_policy(self, site: str) -> api.SealedPolicy | None:
+        member = self._ledger_cache.roster.sites.get(site)
+        return member.policy if member else None
 
     async def request(self, site: str, round: RoundKey) -> str:
         """The file that holds an open round's request."""

@@ -20,7 +20,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.wire.api import PROTOCOL, Extract, Refusal, SiteCount, State
+from fedeffect.wire.api import PROTOCOL, Extract, Refusal, SealedPolicy, SiteCount, State
 
 if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
     from fedeffect.ledger import View
@@ -63,6 +63,7 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     rejoin: str | None = None
     most_rows: int | None = None
     table: str | None = None
+    policy: SealedPolicy | None = None
 
 
 class Submitted(StoredRecord, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from typing import Annotated, get_args
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedeffect.estimation.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.identity.home import write_toml
@@ -49,6 +50,15 @@ class Release(_Section, frozen=True):
         secret = secret_key(version, site_secret) if self.site_secret else version
         return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
 
+    def within(self, other: "Release") -> "Release":
+        return replace(
+            self,
+            min_cell=max(self.min_cell, other.min_cell),
+            rows_per_entry=max(self.rows_per_entry, other.rows_per_entry),
+            mu=min(self.mu, other.mu),
+            site_secret=self.site_secret or other.site_secret,
+        )
+
 
 class ColumnRules(_Section, frozen=True):
     any: tuple[str, ...] = ()
@@ -81,6 +91,15 @@ class ColumnRules(_Section, frozen=True):
         """Every column that the policy mentions by name."""
         return {name for names in msgspec.structs.astuple(self) for name in names} - {EVERY_COLUMN}
 
+    def within(self, other: "ColumnRules") -> "ColumnRules":
+        names = sorted({EVERY_COLUMN, *self.named(), *other.named()})  # the first stands for all the rest
+        both = {name: {*self.roles(name)} & {*other.roles(name)} for name in names}
+        for rules in (self, other):
+            if all(both[name] == {*rules.roles(name)} for name in names):
+                return rules
+        listed = {role: tuple(name for name in names if role in both[name]) for role in ROLES}
+        return ColumnRules(never=tuple(sorted({*self.never, *other.never})), **listed)
+
 
 class Approval(_Section, frozen=True):
     hold: bool = False
@@ -90,6 +109,10 @@ class Approval(_Section, frozen=True):
 
     def holds(self, analyst: str) -> bool:
         return self.hold and analyst not in self.trusted
+
+    def within(self, other: "Approval") -> "Approval":
+        trusted = tuple(analyst for analyst in self.trusted if analyst in other.trusted)
+        return Approval(self.hold or other.hold, trusted, min(self.budget, other.budget))
 
 
 class Resources(_Section, frozen=True):
@@ -105,6 +128,15 @@ class Policy(_Section, frozen=True):
     columns: ColumnRules = ColumnRules()
     approval: Approval = Approval()
     resources: Resources = Resources()
+
+    def within(self, other: "Policy") -> "Policy":
+        """This policy, less all that the other does not allow."""
+        return Policy(
+            self.release.within(other.release),
+            self.columns.within(other.columns),
+            self.approval.within(other.approval),
+            self.resources,
+        )
 
 
 POLICY_TEMPLATE = """\

@@ -132,7 +132,7 @@ def _closed_levels(counts: Counts, shares: Floats, judge: Judge) -> Mask:
     rows = counts.sum(0)
     expected = shares[:, None] * rows
     as_common = np.maximum(judge.lacking(expected, CLIFF), judge.lacking(rows, _COMMON_LEVEL * rows.sum()))
-    gaps = counts + np.minimum(as_common, judge.lacking(expected, _SURELY_CLOSED))
+    gaps = floats(counts) + np.minimum(as_common, judge.lacking(expected, _SURELY_CLOSED))
     return judge.spans(gaps[..., None])[..., 0]
 
 

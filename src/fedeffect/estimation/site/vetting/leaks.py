@@ -110,9 +110,8 @@ class Leaks:
         for sign in (1, -1) if fewest <= len(members) else ():
             cuts = sign * members[::sign]
             if np.count_nonzero(sign * few <= cuts[fewest - 1]) <= most:
-                marked = cuts.searchsorted(cuts, "right")
                 others = np.sort(sign * values[~self._marked]).searchsorted(cuts, "right")
-                gaps.append(self._gap(marked, others, _LEAST_PAST_A_CUT))
+                gaps.append(self._gap(cuts.searchsorted(cuts, "right"), others, _LEAST_PAST_A_CUT))
         return min(gaps)
 
     def _fewest(self, least_share: float) -> int:
