@@ -4,14 +4,19 @@ import numpy as np
 import pytest
 
 from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.cohort.conventions import Codes
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import Header
+from fedeffect.estimation.site.profile.sample import PatientSample
 from fedeffect.estimation.site.profile.tallying import standing_profile
+from fedeffect.estimation.site.vetting import units_and_codes
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.site.access.policy import Release
-from fedeffect.site.tasks.stopwatch import coarse_s
+from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.test_close_calls import refuses
+from tests.site.access.test_budget import answered, in_turn, with_pregnancy
 from tests.site.harness import question
 
 
@@ -44,7 +49,27 @@ def test_the_sums_for_fitting_have_noise():
     assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
 
 
-@pytest.mark.xfail(strict=True, reason="they are only rounded, so each step has an exact edge")
-def test_the_seconds_that_a_site_reports_have_noise():
-    below, above = ({coarse_s(seconds) for _ in range(50)} for seconds in (0.999_999, 1.000_001))
-    assert below & above
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="she is taken for one of their kind")
+def test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her():
+    assert answered(in_turn({"outcome": "pregnant AND n >= 499"})[:20], with_pregnancy()) <= 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study may name only a registered value")
+def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
+    def chance(patients):
+        table = MemoryTable.of({"ward": ["icu"] * patients + ["north", "south"] * 100})
+        return np.mean(["icu" in offer(table, "ward", Limits(secret=str(n))).levels for n in range(60)])
+
+    assert chance(11) - chance(10) < 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole column's exact counts decide it")
+def test_one_patient_does_not_decide_whether_a_site_has_other_codes():
+    codes = Codes("ward", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
+
+    def chance(patients):
+        table = MemoryTable.of({"ward": ["icu"] * patients + ["north"] * 200 + ["east"] * 100})
+        asked = question(cohort="ward = 'icu'"), [codes], PatientSample.of_table(table)
+        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
+
+    assert chance(0) - chance(1) < 0.3

@@ -31,6 +31,18 @@ def test_seconds_are_rounded_down_in_steps_that_grow(seconds, told):
     assert coarse_s(seconds) == coarse_s(told) == told
 
 
+@pytest.mark.parametrize("edge", [1, 8])
+def test_the_seconds_that_a_site_reports_have_noise(edge):
+    def told(seconds):
+        scheduler = Scheduler()
+        scheduler.update([api.Task(study="s", round=0, step="profile", request="s", owner="ann")], 0)
+        scheduler.take(0).stopwatch.counted_s = seconds
+        return scheduler.activity(0)[0].computed_s
+
+    below, above = ({told(edge + off) for _ in range(60)} for off in (-1e-6, 1e-6))
+    assert below == above
+
+
 def test_a_task_that_hangs_for_a_day_changes_its_heartbeat_seldom():
     assert len({coarse_s(second) for second in range(86_400)}) < 120
 
@@ -48,11 +60,13 @@ def test_only_a_computing_task_has_seconds_and_each_try_starts_afresh():
     scheduler = Scheduler()
     scheduler.update([api.Task(study=s, round=0, step="profile", request=s, owner="ann") for s in "ab"], 0)
     job = scheduler.take(50)
+    job.stopwatch.noise = 0
     assert [each.computed_s for each in scheduler.activity(50.6)] == [0.5, 0]
     job.stopwatch.tick(50.6, counts=True)
     scheduler.put_back(job, "queued", 50.6)
     assert [each.computed_s for each in scheduler.activity(51)] == [0, 0]
     assert scheduler.take(60) is job
+    job.stopwatch.noise = 0
     assert [each.computed_s for each in scheduler.activity(60.3)] == [0.25, 0]
 
 

@@ -22,7 +22,7 @@ from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal, NamedTuple
 
-from fedeffect.site.tasks.stopwatch import Stopwatch, coarse_s
+from fedeffect.site.tasks.stopwatch import Stopwatch
 from fedeffect.wire.api import Activity, Task, Trouble
 
 TASK_THREADS = 2
@@ -249,7 +249,7 @@ class Scheduler:
                 study=job.task.study,
                 round=job.task.round,
                 state="stuck" if job.trouble else "queued" if job.paused or job.fetching else job.state,
-                computed_s=coarse_s(job.stopwatch.seconds(now)) if job.is_computing else 0.0,
+                computed_s=job.stopwatch.told_s(now) if job.is_computing else 0.0,
             )
             for job in self.jobs.values()
             if job.state != "answered"

@@ -169,7 +169,7 @@ class Worker:
         if latest != policy or (isinstance(answer, ProposedRefusal) and self.home.policy_is_fresh()):
             raise Abandoned
         if isinstance(answer, ProposedSummary):
-            answer = dataclasses.replace(answer, computed_s=job.stopwatch.seconds(time.monotonic()))
+            answer = dataclasses.replace(answer, computed_s=job.stopwatch.told_s(time.monotonic()))
         return self.gate.release(answer, latest)
 
     def _respond(
