@@ -68,6 +68,8 @@ def test_no_old_disk_ends_a_withdrawal_even_one_that_had_rejoined(network, tmp_p
         go_back_to(network, image)
         eventually((home / "withdrawn").exists)
         assert state() == "withdrawn"
+        sent = operator.release_log(home)[len(operator.release_log(image)) :]
+        assert "registration" not in {entry.kind for entry in sent}
         operator.rejoin(home)
         eventually(lambda: state() == "online")
 

@@ -203,8 +203,13 @@ class SiteNode:
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
             return
         try:
-            if not isinstance(self._told, tuple):  # this disk may be an old one
-                await self._enquire(api.Enquiry(policy_only=True))
+            may_be_behind, enquiry = (
+                not isinstance(self._told, tuple),
+                api.Enquiry(policy_only=True, rejoin=rejoin),
+            )
+            if may_be_behind and (await self._enquire(enquiry)).withdrawn:
+                self._withdraw_again(rejoin)
+                return
             if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
                 return
             sealed = await asyncio.to_thread(self._last_word.sealed, offer[1])
@@ -212,8 +217,7 @@ class SiteNode:
         except (PolicyError, Recalled):
             return
         if registered.withdrawn:
-            if rejoin == self._home.last_rejoin():
-                self._home.withdraw()
+            self._withdraw_again(rejoin)
             return
         self._told, self._entry = offer, registered.entry
         self._events.log("registered")
@@ -222,6 +226,10 @@ class SiteNode:
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
+
+    def _withdraw_again(self, spent_rejoin: str | None) -> None:
+        if spent_rejoin == self._home.last_rejoin():
+            self._home.withdraw()
 
     async def _declare(self) -> None:
         """Registers a table or a policy that has changed, before the first answer that rests on it."""

@@ -215,11 +215,12 @@ class Work(Wire, frozen=True):
 class Enquiry(Wire, frozen=True):
     """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
 
-    With `policy_only`, it asks for none.
+    With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
     """
 
     since: Name | None = None
     policy_only: bool = False
+    rejoin: Annotated[str, Meta(max_length=64)] | None = None
 
 
 class ReceivedAnswer(Wire, frozen=True):
@@ -249,6 +250,7 @@ class Received(Wire, frozen=True):
     studies: tuple[AnsweredStudy, ...] = ()
     next: str | None = None
     policy: SealedPolicy | None = None
+    withdrawn: bool = False
 
 
 class Extract(Wire, frozen=True):

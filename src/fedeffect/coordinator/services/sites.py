@@ -166,7 +166,8 @@ class SiteService:
         with self._components.presence.attending(site, now()):
             if enquiry.policy_only:
                 await self._ledger_cache.sync()
-                return api.Received(policy=self._sealed_policy(site))
+                is_out = self._ledger_cache.roster.keeps_out(site, enquiry.rejoin)
+                return api.Received(policy=self._sealed_policy(site), withdrawn=is_out)
             received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
             return replace(received, policy=self._sealed_policy(site))
 

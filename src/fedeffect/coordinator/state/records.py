@@ -106,7 +106,7 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     table: str | None = None
     """Names the registration of the table that its pin stands for."""
     unfit: Refusal | None = None
-    """Why that table cannot contribute, if Profile found so. Score then asks the site nothing."""
+    """Why that table cannot contribute, if Profile or a second plan found so. Score does not ask it."""
     first_score: Answer | None = None
     """Its answer to the Score round after which the study was planned again."""
     first_rows: tuple[int, int] | None = None
