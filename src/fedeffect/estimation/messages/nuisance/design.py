@@ -46,6 +46,9 @@ class DesignHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     sizes: tuple[int, ...]
     schedule: TrainingSchedule | None = msgspec.field(default=None, name="course")
     law: FrequencyLaw | None = None
+    loose: int = 0  # how many of the packed terms, at their end, are not the map's
+    loose_below: int = 0
+    is_narrow: bool = False
 
     @classmethod
     def of(cls, request: Message) -> "DesignHeader":
@@ -63,7 +66,11 @@ class Design:
     the neural network, and `fourier` the Fourier features, in the few studies that have them.
 
     In a round of the pooled search, each row of `offers` has two places in `offerable`: a term, and the kept
-    term that it would replace or NO_RIVAL.
+    term that it would replace or NO_RIVAL. A search `is_narrow` if its sites are too small to allow for
+    every linear term, and so allow only for those on offer.
+
+    `loose` has the terms that the sites of under `loose_below` rows found together, but for which the pooled
+    fit cannot speak. Each of those sites takes them as `freed`, and fits them as freely as its rows allow.
     """
 
     task: Task
@@ -77,6 +84,10 @@ class Design:
     deep: Deep | None = None
     fourier: FourierFeatures | None = None
     offers: NDArray[np.int16] = field(default_factory=lambda: np.zeros((0, 2), np.int16))
+    loose: tuple[Term, ...] = ()
+    loose_below: int = 0
+    is_narrow: bool = False
+    freed: tuple[Term, ...] = field(default=(), kw_only=True)
     own: tuple[Term, ...] = field(default=(), kw_only=True)  # one site's further terms, which are never sent
     counts: tuple[Term, ...] = field(default=(), kw_only=True)  # likewise, its counts of rare flags
 
@@ -86,11 +97,12 @@ class Design:
         """The design in a request. It is cached, since several steps of a round need it."""
         header = DesignHeader.of(request)
         arrays = {name: request.arrays[f"nuisance.{name}"] for name in ("terms", "directions", "units")}
-        learned = unpack(arrays, DesignColumns(header.plan.problem.covariates))
+        terms = unpack(arrays, DesignColumns(header.plan.problem.covariates))
+        learned = len(terms) - header.loose
         return Design(
             header.task,
             header.plan,
-            learned,
+            terms[:learned],
             header.width,
             request.arrays["nuisance.worth"],
             request.arrays["nuisance.candidates"],
@@ -103,11 +115,14 @@ class Design:
             if header.law
             else None,
             request.arrays.get("nuisance.offers", np.zeros((0, 2), np.int16)),
+            tuple(terms[learned:]),
+            header.loose_below,
+            header.is_narrow,
         )
 
     def message(self) -> Message:
         arrays: dict[str, NDArray[Any]] = {"candidates": self.candidates, "worth": self.worth}
-        arrays |= pack(self.learned, self.columns)
+        arrays |= pack([*self.learned, *self.loose], self.columns)
         if len(self.offers):
             arrays["offers"] = self.offers
         if self.deep:
@@ -116,9 +131,9 @@ class Design:
             arrays |= {"waves.whole": self.fourier.whole, "waves.units": self.fourier.units}
         law = self.fourier.law if self.fourier else None
         sizes, schedule = tuple(map(len, self.pooled)), self.deep.schedule if self.deep else None
-        header = msgspec.to_builtins(
-            DesignHeader(self.task, self.plan, self.width, self.departures, self.reach, sizes, schedule, law)
-        )
+        common = self.task, self.plan, self.width, self.departures, self.reach
+        apart = len(self.loose), self.loose_below, self.is_narrow
+        header = msgspec.to_builtins(DesignHeader(*common, sizes, schedule, law, *apart))
         return Message({"nuisance": header}, {f"nuisance.{name}": array for name, array in arrays.items()})
 
     @property
@@ -142,7 +157,8 @@ class Design:
     def terms(self) -> list[Term]:
         heads = self.columns.terms if isinstance(self.columns, DeepColumns) else []
         shared = arrange(self.columns, self.ladders, heads + self.learned, min(self.plan.learned // 4, 96))
-        return [*shared, *self.own, *self.counts]
+        further = [term for term in self.freed if term not in shared]
+        return [*shared, *further, *self.own, *self.counts]
 
     @cached_property
     def prior(self) -> Prior:

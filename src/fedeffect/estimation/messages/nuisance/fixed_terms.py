@@ -28,8 +28,8 @@ from fedeffect.exact.maths import Floats
 
 _MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
 _AHEAD = 16  # learned terms that are placed before any interaction with the arm
-_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _COUNT, _GROUPS = range(
-    MAIN + 1, MAIN + 10
+_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _COUNT, _FREED, _GROUPS = range(
+    MAIN + 1, MAIN + 11
 )
 _SPREAD = {
     FREE: 3.0,
@@ -42,6 +42,7 @@ _SPREAD = {
     _ARM_LINEAR: 0.06,
     _ARM_OTHER: 0.02,
     _COUNT: 2.0,
+    _FREED: 1.5,
 }
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
@@ -129,6 +130,16 @@ def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats,
     numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
     spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
     variance[main], group[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE]))), MAIN
+    return Prior(group, variance)
+
+
+def with_freed(prior: Prior, columns: DesignColumns, terms: Sequence[Term], freed: Container[Term]) -> Prior:
+    """The prior, with a wide group for some of the terms, whatever the pooled fit made of them."""
+    variance, group = prior.variance.copy(), prior.group.copy()
+    for at, term in enumerate(terms):
+        if term in freed:
+            spread = _SPREAD[_FREED] * (1.0 if _group(columns, term) == _LINEAR else math.sqrt(_scale(term)))
+            variance[at], group[at] = spread * spread, _FREED
     return Prior(group, variance)
 
 

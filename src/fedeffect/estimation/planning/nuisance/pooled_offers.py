@@ -13,6 +13,7 @@ from itertools import chain, combinations, islice, zip_longest
 import numpy as np
 
 from fedeffect.caching import cached_property
+from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
 from fedeffect.estimation.messages.nuisance.terms import (
     MOST_ATOMS,
@@ -62,12 +63,38 @@ class Evidence:
         return 1 if dot(first, last) >= 0 else -1
 
 
+def screens(columns: DesignColumns) -> list[Term]:
+    """The main effects, and a curve in each number, lest cuts be taken for one."""
+    return [*linear_terms(columns), *((rung(column(index), 2),) for index in range(columns.numbers))]
+
+
 def first_offers(columns: DesignColumns) -> Iterator[Term]:
-    """The main effects; a curve in each number, lest cuts be taken for one; and cuts."""
-    numbers = [column(index) for index in range(columns.numbers)]
-    yield from ((columns.linear(index),) for index in range(columns.treatment))
-    yield from ((rung(number, 2),) for number in numbers)
-    yield from ((_step(number, cut),) for cut in _CUTS for number in numbers)
+    return chain(screens(columns), _cuts([column(index) for index in range(columns.numbers)]))
+
+
+def _cuts(numbers: Sequence[Source]) -> Iterator[Term]:
+    return ((_step(number, cut),) for cut in _CUTS for number in numbers)
+
+
+def _cuts_of_curves(evidence: Evidence, kept: Sequence[Term]) -> Iterator[Term]:
+    """A kept curve may stand for cuts in its number, for which the first round had no room."""
+    curved = [term[0].source for term in kept if term == (rung(term[0].source, 2),)]
+    return (term for term in _cuts(curved) if term not in evidence.z)
+
+
+def ends_of_curves(columns: DesignColumns, terms: Sequence[Term]) -> Iterator[Term]:
+    """A cut towards either end of each number in which the terms have a curve, and no cut that way.
+
+    Beside a curve, a cut stands for so few of a small site's patients that its sums are withheld. So a site
+    gets these to place on its own rows.
+    """
+    cuts = {(a.source, a.start > 0) for term in terms for a in term if len(term) == 1 and _is_step(a)}
+    for index in range(columns.numbers):
+        source = column(index)
+        shapes = (term for term in terms if subject(columns, term) == {index})
+        if any(term[0].source != source or not _is_step(term[0]) for term in shapes):
+            ends = (cut for cut in (-CODE_UNIT, CODE_UNIT) if (source, cut > 0) not in cuts)
+            yield from ((_step(source, cut),) for cut in ends)
 
 
 def later_offers(
@@ -87,6 +114,7 @@ def later_offers(
         return not any(is_near(columns, term, other) for other in kept)
 
     for kind, share in (
+        (_cuts_of_curves(evidence, kept), 2),
         (_counts(signs), 4),
         (_along_risk(evidence), 8),
         (_pairs(signs), 8),

@@ -4,8 +4,9 @@ In each round the sites send their evidence for some terms on offer. The coordin
 replaces or drops terms as one site with all the rows would. Then it offers terms that build on those.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any
@@ -14,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.estimation.messages.nuisance.design import NO_RIVAL, Design
+from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
 from fedeffect.estimation.messages.nuisance.terms import Atom, DesignColumns, Term, opposite, pack, unpack
 from fedeffect.estimation.planning.nuisance import pooled_offers
 from fedeffect.estimation.planning.nuisance.pooled_offers import (
@@ -33,10 +35,13 @@ from fedeffect.exact.message import Message
 Arrays = Mapping[str, NDArray[Any]]
 Offers = Mapping[Term, Term | None]
 """Each term on offer, with the kept term that it would replace. A kept term is its own rival."""
+Listed = list[tuple[Term, Term | None]]
 
 _MOST_ROUNDS, _MOST_KEPT = 6, 24  # judgements, which bound a study's time and the sums that a site sends
+_MOST_MAINS = 8  # a judgement, which bounds the noise of fitting them at every small site
 _TO_ENTER, _TO_STAY, _TO_REPLACE = 20.0, 12.0, 4.0
 """Chi-squares, summed over the models. The best of a round's null offers reaches the first once in 100."""
+_TO_CONFOUND = 3.0  # a z score in each model. To free a term that moves only one would add noise for nothing
 _LEAST_FALL = 2.0  # in that chi-square over a stride: what a cut's present place counts for
 _SURE_WORTH = 7  # a site that found a term with a chi-square of 64 has placed its cuts better than sums can
 _PENALTY = 0.25  # on a coefficient, so that a term of which the sites know next to nothing is not chosen
@@ -50,16 +55,21 @@ class Turn:
     memo: Message
 
 
-def begin(design: Design, room: int) -> Turn:
-    """`design` holds the terms that the sites proposed, and `room` is the most offers in a round."""
-    first = islice(pooled_offers.first_offers(design.columns), room)
-    offers = [(term, term if is_main(design.columns, term) else None) for term in first]
+def begin(design: Design, room: int, *, is_apart: bool = False) -> Turn:
+    """`design` holds the terms that the sites proposed, and `room` is the most offers in a round.
+
+    If the design has a `loose_below`, what is found becomes its loose terms. A search that `is_apart` does
+    only that, and leaves the map as it is.
+    """
+    offers = _screening(design.columns, islice(pooled_offers.first_offers(design.columns), room))
     arrays: Arrays = {"worth": design.worth, **pack(design.learned, design.columns)}
-    return Turn(_offering(replace(design, learned=[]), offers), Message({"room": room, "round": 1}, arrays))
+    design = replace(design, learned=[], is_narrow=room < 2 * design.columns.treatment)
+    meta = {"room": room, "round": 1, "screened": room, "sharpness": {}, "apart": is_apart}
+    return Turn(_offering(design, offers), Message(meta, arrays))
 
 
 def advance(design: Design, memo: Message, answers: Sequence[Arrays]) -> Turn | Design:
-    """The next turn; or the design with its map, once a round has changed nothing."""
+    """The next turn; or the design with its terms, once a round has changed nothing."""
     columns, terms, (offered, rivals) = design.columns, design.offerable, design.offers.T
     offers = {
         terms[at]: None if to == NO_RIVAL else terms[to] for at, to in zip(offered, rivals, strict=True)
@@ -69,21 +79,44 @@ def advance(design: Design, memo: Message, answers: Sequence[Arrays]) -> Turn | 
     earlier = memo.arrays.get("z", z[:0])
     z[: len(earlier)] = earlier
     z[offered] = (score / np.sqrt(information + _PENALTY)).T
-    slopes = memo.arrays.get("slopes", (score / (information + _PENALTY))[0, : columns.numbers])
+    slopes, lines = memo.arrays.get("slopes", np.zeros(columns.numbers)).copy(), offered < columns.numbers
+    slopes[offered[lines]] = (score / (information + _PENALTY))[0, lines]
     evidence = Evidence(columns, dict(zip(terms, z, strict=True)), slopes)
-    sharpness = dict(memo.meta.get("sharpness", {}))
-    kept, proposed = _chosen(evidence, offers, sharpness), unpack(memo.arrays, columns)
+    meta = {**memo.meta, "sharpness": dict(memo.meta["sharpness"])}
+    kept, proposed = _chosen(evidence, offers, meta["sharpness"]), unpack(memo.arrays, columns)
     evidence = replace(evidence, z={**evidence.z, **{term: evidence.z[old] for term, old in kept.items()}})
-    is_settled = memo.meta["round"] > 1 and {*kept.values()} == {t for t in offers if offers[t] == t}
-    later = pooled_offers.later_offers(evidence, list(kept), proposed, memo.meta["room"])
-    if is_settled or memo.meta["round"] == _MOST_ROUNDS or not (later and information.any()):
-        worth = dict(zip(proposed, memo.arrays["worth"].tolist(), strict=True))
-        return _with_map(design, evidence, list(kept), worth)
-    meta, arrays = (
-        {**memo.meta, "round": memo.meta["round"] + 1, "sharpness": sharpness},
-        {**memo.arrays, "z": z, "slopes": slopes},
-    )
-    return Turn(_offering(design, later), Message(meta, arrays))
+    room, is_over = meta["room"], False
+    if unscreened := pooled_offers.screens(columns)[meta["screened"] :]:
+        later: Listed = [(term, term) for term in list(kept)[: room // 2]]
+        meta["screened"] += room - len(later)
+        later += _screening(columns, unscreened[: room - len(later)])
+    else:
+        later = _screening(columns, _clear_mains(evidence)[: room // 5 * design.is_narrow])
+        proposals = [] if meta["apart"] else proposed
+        later += pooled_offers.later_offers(evidence, list(kept), proposals, room - len(later))
+        held = {term for term in offers if offers[term] == term and not is_main(columns, term)}
+        least = _least_rounds_apart(columns, room) if meta["apart"] else 2
+        is_over = meta["round"] == _MOST_ROUNDS or (meta["round"] >= least and {*kept.values()} == held)
+        meta["round"] += 1
+    if not is_over and later and information.any():
+        return Turn(_offering(design, later), Message(meta, {**memo.arrays, "z": z, "slopes": slopes}))
+    loose = _confounders(evidence, list(kept)) if design.loose_below else ()
+    design = replace(design, offers=design.offers[:0], is_narrow=False)
+    design = replace(design, loose=loose, loose_below=design.loose_below * bool(loose))
+    if meta["apart"]:
+        return replace(design, learned=proposed, worth=memo.arrays["worth"])
+    worth = dict(zip(proposed, memo.arrays["worth"].tolist(), strict=True))
+    return _with_map(design, evidence, list(kept), worth)
+
+
+def _screening(columns: DesignColumns, terms: Iterable[Term]) -> Listed:
+    return [(term, term if is_main(columns, term) else None) for term in terms]
+
+
+def _least_rounds_apart(columns: DesignColumns, room: int) -> int:
+    """Such a search has no site's proposals to go by. So it offers every pair of columns, if it can."""
+    pairs = math.comb(columns.treatment, 2)
+    return min(2 + 2 * pairs // room, _MOST_ROUNDS) if pairs < room * _MOST_ROUNDS else 2
 
 
 def _offering(design: Design, offers: Sequence[tuple[Term, Term | None]]) -> Design:
@@ -176,6 +209,22 @@ def _unlike(columns: DesignColumns, terms: Sequence[Term]) -> list[Term]:
     return list(found)
 
 
+def _clear_mains(evidence: Evidence) -> list[Term]:
+    mains = sorted(linear_terms(evidence.columns), key=lambda term: -evidence.worth(term))[:_MOST_MAINS]
+    return [term for term in mains if evidence.worth(term) > _TO_ENTER]
+
+
+def _confounders(evidence: Evidence, kept: Sequence[Term]) -> tuple[Term, ...]:
+    """With no shape, and few columns, there is nothing to free: every site may set so few main effects."""
+    shapes, mains = (
+        [term for term in terms if np.abs(evidence.z[term]).min() > _TO_CONFOUND]
+        for terms in (kept, _clear_mains(evidence))
+    )
+    if not shapes and evidence.columns.treatment <= _MOST_MAINS:
+        return ()
+    return *shapes, *pooled_offers.ends_of_curves(evidence.columns, shapes), *mains
+
+
 def _with_map(
     design: Design, evidence: Evidence, kept: Sequence[Term], proposed: Mapping[Term, int]
 ) -> Design:
@@ -197,4 +246,4 @@ def _with_map(
         if term in sure or not (is_spent or any(is_near(columns, term, other) for other in kept)):
             found.setdefault(term, worth)
     worths = np.array(list(found.values())[: design.plan.learned], np.uint8)
-    return replace(design, learned=list(found)[: design.plan.learned], worth=worths, offers=design.offers[:0])
+    return replace(design, learned=list(found)[: design.plan.learned], worth=worths)

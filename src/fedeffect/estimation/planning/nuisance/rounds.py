@@ -2,6 +2,7 @@
 
     Map   a few sites search their rows for terms; the map is the union of their best
     Map   where sites are small, they sum the evidence for terms on offer, in up to six rounds
+    Map   or else they do so for terms that each fits alone, if larger sites outweigh them or columns are many
     Map   where terms cannot follow the models, large sites take turns at training a network
     Fit   a few sites fit the map and send their loss's curvature; its minimum is the pooled fit
     Fit   every site large enough sends its exact score there, for one Newton step
@@ -123,9 +124,14 @@ def _with_proposals(design: Design, sizes: Mapping[str, int], answers: Mapping[s
 
 def _after_search(design: Design, sizes: Mapping[str, int]) -> NuisanceRound | SharedModels:
     room, asked = sizing.pooled_searchers(design, sizes)
-    if design.deep or not asked:
-        return _ask_for_turn(design, sizes, sizes)
-    return _ask_for_evidence(pooled_search.begin(design, room), sizes, asked)
+    if asked and not design.deep:
+        design = replace(design, loose_below=sizing.outweighed_limit(design, sizes))
+        return _ask_for_evidence(pooled_search.begin(design, room), sizes, asked)
+    below, room, asked = sizing.searchers_apart(design, sizes)
+    if asked:
+        design = replace(design, loose_below=below)
+        return _ask_for_evidence(pooled_search.begin(design, room, is_apart=True), sizes, asked)
+    return _ask_for_turn(design, sizes, sizes)
 
 
 def _ask_for_evidence(
@@ -143,7 +149,7 @@ def _after_offers(
     sent = {site: arrays for site, arrays in answers.items() if arrays["information"].any()}
     then = pooled_search.advance(design, memo, list(sent.values()))
     if isinstance(then, Design):
-        return _ask_for_curvature(then, sizes)
+        return _ask_for_turn(then, sizes, sizes)
     return _ask_for_evidence(then, sizes, tuple(sent))
 
 

@@ -25,7 +25,7 @@ from fedeffect.estimation.messages.nuisance.plan import (
 from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
 from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.score.bias_evidence import SMALL_REACH
+from fedeffect.estimation.messages.score.bias_evidence import SMALL_REACH, outweighed_below
 from fedeffect.exact.maths import coarse
 from fedeffect.exact.random import hash64
 
@@ -39,6 +39,10 @@ _SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
 """Where sites are small, more of them search, up to so many rows or sites. journal/nuisance-map.md compares
 8, 20 and 40 sites."""
 _MOST_POOLED_SEARCHING, _LEAST_POOLED_ROWS, _MOST_OFFERS, _POOLING_GAIN = 64, 60, 400, 1.5
+_MOST_SCREENS = 5  # rounds in which to offer every linear term and curve once
+_ROWS_TO_MATTER = 8
+"""Times the root of a study's rows. At sites with fewer between them, even a strong rule that goes unadjusted
+moves the estimate by under a standard error."""
 _MOST_LADDERS, _MOST_LEARNED = 300, 1000  # the most cosine terms, and learned terms, in a map
 _MOST_FITTING, _ENOUGH_FITTED = 64, 2_000_000
 """More sites than the first are asked for gradients only until they hold the second, in rows."""
@@ -104,14 +108,41 @@ def pooled_searchers(design: Design, sizes: Mapping[str, int]) -> tuple[int, tup
 
     It is for a study whose own search was small, if its sites together have far more rows than the largest.
     """
+    room, able = _pool(design, sizes)
+    return (room, able) if design.reach < SMALL_REACH and room >= 2 * design.columns.treatment else (0, ())
+
+
+def outweighed_limit(design: Design, sizes: Mapping[str, int]) -> int:
+    """The size under which sites are outweighed, or 0 if they have too few rows to move the estimate."""
+    below = int(outweighed_below(design.reach))
+    held = sum(rows for rows in sizes.values() if rows < below)
+    return below * (held >= _ROWS_TO_MATTER * math.sqrt(sum(sizes.values())))
+
+
+def searchers_apart(design: Design, sizes: Mapping[str, int]) -> tuple[int, int, tuple[str, ...]]:
+    """A size, and then as `pooled_searchers` for a search among the sites under it, in place of that one.
+
+    Outweighed sites may share confounding that the others lack. And where the columns are too many for the
+    pooled search, the sites are also too small to send a learned term's sums for the fit.
+    """
+    room, able = _pool(design, sizes)
+    is_cramped = design.reach < SMALL_REACH and able and room < _MOST_OFFERS
+    below = SMALL_REACH if is_cramped else outweighed_limit(design, sizes)
+    room, able = _pool(design, {site: rows for site, rows in sizes.items() if rows < below})
+    is_screened = design.columns.treatment + design.columns.numbers <= _MOST_SCREENS * room
+    return (below, room, able) if is_screened else (0, 0, ())
+
+
+def _pool(design: Design, sizes: Mapping[str, int]) -> tuple[int, tuple[str, ...]]:
     ranked = ranked_sites(design.plan.problem, sizes, POOLED_SEARCH_ROWS, "search")[:_MOST_POOLED_SEARCHING]
     rows = [min(sizes[site], POOLED_SEARCH_ROWS) for site in ranked]
-    if not (design.plan.learned and design.reach < SMALL_REACH and sum(rows) > _POOLING_GAIN * max(rows)):
+    if not (
+        design.plan.learned and design.columns.treatment and sum(rows) > _POOLING_GAIN * max(rows, default=0)
+    ):
         return 0, ()
     middle = rows[sum(2 * running < sum(rows) for running in accumulate(rows))]
     room = min(int(IN_SUMS * middle / _USUAL.rows_per_entry), _MOST_OFFERS)
-    able = tuple(site for site in ranked if sizes[site] >= _LEAST_POOLED_ROWS)
-    return (room, able) if room >= 2 * design.columns.treatment > 0 else (0, ())
+    return room, tuple(site for site in ranked if sizes[site] >= _LEAST_POOLED_ROWS)
 
 
 def pooled_width(problem: NuisanceProblem, folds: int, sizes: Mapping[str, int]) -> int:

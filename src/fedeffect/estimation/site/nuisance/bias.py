@@ -48,6 +48,9 @@ _LATE, _LATE_FAINT, _LONG_MAP = 10.0, 100 * _FAINT, 30
 _LONG_MAP of them."""
 _OFFSET_SHARE = 0.18
 """Of the faint terms' sizes, the share that a large search allows for even if their signs cancel."""
+_ROUGHNESS = 3.0
+"""Over the root of a site's rows: the bias that its freed terms may leave, as a share of what they remove.
+Small sites' sums give a shape only roughly. See journal/bugs/u-shaped-confounder-at-small-sites.md."""
 _NOISE, _NOISE_PER_TERM = 300, 20
 """What chance adds to the variance of the log odds of treatment, times the rows fitted: in all, and for each
 learned term."""
@@ -65,6 +68,8 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     if not confounded and not is_tested:
         return BiasEvidence()
     linear = [(), *linear_terms(design.columns)][:_MOST_TERMS]
+    given = len(linear)
+    linear += [term for term in design.freed if term not in linear]
     heads, measured = list[Term](), 0.0
     if isinstance(design.columns, DeepColumns):  # terms cannot tell how much of their crowd a network learned
         measured = measured_bias(cohort, predictor, rows, linearised)
@@ -96,6 +101,7 @@ def remaining_bias(cohort: Cohort, predictor: Predictor) -> BiasEvidence:
     first, shortfall = len(linear) + len(design.ladders), math.sqrt(USUAL_REACH / max(reach, USUAL_REACH))
     start, count = first + len(heads), len(design.learned)
     least = _OFFSET_SHARE * (1 - shortfall) * float(total(np.abs(missed[start:])))
+    least += _ROUGHNESS * abs(float(total(removed[given : len(linear)]))) / math.sqrt(len(index))
     missed[start:][np.flatnonzero(design.worth[: len(missed[start:])] == 0)] = 0  # guesses are mostly noise
     late = late[start + max(count // 2, _LONG_MAP) : start + count]
     learned = float(total(missed[start:]) + total(late)) / known
@@ -126,7 +132,10 @@ def _confounded(design: Design, rows: ModelRows, means: Mapping[str, Floats], ow
     """A weight: 0 if the propensity varies no more than noise explains, as in a trial; 1 from twice that.
 
     The shared propensity has the noise of all sites' rows, and the site's correction that of its own.
+    Freed terms settle it, since the small sites' pooled rows showed them in both models.
     """
+    if design.freed:
+        return 1.0
     index = shared = selection(means)
     if len(design.candidates):
         codes = with_arm(rows, np.arange(len(rows.lots)), True)

@@ -6,7 +6,11 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.fixed_terms import prior_of_correction, with_free_main_effects
+from fedeffect.estimation.messages.nuisance.fixed_terms import (
+    prior_of_correction,
+    with_free_main_effects,
+    with_freed,
+)
 from fedeffect.estimation.messages.nuisance.plan import fit_rows
 from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.estimation.site.nuisance.bends import fit_bends
@@ -27,6 +31,7 @@ from fedeffect.exact.message import Message
 # five. journal/nuisance-fit.md measures the gain. The limits on rows and terms are judgements, which bound
 # the cost.
 _MANY_FOLDS, _FEW_ROWS, _FEW_TERMS = 10, 500, 200
+_ROWS_PER_FREED = 20  # a judgement, which bounds the noise of a site's own coefficients
 
 
 def correct(request: Message, cohort: Cohort, is_unplanned: bool = False) -> Predictor:
@@ -35,6 +40,9 @@ def correct(request: Message, cohort: Cohort, is_unplanned: bool = False) -> Pre
     design = Design.of(request)
     counts = counts_of_rare_flags(design.columns, _indicator_shares(design.columns, cohort), cohort.rows)
     design = replace(design, counts=counts) if counts else design
+    if design.loose and cohort.rows < design.loose_below:
+        freed = design.loose[: cohort.rows // _ROWS_PER_FREED]
+        design = replace(design, freed=local.with_own_cuts(freed, design, cohort))
     predictor = _corrected(
         replace(design, reach=min(design.reach, cohort.rows)) if is_unplanned else design, cohort
     )
@@ -93,5 +101,6 @@ def _fit(design: Design, likelihood: Likelihood, fold: int, like: Sequence[Desce
         with_free_main_effects(prior, design.columns, shares, likelihood.sample.cohort.rows)
         for prior in priors
     ]
+    priors = [with_freed(prior, design.columns, design.terms, design.freed) for prior in priors]
     refreshes = 2 if all(borrows) else 3
     return fit(likelihood, design.used, priors, start, borrowed=True, refreshes=refreshes, like=like)

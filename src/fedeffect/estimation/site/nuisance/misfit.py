@@ -13,7 +13,7 @@ import numpy as np
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
 from fedeffect.estimation.messages.nuisance.quadratic import factorise
-from fedeffect.estimation.messages.nuisance.terms import DesignColumns, Term
+from fedeffect.estimation.messages.nuisance.terms import DesignColumns, Term, column, rung
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.linearisation import projections
 from fedeffect.estimation.site.nuisance.rows import ModelRows
@@ -22,6 +22,7 @@ from fedeffect.exact.maths import Floats, exp, log, total
 
 # journal/small-studies.md compares values of _FEATURES, _SPEED and _FAVOUR. The others are judgements.
 _FEATURES, _MOST_INPUTS, _ROWS_PER_INPUT = 512, 48, 4
+_FEW_PATIENTS = 500  # a larger site's own search and fit can find a strong effect among many columns
 _SPEED = 1.3  # the standard deviation, over patients, of a usual sinusoid's phase
 _FAVOUR, _EVEN = 0.8, 0.05  # the kernel's metric is this power of each column's importance, plus a little
 _FLAG_REACH = 3.0  # a flag's weight in the metric, over a number's, since its variance is at most a quarter
@@ -34,15 +35,19 @@ def misfit(design: Design, rows: ModelRows, residuals: Floats, importance: Float
     `residuals` is (treatment or outcome, rows), and `importance` has an entry for each of the columns.
     """
     columns, patients = DesignColumns(design.plan.problem.covariates), np.flatnonzero(rows.first)
-    most = min(_MOST_INPUTS, len(patients) // _ROWS_PER_INPUT)
-    if not len(inputs := np.sort(np.argsort(-importance, kind="stable")[:most])):
+    ranked, most = np.argsort(-importance, kind="stable"), len(patients) // _ROWS_PER_INPUT
+    if not len(inputs := np.sort(ranked[: min(most, _MOST_INPUTS)])):
         return 0.0
     codes, residuals = with_arm(rows, patients, True), residuals[:, patients].clip(-_LARGEST, _LARGEST)
-    linear: list[Term] = [(), *((columns.linear(index),) for index in inputs.tolist())]
-    values = columns.compile(linear[1:]).features(codes) * np.c_[list(map(columns.step, inputs.tolist()))]
-    variances = total(np.square(values - total(values)[:, None] / len(patients))) / len(patients)
-    fourier = _fourier(columns, inputs.tolist(), importance[inputs], variances, design.plan.problem.seed)
-    gram, sums = projections(columns.compile(linear + fourier), codes, residuals, np.ones(len(patients)))
+    linear: list[Term] = [()]
+    if len(patients) < _FEW_PATIENTS and most < columns.treatment:
+        kernel = _additive(columns, ranked[: _FEATURES // 2].tolist())
+    else:
+        linear += [(columns.linear(index),) for index in inputs.tolist()]
+        values = columns.compile(linear[1:]).features(codes) * np.c_[list(map(columns.step, inputs.tolist()))]
+        variances = total(np.square(values - total(values)[:, None] / len(patients))) / len(patients)
+        kernel = _fourier(columns, inputs.tolist(), importance[inputs], variances, design.plan.problem.seed)
+    gram, sums = projections(columns.compile(linear + kernel), codes, residuals, np.ones(len(patients)))
 
     # The linear terms are fitted already, so they would add only noise.
     given = len(linear)
@@ -77,6 +82,16 @@ def importance_of(columns: DesignColumns, terms: Sequence[Term], coefficients: F
                     shares[index] += share * weight * weight / length / len(term)
     covariates = columns.covariate[: columns.treatment]
     return np.bincount(covariates, shares)[covariates].astype(np.float64)
+
+
+def _additive(columns: DesignColumns, inputs: list[int]) -> list[Term]:
+    """Each indicator, and a slope and a curve in each number.
+
+    A site with few patients for each column can neither fit those nor send their sums, so they hold most of
+    what its models miss.
+    """
+    curves = [(rung(column(at), turns),) for at in inputs if at < columns.numbers for turns in (1, 2)]
+    return [*curves, *((columns.linear(at),) for at in inputs if at >= columns.numbers)]
 
 
 def _fourier(

@@ -6,7 +6,7 @@ something, and goes past its first stage only if that removes bias: what moves t
 confounder, and to model it would only add variance. The terms never leave the site.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -22,12 +22,14 @@ from fedeffect.estimation.messages.nuisance.terms import (
     MapCapacity,
     Term,
     column,
+    is_cut,
 )
 from fedeffect.estimation.messages.score.bias_evidence import outweighed_below
 from fedeffect.estimation.site.nuisance.fit_sample import BLOCK_ROWS, FitSample, with_arm
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import Cohort, ModelRows, Recoded
 from fedeffect.estimation.site.search.choose import renew
+from fedeffect.estimation.site.search.cuts import sharpen
 from fedeffect.estimation.site.search.grow import additive, by_relevance, stages
 from fedeffect.estimation.site.search.offers import Scope
 from fedeffect.estimation.site.search.residual_screen import screen_residuals
@@ -108,6 +110,21 @@ def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) 
         tuple(a._replace(source=original.get(a.source, a.source)) for a in t) for t in found.state.learned
     )
     return tuple(term for term in terms if term not in design.terms)
+
+
+def with_own_cuts(terms: Sequence[Term], design: Design, cohort: Cohort) -> tuple[Term, ...]:
+    """The terms, with each cut moved where the site's rows clearly place it better than pooled sums did."""
+    problem, columns = design.plan.problem, DesignColumns(design.plan.problem.covariates)
+    cut = (atom.source for term in terms for atom in term if is_cut(atom))
+    if not (numbers := {source: 0 for source in cut if not columns.is_indicator(source)}):
+        return tuple(terms)
+    sample = FitSample(cohort, problem.guides, _TRIAL_ROWS)
+    given, models = [(), (columns.arm,)], [problem.models[m] for m in problem.guides]
+    start = np.zeros((len(models), len(given) + len(terms)))
+    state = State(columns, sample, models, given, list(terms), start, np.ones(len(models)))
+    for _ in range(2):
+        state = sharpen(state.fitted(), numbers)[0]
+    return tuple(state.learned)
 
 
 def _removed(before: State, after: State) -> float:

@@ -2,6 +2,7 @@
 
 That is the term's score and its information in each model, both after allowing for the linear terms and for
 those that the search has kept. An offer to replace a kept term is judged as if that term were absent.
+A narrow search allows only for the linear terms that it has on offer.
 """
 
 from collections.abc import Callable, Sequence
@@ -45,12 +46,14 @@ def answer(design: Design, cohort: Cohort, limits: Limits) -> Draft:
     may_replace = (stand_in[rivals] >= _FIRST) & (is_own | (offered == rivals))
     sent = np.flatnonzero(np.where(is_new, stand_in[offered] >= _FIRST, may_replace))
     room = int(rows / max(limits.rows_per_entry, 1.0))
-    sent = sent[: room * (room > columns.treatment)]
+    linear = 0 if design.is_narrow else columns.treatment
+    sent = sent[: room * (room > linear)]
     sums = np.zeros((2, len(problem.guides), len(offered)))
     arrays = {"score": sums[0], "information": sums[1]}
     if not (len(sent) and allowed.own[:_FIRST].all()):
         return Draft(Message(arrays=arrays))
-    kept = stand_in[np.r_[: columns.treatment, rivals[~is_new]]]
+    held = rivals[sent] if design.is_narrow else rivals
+    kept = stand_in[np.r_[:linear, held[held != NO_RIVAL]]]
     given, models = (
         np.union1d(np.arange(_FIRST), kept[kept != WITHHELD]),
         [design.models[m] for m in problem.guides],
