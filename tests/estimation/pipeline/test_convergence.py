@@ -1,12 +1,15 @@
 """A fit goes on until it has converged, however far its start is, or else the site says that it did not."""
 
+import numpy as np
 import pytest
+from scipy.special import expit
 
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.protocol import NotEstimable
 from fedeffect.estimation.site.nuisance import newton
 from tests.estimation.nuisance.network import make_site, predictions, problem, share
-from tests.estimation.pipeline.bedside import network, studied
+from tests.estimation.pipeline.bedside import NUMBERS, network, studied
+from tests.estimation.pipeline.wards import covers, run
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -25,3 +28,18 @@ def test_a_fit_that_has_not_converged_is_withheld_and_scores_nobody(monkeypatch)
     assert not Design.of(shared.message).width
     with pytest.raises(NotEstimable, match="'treatment' model did not converge"):
         predictions(shared, site)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_cost_that_follows_a_skewed_prior_cost_is_fitted_at_a_large_site(seed):
+    def hospital(rows):
+        columns = {name: random.normal(*law, rows).round(1) for name, law in NUMBERS.items()}
+        prior = ((random.random(rows) < 0.7) * random.lognormal(8, 1.4, rows)).round()
+        treated = 1.0 * (random.random(rows) < expit(0.2 * (np.log1p(prior) - 6)))
+        cost = (2000 + 0.6 * prior) * random.gamma(4, 1 / 4, rows) - 400 * treated
+        return columns | {"prior": prior, "treated": treated, "days": cost}
+
+    random = np.random.default_rng(seed)
+    sites = {"large": hospital(40_000), "small": hospital(20_000)}
+    estimate = run(sites, covariates=[*NUMBERS, "prior"], features=None).estimate
+    assert [site.status for site in estimate.sites] == ["included"] * 2 and covers(estimate.effect, -400)

@@ -38,6 +38,10 @@ _SURE = 0.15  # a step of this chi-square for each coefficient is too short to n
 _STALE_LOGITS = 0.2  # root mean square; a smaller move changes the weights less than subsampling does
 _LEAST_ROWS, _LEAST_EVENTS = 8192, 200  # in the subsample for the curvature
 _MOST_STEPS = 100
+_MISLEADING, _LINEAR_STEPS = 0.1, 12
+"""A linear model's curvature is wrong if a step's gain falls short by this share of the loss, or if the fit
+takes more steps than this. With the right one, a step gains just what it promises."""
+_MORE_ROWS = 8  # times as many for the next curvature, after one that was wrong
 _TRUSTED_LOGITS = 3.0
 """How far a logistic model's coefficient may go in one step. From a small chance, Newton's step overshoots by
 the odds ratio itself."""
@@ -83,7 +87,28 @@ def fit(
     The first `refreshes` steps renew curvature and penalties, and so does a later one far from the last.
     A step is kept only if it lowers the exact penalised loss, but for a short last one after a step that did.
     `like` is from another fold. Folds take nearly the same path, so its matrices and penalties serve again.
+
+    Where a few rows have most of a feature's weight, a subsample's curvature promises too much. A linear
+    model's dispersion then seems to be nothing, and its penalties vanish. So it starts again with more rows.
     """
+    rows = curvature_rows(likelihood, used)
+    while not (found := _descend(likelihood, used, priors, start, borrowed, refreshes, like, rows)):
+        like, rows = (), rows * _MORE_ROWS
+    return found
+
+
+def _descend(
+    likelihood: Likelihood,
+    used: Sequence[Index],
+    priors: Sequence[Prior],
+    start: Floats,
+    borrowed: bool,
+    refreshes: int,
+    like: Sequence["Descent"],
+    linear_rows: int,
+) -> Fit | None:
+    """None if a linear model was misled by its curvature, and a better one can be had."""
+    improvable = bool(like) or likelihood.sample.first(linear_rows) is not likelihood.sample
     first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
         Descent(
@@ -102,7 +127,7 @@ def fit(
                 descent.stop_following()
         if step != refreshes:
             due = [step < refreshes or (not each.sure and each.wants_curvature) for each in descents]
-            _refresh(likelihood, used, descents, best, due)
+            _refresh(likelihood, used, descents, best, due, linear_rows)
         trial = best.copy()
         for m, descent in enumerate(descents):
             trial[m, used[m]] = descent.propose()
@@ -114,19 +139,30 @@ def fit(
                 best[m], score[m] = trial[m], result.score[m]
                 for kept, chunk in zip(predictors, result.predictors, strict=True):
                     kept[m] = chunk[m]
+        if improvable and any(descent.misled for descent in descents):
+            return None
     stuck = (model.name for model, each in zip(likelihood.models, descents, strict=True) if not each.sure)
     raise NotConverged(f"The fit of its '{next(stuck)}' model did not converge.")
 
 
 def _refresh(
-    likelihood: Likelihood, used: Sequence[Index], descents: Sequence["Descent"], at: Floats, due: list[bool]
+    likelihood: Likelihood,
+    used: Sequence[Index],
+    descents: Sequence["Descent"],
+    at: Floats,
+    due: list[bool],
+    linear_rows: int,
 ) -> None:
-    stale = [
-        index[: len(index) * (is_due and descent.wants_curvature)]
-        for descent, index, is_due in zip(descents, used, due, strict=True)
-    ]
-    curvatures = likelihood.curvature(at, stale, curvature_rows(likelihood, used))
-    likelihood.each_model(lambda m: descents[m].refresh(curvatures[m]) if due[m] else None)
+    wanted = [is_due and descent.wants_curvature for descent, is_due in zip(descents, due, strict=True)]
+    rows = np.where(likelihood.logistic, curvature_rows(likelihood, used), linear_rows) * wanted
+    curvatures = {
+        count: likelihood.curvature(
+            at, [index[: len(index) * (rows[m] == count)] for m, index in enumerate(used)], count
+        )
+        for count in set(rows.tolist()) - {0}
+    }
+    new = [curvatures[count][m] if count else np.zeros((0, 0)) for m, count in enumerate(rows.tolist())]
+    likelihood.each_model(lambda m: descents[m].refresh(new[m]) if due[m] else None)
 
 
 def curvature_rows(likelihood: Likelihood, used: Sequence[Index]) -> int:
@@ -153,7 +189,8 @@ class Descent:
         self._joint, self._curved_at, self._factor = self.curvature, self._at, self.curvature
         self._posteriors: list[Posterior] = []
         self._given: list[Posterior] = []
-        self.sure = self._copying = self._last_step_gained = False
+        self.sure = self._copying = self._last_step_gained = self.misled = False
+        self._promised, self._steps = 0.0, 0
 
     def follow(self, other: "Descent", rows_enough: bool) -> None:
         """Reuses another fold's penalties if both start alike, and with `rows_enough` its curvature too."""
@@ -220,6 +257,8 @@ class Descent:
         self.sure = bool(dot(direction, downhill) < self.dispersion * most) or self._stride < _LEAST_STRIDE
         if (longest := np.abs(direction).max()) > self._trusted:
             direction = direction * (self._trusted / longest)
+        self._promised = float(dot(direction, downhill)) * self._stride * (1 - self._stride / 2)
+        self._steps += not self.sure
         self._trial = self._at + self._stride * direction
         return self._origin + self._trial[:-1] + self._trial[-1] * self._centre
 
@@ -230,6 +269,9 @@ class Descent:
             self._history.append((self._trial - self._at, self._score - score))
         added = dot(penalty, self._trial * self._trial - self._at * self._at) / 2
         better = bool(loss + added <= self._loss)
+        if self._rows is not None and self._loss < np.inf:
+            short = self._promised - (self._loss - loss - added)
+            self.misled = bool(short > _MISLEADING * loss) or self._steps > _LINEAR_STEPS
         self._last_step_gained = better and self._loss < np.inf
         if better:
             self._at, self._loss, self._score = self._trial, loss, score
