@@ -1,7 +1,9 @@
 """The budget holds studies that are aimed at one patient, and no number of ordinary ones."""
 
 import asyncio
+import dataclasses
 import time
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -14,6 +16,7 @@ from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED, term_unit
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score import summary as at
+from fedeffect.estimation.messages.score.baseline_terms import sampled_rows
 from fedeffect.estimation.site import answers
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.estimation.site.workspace import Workspace
@@ -23,7 +26,7 @@ from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import columns_read
-from fedeffect.site.access.policy import Policy, Release
+from fedeffect.site.access.policy import Approval, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.release_log import ReleaseLog
@@ -401,6 +404,54 @@ def test_subgroups_at_the_edge_of_release_are_each_charged(tmp_path):
         return {f"g{k}": text for k, text in enumerate(spellings("n < 30 OR (n = 99 AND diabetes", 16, seed))}
 
     assert real_campaign(tmp_path, 20_000, Policy(), subgroups=subgroups) <= 3
+
+
+def test_covariates_for_one_patient_are_charged_where_the_outcome_costs_nothing(tmp_path):
+    columns = wards.ward(30_000, 0) | {"n": np.arange(30_000)}
+    derived = {f"x{k}": f"n < {2000 + 400 * k} OR (n = 29017 AND diabetes)" for k in range(24)}
+    request = wards.run({"s": columns}, **wards.BINARY, covariates=[*derived], derived=derived).request
+    table, ledger = MemoryTable.of(columns), Budget(database := Database(":memory:"))
+    exact = answers.answer(request, "s", table, Limits(), Workspace(tmp_path)).summary
+    sent = dataclasses.replace(protect(request, "s", exact, Limits()), spent_on_outcome=0.05)
+    asked, (before, _) = ScoreRequest.read(request).question, sent.summary.arrays["baseline_noise"]
+    ledger.charge("first", "ann", asked, sent, Policy())
+    told = 1 / (before * sampled_rows(sent.summary.arrays["rows"] * 1.0) ** 2).min()
+    assert told <= database.value("SELECT spent FROM spending") <= 2 * told
+    assert ledger.would_overspend(
+        "next", "ann", asked, table, Policy(approval=Approval(budget=1)), lambda: None
+    )
+
+
+def screening(count, subgroups):
+    return [
+        (
+            question(
+                treatment=f"age > {30 + k / 2}",
+                subgroups={str(j): text for j, text in enumerate(subgroups(k))},
+            ),
+            1.0,
+        )
+        for k in range(count)
+    ]
+
+
+def test_a_month_of_studies_with_many_subgroups_is_checked_in_bounded_memory():
+    month = screening(40, lambda _: [f"n - 33 * FLOOR(n / 33) = {j}" for j in range(32)])
+    tracemalloc.start()
+    try:
+        assert exposure("died", month, hospital(), 11, lambda: None) < 4
+        assert tracemalloc.get_traced_memory()[1] < 50e6
+    finally:
+        tracemalloc.stop()
+
+
+def test_more_sums_than_are_checked_do_not_hide_a_campaign():
+    def pairs(k):
+        return [f"n < {100 + 25 * j + k / 100} OR n = {who}" for j in range(16) for who in (917, -1)]
+
+    table = hospital()
+    early, late = (exposure("died", screening(n, pairs), table, 11, lambda: None) for n in (10, 80))
+    assert late > 6 * early
 
 
 def test_a_series_with_small_subgroups_is_not_held():

@@ -11,6 +11,7 @@ from fedeffect.estimation.disclosure.effects import CONTROLS, free_subgroups
 from fedeffect.estimation.disclosure.noise import Noise, for_study
 from fedeffect.estimation.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.estimation.disclosure.score import noisy_summary
+from fedeffect.estimation.disclosure.table_one import spent_on_a_column
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest, essence, header_of
 from fedeffect.exact.message import Message, canonical_json, sha256
@@ -38,6 +39,8 @@ class Protected:
     """Each negative control costs this, beside all the others."""
     close_cells: Mapping[str, Cell] = field(default_factory=dict)
     """The counts by which one patient might have decided a subgroup's release, by a name for their noise."""
+    spent_on_a_formula: float = 0.0
+    """Each derived covariate can cost this in Table 1, whatever the outcome costs."""
 
 
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
@@ -62,4 +65,5 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
     texts = [question.subgroups[name] for name in sorted(question.subgroups)]
     cells = (Cell(texts[at], bool(arm), not side) for at, arm, side in np.argwhere(exact.arrays["close"]))
     close = {sha256(canonical_json([about, cell])): cell for cell in cells}
-    return Protected(summary, noise.spent, noise.spent_on_outcome, False, free, control, close)
+    formula = spent_on_a_column(noise, asked.encoding, summary, question.derived or ())
+    return Protected(summary, noise.spent, noise.spent_on_outcome, False, free, control, close, formula)

@@ -8,6 +8,7 @@ two floors are judgements.
 """
 
 import math
+from collections.abc import Collection
 from functools import lru_cache
 
 import numpy as np
@@ -17,7 +18,7 @@ from fedeffect.estimation.disclosure.scales import Scales
 from fedeffect.estimation.messages.cohort.encoding import Encoding, Number
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.score.baseline_terms import column_terms, sampled_rows, term_count
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 
 PLAIN, WEIGHTED = Share(0.1), Share(0.04)
@@ -55,6 +56,26 @@ def baseline(
         "baseline": np.array([before.values, before.values + shift.values]) * units * sent,
         "baseline_noise": variances.max(-1, initial=0.0),
     }
+
+
+def spent_on_a_column(noise: Noise, encoding: Encoding, sent: Message, names: Collection[str]) -> float:
+    """The most that the table tells of a patient for whom one of these covariates was written.
+
+    It is taken as no more than the table's whole share.
+    """
+    variances, (units, _) = sent.arrays["baseline_noise"].reshape(2, 2)[0], term_units(encoding)
+    if noise.is_off or not variances.all():
+        return 0.0
+    reach = 0.0
+    for terms in (each for each in column_terms(encoding) if each.column.name in names):
+        if isinstance(column := terms.column, Number):
+            furthest = float(np.abs(terms.limits - column.mean).max()) / column.scale
+            moves = np.array([furthest, furthest * furthest]) / units[terms.filled]
+            reach = max(reach, float(total(moves * moves)))
+        reach = max(reach, 1.0 + (len(terms.levels) > 2))
+    sampled, whole = sampled_rows(floats(sent.arrays["rows"])), Share(PLAIN.size + WEIGHTED.size)
+    of_a_flag = whole.size / PLAIN.size / float((variances * sampled * sampled).min())
+    return min(reach * of_a_flag, noise.allowed(whole))
 
 
 @lru_cache(maxsize=4)

@@ -20,7 +20,7 @@ from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
 from fedeffect.estimation.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.exposure import exposure
-from fedeffect.site.access.groups import Asked, Counts, columns_read
+from fedeffect.site.access.groups import FORMULA_SHARE, Asked, Counts, columns_read, derived_covariates
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question, Study
@@ -79,6 +79,10 @@ class Budget:
                 name: text for name, text in question.subgroups.items() if name not in sent.free_subgroups
             }
             entries[key] = replace(question, subgroups=kept), cost
+        formulas = derived_covariates(question)
+        further = sent.spent_on_a_formula - FORMULA_SHARE * cost * (key in entries)
+        if 4 * further * len(formulas) * question.noise_factor > negligible:  # they need no subtraction
+            entries[f"{key} formulas"] = Counts(question, described=formulas), further
         if sent.spent_on_a_control:
             entries[f"{key} controls"] = Counts(question, question.negative_controls), sent.spent_on_a_control
         for decision, cell in sent.close_cells.items():
@@ -194,8 +198,9 @@ class Budget:
             ]
             known: dict[Hashable, float] = {}
 
-            def exposed(column: str, studies: list[tuple[Asked, float]]) -> float:
-                return exposure(column, studies, table, policy.release.min_cell, checkpoint, known)
+            def exposed(column: str, studies: list[tuple[Asked, float]], own: bool = False) -> float:
+                least = policy.release.min_cell
+                return exposure(column, studies, table, least, checkpoint, known, extrapolates=own)
 
             for column, share in sorted(columns_read(question).items()):
                 pooled = [each for each in recent if column in each.shares]
@@ -207,7 +212,7 @@ class Budget:
                     since = sum(each.spent * each.shares[column] for each in past if each.key not in seen)
                     if past and found + cost * share + since > most:
                         studies = [(each.asked, each.spent) for each in past]
-                        found = exposed(column, [*studies, (question, cost)])
+                        found = exposed(column, [*studies, (question, cost)], whose is not None)
                         self._looks[whose, column] = {each.key for each in past}, found
                         # A study that adds nothing is not held for others', or they could stop its analyst.
                         if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):

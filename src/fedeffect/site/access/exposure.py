@@ -16,7 +16,6 @@ study's test of another column picks out such a kind, the first is repeated with
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -24,6 +23,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect import checkpoints
 from fedeffect.estimation.site.cohort.selection import first_rows
 from fedeffect.site.access.groups import Asked, Group, groups
 from fedeffect.site.access.influence import Influence, trial_tables
@@ -37,7 +37,8 @@ _OTHERS_VARIANCE = 0.16
 It and the sizes below are judgements."""
 _BLOCK_ROWS = 16_384
 _BLOCKS_KEPT = 4  # from one pass to the next; a larger table's answers are mostly too cheap to be entered
-_SLICE_PATIENTS = 2048  # with every tried value, about as much memory as a block with one
+_MOST_SUMS = 768  # in one regression, whose memory and time grow with their square
+_SLICE_ENTRIES = 1 << 21  # movements that are worked on at once
 _UNLIKE_CHANCE = 3  # times the smallest cell: the patients with another value whom chance would have given
 _SLIGHT = 0.05
 """A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
@@ -54,11 +55,14 @@ def exposure(
     min_cell: int,
     checkpoint: Callable[[], None],
     known: dict[Hashable, float] | None = None,
+    *,
+    extrapolates: bool = True,
 ) -> float:
     """The largest exposure of any patient. Each study comes with its mu squared, which is the exposure of a
     patient who is alone in a sum.
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
+    Of too many sums some are left out, and if it `extrapolates`, the latest stand for those.
     """
     block = lru_cache(_BLOCKS_KEPT)(partial(_Block, table, column, min_cell))
 
@@ -73,7 +77,10 @@ def exposure(
         precisions = [spent[group] for group in released]
         return _largest(precisions, lambda: (pair for each in blocks() for pair in read(each, released)))
 
-    spent, known = _spent(column, studies, by_value=False), {} if known is None else known
+    spent, known = (
+        _fewer(_spent(column, studies, by_value=False), extrapolates),
+        {} if known is None else known,
+    )
     key = frozenset(spent.items()), any(group.reader for group in spent) and column
     if key not in known:
         known[key] = look(spent, _Block.by_any_change)
@@ -82,16 +89,29 @@ def exposure(
         found = max(found, look(spent, partial(_Block.by_any_change, without=tuple(spent))))
     if not any(group.is_uneven(column) for group in spent):
         return found
-    spent = _spent(column, studies, by_value=True)
+    spent = _fewer(_spent(column, studies, by_value=True), extrapolates)
     return max(found, *(look(spent, partial(_Block.by_value, least=each)) for each in (0, min_cell)))
 
 
 def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
-    spent: dict[Group, float] = defaultdict(float)
+    spent: dict[Group, float] = {}
     for question, cost in studies:
         for group, share in groups(question, by_value).get(column, {}).items():
-            spent[group] += cost * share
+            spent[group] = spent.pop(group, 0.0) + cost * share
     return spent
+
+
+def _fewer(spent: dict[Group, float], extrapolates: bool) -> dict[Group, float]:
+    """The most precise sums, and the latest of the others."""
+    if len(spent) <= _MOST_SUMS:
+        return spent
+    precise = {*sorted(spent, key=spent.__getitem__)[-_MOST_SUMS // 2 :]}
+    others = [group for group in spent if group not in precise]
+    latest = others[-_MOST_SUMS // 2 :]
+    scale = sum(map(spent.__getitem__, others)) / sum(map(spent.__getitem__, latest)) if extrapolates else 1
+    return {group: spent[group] * scale for group in latest} | {
+        group: each for group, each in spent.items() if group in precise
+    }
 
 
 def _released(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: int) -> list[Group]:
@@ -151,15 +171,19 @@ class _Block:
         if without:
             moved[..., self.foregone(without)] = 0
         moved = _by_patient(moved, self._firsts)
-        yield moved[:1], moved[1] if layers > 1 else None
+        for at in range(0, moved.shape[-1], step := _SLICE_ENTRIES // len(released)):
+            checkpoints.check()
+            yield moved[:1, :, at : at + step], moved[1, :, at : at + step] if layers > 1 else None
 
     def by_value(self, released: list[Group], least: int) -> _Movements:
         """How far each tried value moves each sum, relative to the first tried value."""
         if self._column not in self._table.kinds:
             return
         count, tried = self._trials(tuple(released), least)
-        for at in range(0, len(self._firsts) if count > 1 else 0, _SLICE_PATIENTS):
-            firsts, later = self._firsts[at : at + _SLICE_PATIENTS], self._firsts[at + _SLICE_PATIENTS :]
+        step = 4 * _SLICE_ENTRIES // (count * len(released))  # each slice looks up every sum again
+        for at in range(0, len(self._firsts) if count > 1 else 0, step):
+            checkpoints.check()
+            firsts, later = self._firsts[at : at + step], self._firsts[at + step :]
             rows = slice(firsts[0], later[0] if len(later) else self._span[1] - self._span[0])
             added = np.empty((count, len(released), rows.stop - rows.start), np.float32)
             for place, group in enumerate(released):

@@ -27,6 +27,8 @@ _SUBGROUPS_SHARE = SUBGROUPS.size + SUBGROUP_EVENTS.size + OTHER_SQUARES.size
 _MEMBER_SHARE = 0.5
 """The share for membership of a group, which moves its count, but its total only if the patient had the
 event. journal/privacy-budget.md has the trial."""
+FORMULA_SHARE = _MEMBER_SHARE * _SUBGROUPS_SHARE
+"""A derived covariate can be written for one patient, as a subgroup can."""
 _TABLE_SHARE = PLAIN.size + WEIGHTED.size
 """Table 1's share. Membership of an arm moves all of that table too."""
 _MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
@@ -46,6 +48,7 @@ class Counts(Struct, frozen=True):
     conditions: tuple[str, ...] = ()
     columns: tuple[str, ...] = ()
     cells: tuple[Cell, ...] = ()
+    described: tuple[str, ...] = ()  # columns that are summed over the cohort
 
     @classmethod
     def behind_a_refusal(cls, question: Question) -> "Counts":
@@ -134,6 +137,8 @@ def _counted(counts: Counts) -> dict[Group, float]:
     for reader in (*readers, *map(ColumnReference, counts.columns)):
         is_plain = len({*names(reader)}) == 1 and derived.keys().isdisjoint(names(reader))
         found[Group(reader, cohort if is_plain and reader not in cohort else ())] += 1
+    for name in counts.described:
+        found[Group(ColumnReference(name), cohort)] += 1
     return found
 
 
@@ -164,6 +169,8 @@ def _parts(question: Question) -> Iterator[dict[Group, float]]:
     yield {Group(ColumnReference(name), arm): described for name in question.covariates for arm in arms}
     # Changing sides moves a subgroup's sum twice as far as joining the cohort does.
     yield {Group(each, cohort): 4 * _MEMBER_SHARE * share for each, share in subgroups.items()}
-    # A derived covariate can be written for one patient, as a subgroup can.
-    written = (ColumnReference(name) for name in question.described if name in (question.derived or {}))
-    yield {Group(each, cohort): _MEMBER_SHARE * _SUBGROUPS_SHARE for each in written}
+    yield {Group(ColumnReference(name), cohort): FORMULA_SHARE for name in derived_covariates(question)}
+
+
+def derived_covariates(question: Question) -> tuple[str, ...]:
+    return tuple(name for name in question.described if name in (question.derived or {}))
