@@ -41,4 +41,4 @@ interaction. The unscreened search mended that at 15,000 rows. At 4,000 it was 1
 to converge. Counting only the site's own rows as the search's reach, even when it found terms, doubled the allowance for no gain.
 Keeping planning open for everyone whom Score awaits would break the promise that earlier rounds go on.
 
-**Left.** If a study publishes from two sites, one of them reversed, a sound third site's late version does not find that out.
+A reversed outcome at one of two sites that planned a study was [allowed for later](mirrored-site-passes.md).

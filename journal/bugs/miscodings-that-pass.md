@@ -39,9 +39,9 @@ price: a site whose outcome the covariates do not predict.
 Small studies with weak covariates are common, so the limits stay. **Left to try:** a lower limit only where the site's rate also mirrors
 the others'. That cannot help near a rate of a half, where a reversal that nothing predicts gives a table that a sound site could have.
 
-## Swapped arms among five or more: open
+## Swapped arms among five or more
 
-The table is exactly that of a hospital with the opposite policy and the opposite effect. Only the effect differs from a
+Intervals [now allow for them](mirrored-site-passes.md), though the site cannot be refused. The table is exactly that of a hospital with the opposite policy and the opposite effect. Only the effect differs from a
 contrary policy, and a test of it refused a sound site in 1 of 12 draws. Nothing is left within the data. For the same reason, a sound contrary site is still
 refused among three or four.
 

@@ -28,14 +28,6 @@ def test_a_reversed_outcome_that_nothing_predicts():
     check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)
 
 
-@still_open("Swapped arms look like another policy, and a small site's effect is too noisy to be discordant.")
-def test_swapped_arms_among_five_small_sites():
-    for seed in range(6):
-        check_harmless(
-            wards(600, 900, 600, 600, 600, seed=seed), "treated", lambda own: 1 - own["treated"], **BINARY
-        )
-
-
 @still_open("A small factor in an outcome looks like other patients.")
 def test_an_outcome_in_slightly_other_units():
     check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"])

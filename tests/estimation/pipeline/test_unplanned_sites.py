@@ -78,18 +78,7 @@ def test_late_sites_do_not_borrow_the_bridges_of_sites_unlike_them():
     assert errors(found.estimate.effect) < 3
 
 
-@pytest.mark.parametrize(
-    "late",
-    [
-        "reversed",
-        pytest.param(
-            "site_1",
-            marks=pytest.mark.xfail(
-                strict=True, reason="Of the two that were planned from, neither is checked"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("late", ["reversed", "site_1"])
 def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
     sites = early(2) | {"reversed": site(8000, 9)}
     for name, columns in sites.items():
@@ -97,7 +86,13 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
     found = run(
         sites, {"late": [late]}, covariates=["a", "b"], outcome="died", outcome_type="binary"
     ).estimate
-    assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
+    if late == "reversed":
+        assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
+    else:  # a refusal could fail the coverage rule, and so leave the version of two sites standing
+        sites["reversed"]["died"] = 1 - sites["reversed"]["died"]
+        right = run(sites, covariates=["a", "b"], outcome="died", outcome_type="binary").estimate.effect
+        assert found.effect.low < right.estimate < found.effect.high
+        assert any("run against the other sites' at 'reversed'," in warning for warning in found.warnings)
 
 
 @pytest.mark.parametrize(("sway", "status"), [(-0.25, "included"), (-0.8, "not_estimable")])

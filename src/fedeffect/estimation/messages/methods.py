@@ -89,3 +89,5 @@ CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
 OFF_SCALE = MethodChange(4)
 """A site that has a numeric modifier on a scale of its own is left out of curves and profiles."""
+MIRRORS = MethodChange(4)
+"""Intervals allow for the opposite effect at a site whose arms may be swapped, or its outcome reversed."""

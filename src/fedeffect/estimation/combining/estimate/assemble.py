@@ -16,6 +16,7 @@ from fedeffect.estimation.combining.estimate.estimands import arms, estimands, e
 from fedeffect.estimation.combining.estimate.fine_profiles import refined
 from fedeffect.estimation.combining.estimate.impossible import refuse_impossible
 from fedeffect.estimation.combining.estimate.intervals import interval, spanning
+from fedeffect.estimation.combining.estimate.mirrored import allowing_for_mirrors
 from fedeffect.estimation.combining.estimate.modifier_curves import along_modifiers
 from fedeffect.estimation.combining.estimate.omissions import omissions
 from fedeffect.estimation.combining.estimate.profiles import Profiles, heterogeneity
@@ -33,6 +34,7 @@ from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.methods import (
     DESCRIPTIONS,
     LACKING_COLUMNS,
+    MIRRORS,
     OMISSIONS,
     POSSIBLE_FIGURES,
     SIGNED_BIAS,
@@ -189,7 +191,8 @@ def _read(
         NonContributor(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
         for name, reason in reasons.items()
     ]
-    return Contributors.of(asked, kept), files, set_aside
+    network = Contributors.of(asked, kept)
+    return allowing_for_mirrors(network) if MIRRORS.applies(asked.method) else network, files, set_aside
 
 
 def _headline(network: Contributors) -> tuple[Interval, Interval]:

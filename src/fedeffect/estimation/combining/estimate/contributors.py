@@ -73,6 +73,8 @@ class Contributors:
     sums: tuple[SiteSums, ...]
     borrowing: Borrowing
     discordance: Discordance
+    mirrored: tuple[str, ...] = ()
+    """The sites whose sums allow for their effect having the wrong sign."""
 
     @classmethod
     def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Contributors":

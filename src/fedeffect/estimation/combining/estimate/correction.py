@@ -1,7 +1,7 @@
 """Takes out of a site's sums the bias of its models, and that of any covariates that it lacks."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -40,24 +40,28 @@ def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: fl
     distances = np.array([_distance(site, effect) for effect in shares])
     terms = np.hstack([terms, (distances * figures[:, TOTALS.start])[:, None] * uneven])
     moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, bias * factors), terms])), strict=True))
-
-    def new(effect: Effect | None) -> Effect | None:
-        return None if effect is None else moved[effect]
-
     if (basis := site.basis) is not None:
         furthest = _furthest_profile(request, basis) * np.array(uneven)
         terms = np.vstack([basis.bias, np.r_[allowances, furthest][:, None] * basis.mix])
         basis = replace(basis, scores=basis.scores - bias * basis.mix, bias=terms)
+    return replace(with_effects(site, moved.__getitem__), basis=basis)
+
+
+def with_effects(site: SiteSums, change: Callable[[Effect], Effect]) -> SiteSums:
+    """The site with each of its effects on the outcome changed."""
+
+    def new(effect: Effect | None) -> Effect | None:
+        return None if effect is None else change(effect)
+
     return replace(
         site,
-        everyone=moved[site.everyone],
+        everyone=change(site.everyone),
         subgroups={name: new(effect) for name, effect in site.subgroups.items()},
         treated=new(site.treated),
         overlap=new(site.overlap),
         restricted_mean=new(site.restricted_mean),
         time_lost=new(site.time_lost),
-        curve=site.curve and tuple(moved[point] for point in site.curve),
-        basis=basis,
+        curve=site.curve and tuple(map(change, site.curve)),
     )
 
 

@@ -34,6 +34,7 @@ def warnings(
         *_missing(network, sites),
         *_unassigned(network),
         *_disagreement(network, sites),
+        *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_hidden_bias(network),
         *_calibration(spanned),
@@ -100,6 +101,15 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
             f"For like patients, the sites' effects differ with a standard deviation of about "
             f"{network.borrowing.spread:.2g}, which is more than the effect itself. "
             "Read each site's own effect."
+        )
+
+
+def _mirrored(network: Contributors) -> Iterator[str]:
+    if network.mirrored:
+        yield (
+            f"The covariates run against the other sites' at {_names(network.mirrored)}, as they do if the "
+            "arms are swapped or the outcome is reversed. Intervals allow for the opposite effect there. "
+            "Check the coding."
         )
 
 

@@ -1,0 +1,47 @@
+"""Intervals allow for a site whose effect may have the wrong sign, where it cannot be refused."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.test_open_miscodings import check_harmless
+from tests.estimation.pipeline.wards import BINARY, covers, run, wards
+
+FIVE = 600, 900, 600, 600, 600
+
+
+def is_warned(estimate):
+    return any("run against" in warning for warning in estimate.warnings)
+
+
+def test_swapped_arms_among_five_small_sites():
+    for seed in range(6):
+        check_harmless(wards(*FIVE, seed=seed), "treated", lambda own: 1 - own["treated"], **BINARY)
+
+
+@pytest.mark.parametrize(
+    ("column", "count", "late"), [("treated", 2, []), ("died", 2, []), ("died", 3, ["site_2"])]
+)
+def test_one_of_the_two_sites_that_planned_a_study_is_the_other_way_round(column, count, late):
+    sites, random = wards(*[3000] * count), np.random.default_rng(0)
+    for own in sites.values():
+        own["died"] = 1.0 * (random.random(3000) < expit(own["risk"] + 0.2 - 0.8 * own["treated"]))
+    study = BINARY | {"subgroups": {"old": "age > 65"}, "modifiers": ["diabetes"]}
+    right = run(sites, **study).estimate
+    sites["site_1"][column] = 1 - sites["site_1"][column]
+    wrong = run(sites, {"late": late}, **study).estimate
+    assert is_warned(wrong) and not is_warned(right) and covers(wrong.effect, right.effect.estimate)
+    assert covers(wrong.subgroups["old"], right.subgroups["old"].estimate)
+    assert covers(wrong.modifiers["diabetes"][0].effect, right.modifiers["diabetes"][0].effect.estimate)
+
+
+@pytest.mark.parametrize("sizes", [FIVE, (3000, 3000)])
+def test_a_contrary_policy_with_the_usual_effect_costs_nothing(sizes):
+    sites, random = wards(*sizes), np.random.default_rng(1)
+    own, (first, second) = sites["site_1"], random.random((2, sizes[1]))
+    own["treated"] = 1.0 * (first < expit(-0.8 * own["risk"]))
+    own["died"] = 1.0 * (second < expit(own["risk"] - 1 - 0.8 * own["treated"]))
+    found = run(sites, **BINARY).estimate
+    assert not refused(found) and not is_warned(found)
+    assert found.bias_allowance < 2 * found.standard_error
