@@ -73,7 +73,7 @@ class Filled(Struct, frozen=True, tag=True):
         return cls(column, role, float(coarse(least, 4)), 2 * len(own) >= len(described[column]), instead)
 
 
-class Varied(Struct, frozen=True, tag=True):
+class Varied(Struct, frozen=True, tag=True, omit_defaults=True):
     """What would make it a fault, were the study's outcome the same for all of a site's patients."""
 
     column: str  # the first that the outcome reads

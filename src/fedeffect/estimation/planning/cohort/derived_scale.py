@@ -20,7 +20,9 @@ from fedeffect.study.derived import Formulas, behind
 _ROWS = 1000
 
 
-class _MadeUp:
+class MadeUp:
+    """A table whose columns follow these descriptions."""
+
     rows = _ROWS
 
     def __init__(self, columns: Mapping[str, Description]) -> None:
@@ -56,7 +58,7 @@ def as_number(
         return None
     needed = set(behind(column, formulas))
     try:
-        made_up = WithDerived(_MadeUp(sources), {name: f for name, f in formulas.items() if name in needed})
+        made_up = WithDerived(MadeUp(sources), {name: f for name, f in formulas.items() if name in needed})
         values = np.sort(np.asarray(made_up.read(column, 0, _ROWS)))
     except ColumnMismatch:  # such as a comparison with a date, which a description holds as a number
         return None

@@ -3,10 +3,11 @@
 from collections import Counter
 
 from fedeffect.estimation.messages.cohort.column_names import is_sex
+from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
+from fedeffect.estimation.planning.cohort.derived_scale import MadeUp
 from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.conditions import All, ColumnMismatch, Condition, Not
-from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, formulas, uses
 from fedeffect.study.table import Table, read_columns
@@ -24,13 +25,19 @@ def columns_of_one_sex(question: Question, registered: RegisteredSites) -> set[s
             patients.update(site.levels)
         is_number = all(site.numeric for site in sites if site.levels)
         for sex, _ in patients.most_common(2):
-            patient = MemoryTable.of({column: [float(sex) if is_number else sex]})
+            patient = MadeUp({column: _everyone(sex, is_number)})
             try:
                 if not _may_be(cohort, True, WithDerived(patient, formulas(question))):
                     found.add(column)
             except ColumnMismatch:  # each site refuses it by name
                 continue
     return found
+
+
+def _everyone(value: str, is_number: bool) -> Description:
+    if is_number:
+        return Description(Kind.NUMBER, 1, cuts=(float(value),) * len(PROBABILITIES))
+    return Description(Kind.TEXT, 1, levels={value: 1})
 
 
 def _may_be(condition: Condition, wanted: bool, patient: Table) -> bool:
