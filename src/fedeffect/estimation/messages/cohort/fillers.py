@@ -79,7 +79,7 @@ class Varied(Struct, frozen=True, tag=True, omit_defaults=True):
     column: str  # the first that the outcome reads
     unusual: tuple[float, ...]  # a condition's answers, 0 or 1, that at most sites are a minority's
     measured: tuple[str, ...]  # the outcome's columns in which, at most sites, no value is a majority's
-    least_noes: float = 0.0
+    least_noes: float | None = None
     """If the outcome reads one flag, which has both answers at most sites: the least share of 0 at those."""
 
 

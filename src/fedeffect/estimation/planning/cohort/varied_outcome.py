@@ -33,7 +33,7 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
     flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
     noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
-    least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else 0.0
+    least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else None
     if columns and (unusual or measured or least_noes):
         yield Varied(columns[0], unusual, measured, least_noes)
 

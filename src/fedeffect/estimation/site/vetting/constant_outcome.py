@@ -43,7 +43,7 @@ def check(question: Question, varied: Varied, table: Table, stop: int, limits: L
                 f"Column {column!r} is the same for all or nearly all patients here, though not at other "
                 "sites, so the outcome seems not to be recorded. Check the site's extract and mapping."
             )
-    if varied.least_noes * table.rows >= SURELY_EXPECTED and _is_all_ones(varied.column, table):
+    if (varied.least_noes or 0) * table.rows >= SURELY_EXPECTED and _is_all_ones(varied.column, table):
         raise NotEstimable(
             f"Column {varied.column!r} is the same for every patient here, though not at other sites, so "
             "it seems not to be recorded. Check the site's extract and mapping."
