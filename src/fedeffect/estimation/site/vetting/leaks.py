@@ -21,7 +21,7 @@ from fedeffect.study.table import Labels, Values, is_blank
 
 # All thresholds here are judgements, between missing a leak and refusing a strong predictor.
 _PURE = 0.99  # the share of a group that must be in the rarer class
-_LEAST_PAST_A_CUT = 0.85  # of the rarer class
+_LEAST_PAST_A_CUT = 0.92  # of the rarer class
 _BY_CHANCE = 5  # patients of the rarer class whom any level may hold alone
 _FEW_OTHERS = 1024  # patients of the commoner class, on whom a covariate is screened first
 _SURPRISE = 15
