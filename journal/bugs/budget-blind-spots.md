@@ -4,14 +4,16 @@
 
 **Fixed.** A patient was hidden behind a test that next to nobody meets, such as `cost > 1e6`. A third regression leaves out the values that under 11 patients have (the campaign `a test that one patient meets`). Refusals, controls, close subgroups and a lost record are now charged too.
 
-**Still open,** each with a test in `tests/site/access/test_open_holes.py` that is expected to fail. These were reasoned through, and no fix was built:
+[Pooled results](analysts-pool-their-results.md), [others who never have the value](patient-hidden-behind-others.md) and [the seconds](seconds-have-no-noise.md) were mended later.
 
-| Hole | Why |
-|---|---|
-| Others who never have the value (`pregnant AND sex = 'm'`) | Taking away the cover of every sum that few patients move would hold ordinary rare outcomes after four studies |
-| Analysts who pool their results | One budget for all would let any analyst stop the rest |
-| Many extracts average a registration's noise away | Its counts must bound the present table, and the same rows must give the same registration |
-| Whoever has the table can work out the noise | The same rows must give the same digest anywhere. `release.site_secret` gives that up |
-| The sums for fitting are exact | Noise at each site gave 36% coverage when it was tried for 0.3.0 |
+**Still open,** each with a test in `tests/site/access/test_open_holes.py` that is expected to fail. No fix was built for these.
 
-The seconds that a site reports still have no noise. Noise would hide nothing, since the coordinator that sees them also sees when the answer arrives.
+**Many extracts average a registration's noise away.** Its counts must bound the present table, so each is within 44 rows of the truth. Fresh noise averages out. Noise that stays the same cancels between two extracts, which is worse.
+A mix leaves the fresh part to average out on each side of a patient's arrival. Repeating the last registration until it stops being a bound tells when a count crosses that bound, and makes an answer depend on a disk's history.
+Only a limit on the number of registrations would stop it, and that would keep a hospital's new table out.
+
+**Whoever has the table can work out the noise,** unless `release.site_secret` is set. No default can both prevent that and keep the promise that the same rows give the same digest in any network:
+someone with the rows can be such a network. A secret by default would also make a replaced machine decline the studies under way, unless its keys were saved. The reader needs every cell of the table but the few that they try.
+
+**The sums for fitting are exact.** Noise at each site gave 36% coverage when it was tried for 0.3.0. Masks that cancel between sites would hide each site's share, but need keys between sites and a round to recover from every absence,
+and would not help a study of one site.

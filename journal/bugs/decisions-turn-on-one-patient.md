@@ -23,7 +23,7 @@ An empty subgroup lists its site as omitted. A fault that touches under 11 to 21
 codes for unknown in a continuous outcome are then read as blank. The trial's 23 analyses keep all 17 sites, and are 1.06 times as wide as without noise at the median (subgroups 1.22), as before (1.06 and 1.24).
 The key includes the table's hash, so changing an outcome redraws a threshold. That is independent of the outcomes' values, and selects nothing.
 
-**What remains.** Whether an arm is closed still turns on one patient (`test_whether_an_arm_is_closed_does_not_turn_on_one_patient`, expected to fail). Raising that threshold loses coverage, and lowering it widens sound studies.
+**What remains.** [An empty arm](empty-arm-reads-one-patient.md) and [two checks](leak-check-reads-one-patient.md) were mended later.
 The Fit rounds' rule of 11 has only the noise of their thinning.
 
 **Tests:** `tests/estimation/test_decisions.py`, `tests/estimation/pipeline/test_chosen_patient.py`, and `test_subgroups_at_the_edge_of_release_are_each_charged`.

@@ -60,4 +60,4 @@ elsewhere as for a lacking one. That would widen or fail studies with specialist
 ## Sound work that is still refused or held: open
 
 - With strong proxies that are flags, ten sites of 120 lost 0, 2 and 1 sites in three draws. That was [mended later](flag-proxies-at-small-sites.md).
-- A series of 30 whose outcome reads a column of its cohorts had 19 answered (`tests/site/access/test_held_series.py`).
+- A series of 30 whose outcome reads a column of its cohorts had 19 answered. That was [mended too](series-held-for-a-shared-column.md).
