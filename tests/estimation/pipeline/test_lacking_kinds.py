@@ -99,3 +99,25 @@ def test_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside_by_chance(seed
         died = 1.0 * (random.random(rows) < expit(0.7 * old + 1.4 * transplant - 0.5 * treated - 1.5))
         sites[f"s{at}"] = {"treated": treated, "died": died, "age": age, "transplant": transplant}
     assert not set_aside(run(sites, **BINARY, covariates=["age", "transplant"], features=None).estimate)
+
+
+@pytest.mark.parametrize(
+    ("shares", "bases"),
+    [((0.01, 0.2), (-1.6, -1.6)), ((0.15, 0.15), (-5.5, -1.5))],
+    ids=["commoner", "riskier"],
+)
+def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares, bases):
+    random, sites, truths = np.random.default_rng(0), {}, []
+    for at, rows in enumerate((30_000, 30_000, 30_000, 20_000)):
+        lacks = at == 3
+        age, cancer = random.normal(size=rows), 1.0 * (random.random(rows) < shares[lacks])
+        treated = 1.0 * (random.random(rows) < expit(0.5 * age + 1.5 * cancer - 0.3))
+        odds = bases[lacks] + 0.5 * age + 1.5 * cancer
+        died = 1.0 * (random.random(rows) < expit(odds - 0.1 * treated))
+        sites[f"s{at}"] = {"treated": treated, "died": died, "age": age} | (
+            {} if lacks else {"cancer": cancer}
+        )
+        truths.append(expit(odds - 0.1) - expit(odds))
+    estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None).estimate
+    assert covers(entry(estimate, "s3").own, truths[3].mean())
+    assert covers(estimate.effect, np.concatenate(truths).mean())

@@ -4,7 +4,8 @@ The sites that have it measure the bias of leaving it out. Whoever chose the tre
 it may have known it or not, so the bias there may be anything from none of that to twice as much. The
 site's sums are corrected by the measured bias, and its intervals allow as much again either way. Where that
 would cost the headline more than the site adds to it, the site is set aside. Both figures fade as the site's
-own estimate shows that it lacks the bias. `lacking_measures` allows for another mix of patients.
+own estimate shows that it lacks the bias. The allowance grows as it shows more.
+`lacking_measures` allows for another mix of patients.
 
 journal/lacking-columns.md has the trials. The constants are judgements, which trade a narrow interval against
 keeping sites in the study.
@@ -41,6 +42,11 @@ differ, and more cost time."""
 _LITTLE = 0.01
 """No site is set aside over an allowance of under this many standard deviations of the scores, beyond its
 noise. That is about a point of risk for a common outcome."""
+_SHOWN = 1.5
+"""A site's gap starts to show a larger bias than was measured at this many standard errors, and does so in
+full from one more."""
+_PAST_THE_GAP = 1.33  # a covariate that is commoner at a site moves its true effect too
+_WITNESSING = 0.05  # of the patients. If the unsuspected sites have fewer, each site is held against all
 _MOST_NAMED = 5
 
 
@@ -53,6 +59,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
     while kept and any(lacks := _lacks(request, list(kept.values()))):
         names, lacks = list(kept), _weighed(request, list(kept.values()), lacks)
         if not (leaving := _leaving(request, list(kept.values()), lacks)):
+            lacks = _widened(request, list(kept.values()), lacks)
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
         for at in leaving:
@@ -107,7 +114,21 @@ def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None
     gaps = gaps_of(filled)
     if not any(gaps):
         return [None] * len(sites)
-    has, nothing = np.ones(filled.shape), np.zeros((len(request.gaps) + filled.shape[1], 3))
+    if CARRIED_LACK.applies(request.method):
+        carrying = Donors(request, sites, *_standing(request, sites, gaps)[:2])
+        return [carrying.lack(site, gap) if gap else None for site, gap in zip(sites, gaps, strict=True)]
+    has, doubt, measures = _standing(request, sites, gaps)
+    donors = _Donors(1 / doubt, np.array([site.everyone.variance for site in sites]), has, measures)
+    found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
+    return [found.get(gap) for gap in gaps]
+
+
+def _standing(
+    request: ScoreRequest, sites: Sequence[SiteSums], gaps: Sequence[Gap]
+) -> tuple[Floats, Floats, Floats]:
+    """Which covariates each site has measured, the variance of its measures, and the measures."""
+    covariates = len(request.question.covariates)
+    has, nothing = np.ones((len(sites), covariates)), np.zeros((len(request.gaps) + covariates, 3))
     for row, site, gap in zip(has, sites, gaps, strict=True):
         row[slice(None) if site.ablations is None else list(gap)] = 0.0
     variance = np.array([site.everyone.variance for site in sites])
@@ -118,12 +139,7 @@ def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None
         total(precision, 0), 1e-300
     )
     own = matvec(1 - has, np.abs(alone))
-    if CARRIED_LACK.applies(request.method):
-        carrying = Donors(request, sites, has, variance + own * own)
-        return [carrying.lack(site, gap) if gap else None for site, gap in zip(sites, gaps, strict=True)]
-    donors = _Donors(1 / (variance + own * own), variance, has, measures)
-    found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
-    return [found.get(gap) for gap in gaps]
+    return has, variance + own * own, measures
 
 
 def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
@@ -180,6 +196,51 @@ def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
             by_chance=lack.by_chance + (1 - possible) * noise,
         )
     return weighed
+
+
+def _widened(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
+    """Each allowance, raised where the site's outcomes suggest more bias than the others measured.
+
+    Its risk may be far higher, or the covariate commoner there, which only its gap from the others can show.
+    That may as well be a true difference, so no estimate moves, and no site leaves.
+    """
+    if not CARRIED_LACK.applies(request.method):
+        return lacks
+    gaps = gaps_of(np.array([site.filled for site in sites]))
+    donors = Donors(request, sites, *_standing(request, sites, gaps)[:2])
+    times = {gap: donors.most_times(gap) for gap in set(gaps)}
+    measured, by_risk, most, applied = np.array(
+        [
+            (donors.lack(site, gap).bias, donors.times_by_risk(site, gap), times[gap], lack.bias)
+            if lack
+            else (0.0,) * 4
+            for site, gap, lack in zip(sites, gaps, lacks, strict=True)
+        ]
+    ).T
+    size = np.abs(measured)
+    shown = _shown(request, sites, applied, most * measured)
+    least = np.maximum(
+        shown, (by_risk > 2) * (by_risk * size - np.abs(applied))
+    )  # twice is allowed for already
+    return [
+        lack and replace(lack, allowance=max(lack.allowance, each))
+        for lack, each in zip(lacks, least.tolist(), strict=True)
+    ]
+
+
+def _shown(request: ScoreRequest, sites: Sequence[SiteSums], applied: Floats, most: Floats) -> Floats:
+    """The bias that each site's gap shows beyond what was `applied`, up to `most`, which has its sign."""
+    rows, own, variance = np.array(
+        [(site.rows, site.everyone.estimate, site.everyone.variance) for site in sites]
+    ).T
+    suspects = np.abs(most) > _SHOWN * np.sqrt(variance)
+    if not suspects.any() or len(sites) < 2:
+        return np.zeros(len(sites))
+    enough = dot(rows, ~suspects * 1.0) > _WITNESSING * total(rows)
+    others = borrow(stack(request, sites), off_support=suspects if enough else None)
+    beyond = (own - applied - others.implied) * np.sign(most)
+    sure = np.clip(beyond / np.sqrt(variance + others.implied_variance) - _SHOWN, 0.0, 1.0)
+    return suspects * np.minimum(sure * _PAST_THE_GAP * beyond, np.abs(most))
 
 
 def _leaving(request: ScoreRequest, sites: Sequence[SiteSums], lacks: Sequence[Lack | None]) -> list[int]:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect.caching import cached_property
 from fedeffect.estimation.combining.sums.types import Lack, SiteSums
 from fedeffect.estimation.messages.cohort.encoding import Number
 from fedeffect.estimation.messages.gaps import Gap
@@ -25,6 +26,9 @@ _NOISIER = 2.0
 theirs one by one."""
 _SHORTFALL = 1.33  # a swap is right to first order, and was found up to a quarter low
 _LEAST_VARIANCE = 0.005  # of a flag, so that one which next to no donor has does not count without limit
+_MOST_TIMES = 10.0
+"""A bias grows with the covariate's variance, which at a site that lacks it is unknown. By judgement it is at
+most this many times the donors', or a common flag's twice over."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +62,32 @@ class Donors:
         if whole and whole.noise <= _NOISIER * _norm([part.noise for part in parts]):
             parts = [whole]
         return replace(self._carried(site, gap, parts), columns=names)
+
+    def most_times(self, gap: Gap) -> float:
+        """How many times the donors' bias a site could have, were these covariates to vary more there."""
+        times, columns = [_MOST_TIMES], column_terms(self.request.encoding)
+        for index in gap:
+            shares = [
+                total(site.baseline.means[1], 0)[columns[index].whole] / 2
+                for site, has in zip(self.sites, self.has[:, index], strict=True)
+                if has and site.baseline is not None and site.baseline.comparable[index]
+            ]
+            if shares and not isinstance(columns[index].column, Number):
+                commonest = float(np.max(total(shares, 0))) / len(shares)
+                times.append(0.5 / max(commonest * (1 - commonest), _LEAST_VARIANCE / 2))
+        return max(times)
+
+    def times_by_risk(self, site: SiteSums, gap: Gap) -> float:
+        """How many times the donors' bias the same odds ratios give at the site's own risk."""
+        weights = total(self.has[:, gap]) / self.doubt
+        if self.request.question.outcome_type == "continuous" or not weights.any():
+            return 1.0
+        theirs = float(dot(weights, self._risk_variances) / total(weights))
+        return risk_variance(site) / max(theirs, _LEAST_VARIANCE)
+
+    @cached_property
+    def _risk_variances(self) -> Floats:
+        return np.array([risk_variance(site) for site in self.sites])
 
     def _carried(self, site: SiteSums, gap: Gap, parts: list[_Measure]) -> Lack:
         bias, between, treatment, outcome, uneven, noise = np.array(
@@ -132,6 +162,12 @@ class Donors:
                 variances = np.maximum(theirs[places], _LEAST_VARIANCE)
             squares += float(total((np.square(gaps[places]) - noise) / variances))
         return math.sqrt(max(squares, 0.0))
+
+
+def risk_variance(site: SiteSums) -> float:
+    """The variance of one patient's event, at the mean of the arms' risks."""
+    risk = float(total(site.everyone.arms)) / 2
+    return max(risk * (1 - risk), 0.0)
 
 
 def _norm(values: Sequence[float] | Floats) -> float:
