@@ -40,20 +40,27 @@ def test_flags_that_one_patient_a_site_has_are_adjusted_for():
     assert abs(mean_error([studied(sites, features=4).estimate])) < 2
 
 
-def skewed_bias(seed, rows, slope, options=None):
+def skewed_bias(seed, rows, slope, options=None, sign=1, count=3):
     """The distance from an oracle's estimate, in its standard errors, with four log-normal confounders."""
     random = np.random.default_rng(seed)
     labs = random.lognormal(0, 1, (4, rows))
     chance = expit(slope * (labs.sum(axis=0) - 6.6))
-    treated, noise = random.random(rows) < chance, random.normal(size=rows)
+    treated, noise = random.random(rows) < chance, sign * random.normal(size=rows)
     columns = dict(zip("abcd", labs, strict=True)) | {"treated": 1.0 * treated}
     columns["days"] = labs.sum(axis=0) + noise
-    sites = {f"site_{at}": {name: each[at::3] for name, each in columns.items()} for at in range(3)}
+    sites = {f"site_{at}": {name: each[at::count] for name, each in columns.items()} for at in range(count)}
     scores = noise / (chance - 1 + treated)
     found = run(sites, options, covariates=[*"abcd"], features=None).estimate.effect.estimate
     return (found - scores.mean()) / (scores.std() / np.sqrt(rows))
 
 
-def test_skewed_confounders_that_act_linearly_leave_little_bias():
-    for options in (EXACT, None):  # a draw of the noise can hide the bias
-        assert abs(np.mean([skewed_bias(seed, 1200, 0.3, options) for seed in range(4)])) < 0.5
+@pytest.mark.parametrize("options", [EXACT, None], ids=["exact", "noisy"])
+def test_skewed_confounders_that_act_linearly_leave_little_bias(options):
+    """One draw varies by more than the limit. So there are many, each also with its errors reversed."""
+    biases = [skewed_bias(seed, 1200, 0.3, options, sign) for seed in range(24) for sign in (1, -1)]
+    assert abs(np.mean(biases)) < 0.5
+
+
+@pytest.mark.parametrize(("rows", "count"), [(200_000, 3), (100_000, 12)])
+def test_a_skewed_confounder_leaves_little_bias_in_a_large_study(rows, count):
+    assert abs(np.mean([skewed_bias(seed, rows, 0.1, count=count) for seed in range(4)])) < 0.5

@@ -41,8 +41,8 @@ def moves(request: ScoreRequest, means: list[Floats], level: float | None) -> Fl
             values = column.mean + column.scale * np.r_[centre - spread, centre + spread]
             rows[index] = np.r_[column.encode(values), BLANK * column.blanks]
             if index in encoding.plain:
-                plain = lines.encode(values, *encoding.plain_line(column))
-                rows[len(means) + encoding.plain.index(index)] = np.r_[plain, 0]
+                place = encoding.plain.index(index)
+                rows[len(means) + place] = np.r_[lines.encode(values, *encoding.plain_line(place)), 0]
         else:
             rows[index] = np.array([*range(len(terms.levels)), *[len(column.labels) - 1] * column.blanks])
         # The last probe is the reference patient, and the last row is the arm.

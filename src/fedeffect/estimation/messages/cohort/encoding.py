@@ -11,7 +11,7 @@ from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.estimation.messages.cohort.column_names import least_factor
-from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, Covariate
+from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT, Covariate
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import look_up
@@ -24,6 +24,8 @@ it."""
 
 MOST_MERGED = 0.03
 """The share of a site's patients whose common levels may go unnamed, and so share a code."""
+
+_TAIL_START = 4  # standard deviations, where a scale of CODE_UNIT to each ends
 
 Codes = NDArray[np.int16]
 
@@ -160,11 +162,26 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     """Categories with too many levels to name. The models also see each level's rate of treatment."""
     far: bool = False
     """Whether the `plain` scales reach 16 standard deviations, and not 8 or the end of the codes."""
+    tails: int = 0
+    """How many of `plain`, at its end, repeat a covariate for its tail: what lies beyond its own scale.
+
+    A continuous outcome can follow a covariate however far it goes, and 8 bits cannot hold both ranges.
+    """
 
     @property
     def described(self) -> tuple[Number | Category, ...]:
         return self.columns + self.proxies
 
-    def plain_line(self, column: Number) -> tuple[tuple[float, float], tuple[float, float]]:
-        """The knots and codes of a skewed covariate on its own scale."""
-        return (column.mean, column.mean + column.scale), (0.0, CODE_UNIT / (4 if self.far else 2))
+    def has_tail(self, index: int) -> bool:
+        return index in self.plain[len(self.plain) - self.tails :]
+
+    def plain_line(self, place: int) -> tuple[Floats, Floats]:
+        """The knots and codes of the covariate at this place in `plain`."""
+        column = self.columns[index := self.plain[place]]
+        assert isinstance(column, Number)
+        if place >= len(self.plain) - self.tails:
+            knots = [-_TAIL_START - 1, -_TAIL_START, _TAIL_START, _TAIL_START + 1]
+            codes = [-TAIL_UNIT, 0, 0, TAIL_UNIT]
+        else:
+            knots, codes = [0, 1], [0, CODE_UNIT // (1 if self.has_tail(index) else 4 if self.far else 2)]
+        return column.mean + column.scale * floats(knots), floats(codes)

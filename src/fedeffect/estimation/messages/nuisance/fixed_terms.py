@@ -60,7 +60,8 @@ def ladder_terms(columns: DesignColumns, count: int) -> list[Term]:
 
     It starts at two half periods over the number's range, since one is almost a line.
     """
-    return [(rung(column(at % columns.numbers), at // columns.numbers + 2),) for at in range(count)]
+    curved = columns.curved
+    return [(rung(column(curved[at % len(curved)]), at // len(curved) + 2),) for at in range(count)]
 
 
 def arrange(
@@ -152,6 +153,8 @@ def _group(columns: DesignColumns, term: Term) -> int:
     linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
     if len(atoms) < len(term):
         return _ARM_LINEAR if linear else _ARM_OTHER
+    if linear and atoms[0].source[0][0] in columns.tails:
+        return FREE  # whose spread, on so long a scale, is about _LINEAR's for a standard deviation
     if linear and columns.is_indicator(atoms[0].source):
         return SPARSE if columns.treatment - columns.numbers >= MANY_FLAGS else MAIN
     return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED

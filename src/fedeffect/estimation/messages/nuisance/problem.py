@@ -9,6 +9,9 @@ from fedeffect.exact import lines
 CODE_UNIT = 512
 """A numeric code is about this many times the value's normal score."""
 
+TAIL_UNIT = 32
+"""A tail's code is this many times the standard deviations by which a value passes its scale."""
+
 CODE_LIMIT = lines.CODE_LIMIT
 """Numeric codes lie within plus or minus this, which is 12 bits."""
 
@@ -19,11 +22,13 @@ BLANK = lines.BLANK
 class Covariate(msgspec.Struct, frozen=True):
     """One row of `ModelRows.codes`: a number if `levels` is 0, otherwise a level in range(levels).
 
-    A flag has two levels. `blanks` says that some site has blanks in a numeric covariate.
+    A flag has two levels. `blanks` says that some site has blanks in a numeric covariate. A number that
+    `is_tail` is zero for nearly everyone: see `Encoding.tails`.
     """
 
     levels: int = 0
     blanks: bool = False
+    is_tail: bool | msgspec.UnsetType = msgspec.UNSET  # so that it takes no bytes in most requests
 
 
 class Model(msgspec.Struct, frozen=True):

@@ -23,6 +23,7 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
     models += Measures(question, encoding).models
     covariates = tuple(column.covariate() for column in encoding.columns)
-    covariates += (Covariate(),) * (len(encoding.plain) + len(encoding.crowded))
+    covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
+    covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return NuisanceProblem(covariates, tuple(models), question.features, seed)

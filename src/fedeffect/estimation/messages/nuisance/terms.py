@@ -93,6 +93,9 @@ class DesignColumns:
     def __init__(self, covariates: Sequence[Covariate]) -> None:
         pairs = [(j, NUMBER) for j, covariate in enumerate(covariates) if not covariate.levels]
         self.numbers = len(pairs)
+        self.tails = [index for index, (j, _) in enumerate(pairs) if covariates[j].is_tail is True]
+        self.curved = [index for index in range(self.numbers) if index not in self.tails]
+        """The numbers in which a map may have any shape. A tail has only its line."""
         for j, covariate in enumerate(covariates):
             pairs += [(j, BLANK)] * (covariate.blanks and not covariate.levels)
             pairs += [(j, level) for level in range(covariate.levels <= 2, covariate.levels)]

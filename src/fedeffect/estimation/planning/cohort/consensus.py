@@ -49,8 +49,10 @@ _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 """The most skewed covariates that the models also see on their own scale, and the cohort's size from which
 none are. A second scale slows the search, and a large study can learn the shape without it."""
 _ROWS_TO_LEARN_TAILS = 10_000
-"""Smaller sites cannot learn what happens past the end of a scale, so their scales reach further. A large one
-does worse with that: journal/bugs/skewed-confounders.md."""
+"""Smaller sites cannot learn what happens past the end of a scale, so their scales reach further."""
+_HEAVY, _ROWS_TO_SEND_TAILS = 5.5, 3500
+"""A covariate whose outermost quantile is so many standard deviations out gets a tail, in a study of any
+size, if a site has the rows to send its sums. See journal/bugs/skewed-confounders.md."""
 _MOST_MIXED = 64  # sites whose quantiles are mixed, which bounds the time
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
@@ -152,9 +154,19 @@ class AgreedColumns(Struct, frozen=True):
             at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
         ]
         rows = sum(profile.rows for profile in profiles)
-        plain = skewed[:_MOST_PLAIN] if rows < _ROWS_TO_LEARN_SHAPES else []
+        is_large = any(profile.rows >= _ROWS_TO_SEND_TAILS for profile in profiles)
+        may_have_tails = is_large and question.outcome_type == "continuous"
+        tails = [at for at in skewed[:_MOST_PLAIN] if may_have_tails and _is_heavy(columns[at])]
+        plain = skewed[:_MOST_PLAIN] if rows < _ROWS_TO_LEARN_SHAPES else tails
         far = bool(plain) and all(profile.rows < _ROWS_TO_LEARN_TAILS for profile in profiles)
-        return Encoding(columns, Outcome(*self.outcome, unknown), proxies, tuple(plain), self.crowded, far)
+        outcome = Outcome(*self.outcome, unknown)
+        return Encoding(columns, outcome, proxies, (*plain, *tails), self.crowded, far, len(tails))
+
+
+def _is_heavy(column: Number | Category) -> bool:
+    return isinstance(column, Number) and any(
+        abs(bound - column.mean) > _HEAVY * column.scale for bound in column.bounds
+    )
 
 
 def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:

@@ -65,11 +65,11 @@ class Evidence:
 
 def screens(columns: DesignColumns) -> list[Term]:
     """The main effects, and a curve in each number, lest cuts be taken for one."""
-    return [*linear_terms(columns), *((rung(column(index), 2),) for index in range(columns.numbers))]
+    return [*linear_terms(columns), *((rung(column(index), 2),) for index in columns.curved)]
 
 
 def first_offers(columns: DesignColumns) -> Iterator[Term]:
-    return chain(screens(columns), _cuts([column(index) for index in range(columns.numbers)]))
+    return chain(screens(columns), _cuts(list(map(column, columns.curved))))
 
 
 def _cuts(numbers: Sequence[Source]) -> Iterator[Term]:
@@ -175,7 +175,7 @@ def _partners(evidence: Evidence, signs: Sequence[Atom]) -> list[Atom]:
         for index in subject(columns, term) if len(term[0].source) == 1 else ():
             strongest[index] = max(strongest[index], evidence.worth(term))
     cuts = [sign for sign in signs if _is_step(sign)]
-    atoms = [*map(columns.linear, range(columns.treatment)), *cuts]
+    atoms = [*(columns.linear(at) for at in range(columns.treatment) if at not in columns.tails), *cuts]
     return sorted(atoms, key=lambda atom: -strongest[atom.source[0][0]])
 
 

@@ -68,7 +68,7 @@ def make_plan(problem: NuisanceProblem, sizes: Mapping[str, int]) -> NuisancePla
     rungs = 2 + (rows >= 3_000) + (rows >= 100_000) + (rows >= 1_000_000)
     room = max(width // 4, 2 * columns.numbers) if len(sizes) > 1 else _MOST_LADDERS
     features = problem.features or _MOST_LADDERS + _MOST_LEARNED
-    ladders = min(rungs * columns.numbers, room, _MOST_LADDERS, features)
+    ladders = min(rungs * len(columns.curved), room, _MOST_LADDERS, features)
     learned = min(_MOST_LEARNED, rows // 100, largest // 5, features - ladders)
     fitted = sum(min(size, fit_rows(problem)) for size in sizes.values())
     if len(sizes) > _LEAST_POOLED:  # to three bits, so that a missing site seldom changes the request

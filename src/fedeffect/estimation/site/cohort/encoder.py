@@ -132,13 +132,15 @@ class Encoder:
         assert not isinstance(values, Labels)
         return own.encode(values)
 
-    def plain(self, index: int, values: Values) -> Codes:
+    def plain(self, place: int, values: Values) -> Codes:
         """A skewed number on its own scale, shrunk so that a long tail fits. A blank gives 0."""
-        column, codes, is_far = self.encoding.columns[index], self.encode(index, values), self.encoding.far
+        index = self.encoding.plain[place]
+        column, codes = self.encoding.columns[index], self.encode(index, values)
         assert isinstance(column, Number)
+        is_far = self.encoding.far or self.encoding.has_tail(index)
         values = values if is_far and index not in self.own else column.decode(codes)
         assert not isinstance(values, Labels)
-        return np.where(codes == BLANK, np.int16(0), lines.encode(values, *self.encoding.plain_line(column)))
+        return np.where(codes == BLANK, np.int16(0), lines.encode(values, *self.encoding.plain_line(place)))
 
 
 def _is_stray_text(column: Number | Category, values: Values, table: Table, limits: Limits) -> bool:

@@ -54,7 +54,8 @@ def coders(encoder: Encoder) -> list[Coder]:
         for index, column in enumerate(described)
         if not is_flag(column)
     ]
-    found += [(described[index].name, partial(encoder.plain, index)) for index in encoder.encoding.plain]
+    plain = enumerate(encoder.encoding.plain)
+    found += [(described[index].name, partial(encoder.plain, place)) for place, index in plain]
     return found + [(rates.column, rates.encode) for rates in encoder.rates]
 
 

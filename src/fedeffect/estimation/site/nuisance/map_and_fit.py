@@ -69,13 +69,13 @@ def _blank(request: Message, site: str) -> Arrays:
 def _answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draft:
     design = Design.of(request)
     if design.task in ("search", "train"):
-        cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem.seed)
+        cohort = Thinned(cohort, IN_SHAPES, limits, design.plan.problem)
     if design.task == "train" and design.deep:
         return take_turn(design.plan.problem, design.deep, cohort, limits)
     if design.task == "offers":
-        return offer_sums.answer(design, Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed), limits)
+        return offer_sums.answer(design, Thinned(cohort, IN_SUMS, limits, design.plan.problem), limits)
     if design.task == "waves" and design.fourier:
-        thinned = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
+        thinned = Thinned(cohort, IN_SUMS, limits, design.plan.problem)
         return fourier.answer(design, design.fourier, thinned, limits)
     arrays = _blank(request, site)
     if design.task == "search":
@@ -84,7 +84,7 @@ def _answer(request: Message, site: str, cohort: Cohort, limits: Limits) -> Draf
     if not parts:
         return Draft(Message(arrays=arrays))
     folds, terms = design.plan.folds, design.terms[: design.width]
-    cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem.seed)
+    cohort = Thinned(cohort, IN_SUMS, limits, design.plan.problem)
     most = fit_rows(design.plan.problem)
     rows = min(max(ROUGH_ROWS, counted), most) if design.task == "curvature" else most
     every = FitSample(cohort, tuple(parts), rows, folds)

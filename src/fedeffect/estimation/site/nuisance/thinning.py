@@ -5,13 +5,17 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.disclosure.thinning import is_kept
-from fedeffect.estimation.messages.nuisance.problem import NuisanceProblem
+from fedeffect.estimation.messages.nuisance.problem import TAIL_UNIT, NuisanceProblem
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance.rows import Derived, ModelRows
 
 _LARGEST_LABEL = 6.0
 """In standard deviations, so that one extreme cost cannot show in the shared models. It is a judgement, which
 journal/shared-models-privacy.md tests."""
+
+_FURTHEST = 4 * TAIL_UNIT
+"""A patient further into a covariate's tail is left out. Their label would often be held in, and the models
+would learn that as a shape: journal/bugs/skewed-confounders.md."""
 
 _DECOYS = 40
 """Reversed labels at a site. A judgement, at which a lone event's traits were guessed in 53% of trials:
@@ -20,18 +24,20 @@ journal/shared-models-privacy.md."""
 
 @dataclass(frozen=True)
 class Thinned(Derived):
-    """Leaves patients out by marking their labels unknown: the same ones in every round with this seed."""
+    """Leaves patients out by marking their labels unknown: the same ones in every round of this problem."""
 
     share: float
     limits: Limits
-    seed: int
+    problem: NuisanceProblem
 
     def read(self, start: int, stop: int) -> ModelRows:
         rows = self.cohort.read(start, stop)
         first_rows = np.arange(start, start + len(rows.first))
         if not rows.first.all():
             first_rows = np.maximum.accumulate(np.where(rows.first, first_rows, start))
-        known = rows.known & is_kept(first_rows, self.share, self.limits, self.seed)
+        known = rows.known & is_kept(first_rows, self.share, self.limits, self.problem.seed)
+        tails = [at for at, covariate in enumerate(self.problem.covariates) if covariate.is_tail is True]
+        known &= (np.abs(rows.codes[tails]) < _FURTHEST).all(axis=0)
         return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
 
 

@@ -123,4 +123,5 @@ def by_relevance(state: State) -> list[int]:
     for term, size in zip(state.given, sizes, strict=True):
         if term:
             worth[term[0].source[0][0]] += size
-    return np.argsort(-worth[:-1], kind="stable")[:_MOST_SCREENED].tolist()
+    ranked = np.argsort(-worth[:-1], kind="stable").tolist()
+    return [index for index in ranked if index not in state.columns.tails][:_MOST_SCREENED]
