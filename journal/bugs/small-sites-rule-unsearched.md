@@ -38,5 +38,4 @@ With 997 sites of 100 rows beside the three large ones, the bias was 12 to 16 SE
 **Cost.** The widths above. With no rule, 60 sites of 200 rows beside large ones give about 1.4 times the oracle's width. These studies took 1.3 to 2 times as long in one process, on a busy machine.
 Every site under 20,000 rows now sends the residual test's figure, with its noise. An outweighed site also models what moves only its treatment.
 
-**Open.** Under about 1,000 rows a site, the bias is allowed for and mostly not removed: the expected failure in the same file.
-A pooled search among the small sites alone might remove it down to about 300 rows. It was not tried, and would add up to six rounds to most studies.
+**Since then,** the small sites [search as one](u-shaped-confounder-at-small-sites.md), which removes most of the bias under 1,000 rows too.

@@ -66,3 +66,10 @@ def test_both_ends_are_adjusted_for_at_tiny_sites_that_search_together_with_a_la
 def test_tiny_sites_find_a_rule_among_dozens_of_covariates(large, rows):
     bias, reach = studied(0, (rows,) * 60, large=large, idle=41)
     assert abs(bias) < min(reach - 1, 3)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the sites have no room to screen so many columns"
+)
+def test_a_rule_at_sites_with_about_as_many_covariates_as_rows_leaves_the_estimate_centred():
+    assert abs(studied(0, (100,) * 60, large=(34_000,), idle=77)[0]) < 2
