@@ -36,7 +36,7 @@ price: a site whose outcome the covariates do not predict.
 | 1 and 1.5 | 89% | 0% | 11% |
 | 0 and 1 | 97% | 0% | 18% |
 
-Small studies with weak covariates are common, so the limits stay. **Left to try:** a lower limit only where the site's rate also mirrors
+Small studies with weak covariates are common, so the limits stay. Intervals [now allow for it](reversed-outcome-shows-in-its-rate.md) where the site's rate mirrors
 the others'. That cannot help near a rate of a half, where a reversal that nothing predicts gives a table that a sound site could have.
 
 ## Swapped arms among five or more

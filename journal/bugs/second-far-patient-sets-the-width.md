@@ -7,6 +7,10 @@ The bare column gives 9 and 730. The tester found that `GREATEST(cost, 0)` gave 
 
 **Cause.** Only a lone extreme is brought in. Since [the fix for long stays](fence-cuts-long-stays.md), a formula's reach follows its columns, and so shares their rule.
 
-**Open.** No fix was tried. The narrow interval came from cutting rare far outcomes out of the mean, which was that bug. A site cannot tell two wrong costs from two rare true ones.
+**Tried, and not kept.** Bringing in a surprising pair as well. In 20 draws of eight sites of 2,500, where the drug prevents a true cost that about two patients a site have, the mean estimate went from -2.16 to -1.16 for -2.4.
+The intervals that cover fell from 16 to 10. So even the rule for a lone patient costs coverage there.
+
+**No fix is possible.** A site cannot tell two wrong costs from two rare true ones, and the width is not the noise's. In the test's network the standard error is 13.5,
+13.0 with no noise, and 9.5 for a plain difference of means. The narrow interval of 0.3.0 came from cutting rare far outcomes out of the mean, which was that bug.
 
 **Test.** `test_a_second_far_patient_does_not_set_the_width` in `tests/estimation/pipeline/test_open_biases.py`, expected to fail.

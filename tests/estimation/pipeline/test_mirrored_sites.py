@@ -45,3 +45,15 @@ def test_a_contrary_policy_with_the_usual_effect_costs_nothing(sizes):
     found = run(sites, **BINARY).estimate
     assert not refused(found) and not is_warned(found)
     assert found.bias_allowance < 2 * found.standard_error
+
+
+@pytest.mark.parametrize("is_reversed", [True, False])
+def test_a_reversed_outcome_that_nothing_predicts_shows_in_its_rate(is_reversed):
+    sites, random = wards(*[1500] * 3), np.random.default_rng(0)
+    for name, own in sites.items():
+        level = 0.9 if name == "site_1" and not is_reversed else -0.2
+        own["died"] = 1.0 * (random.random(1500) < expit(level - 0.7 * own["treated"]))
+    right = run(sites, **BINARY).estimate
+    assert not is_warned(right)
+    if is_reversed:
+        check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)

@@ -1,8 +1,9 @@
 """Sites whose effect may have the wrong sign, though they are neither refused nor discordant.
 
-Swapped arms look like a contrary policy. And of two sites that planned a study, neither can be told that its
-outcome is reversed. Either fault mirrors the site's effect, so intervals allow for that reading, unless the
-effect itself is clearly on the others' side. No estimate moves, and no site leaves.
+Swapped arms look like a contrary policy. A reversed outcome cannot be refused where the covariates barely
+predict it, or at one of two sites that planned a study. Either fault mirrors the site's effect, so intervals
+allow for that reading, unless the effect is clearly on the others' side.
+No estimate moves, and no site leaves.
 
 The constants are judgements, between a missed fault and a wider interval.
 """
@@ -32,8 +33,8 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     if len(sites) < 2:
         return network
     suspect = _opposed(*_imbalances(sites))
-    if network.request.question.outcome_type == "binary" and header_of(network.request.message).by_two:
-        suspect |= _opposed(*np.array([_confounding(site) for site in sites]).T[..., None])
+    if network.request.question.outcome_type == "binary":
+        suspect |= _may_be_reversed(sites, header_of(network.request.message).by_two)
     suspect &= ~network.discordant
     own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
     for at in np.flatnonzero(suspect).tolist():
@@ -57,6 +58,18 @@ def _imbalances(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]:
             found[at] = np.nan_to_num(checks.balance[0])
             errors[at] = np.sqrt(total(1 / rows) + checks.balance_noise)
     return found, errors
+
+
+def _may_be_reversed(sites: Sequence[SiteSums], by_two: bool) -> Flags:
+    """Sites whose risk mirrors the others' about a half, unless their confounding shows that they are sound.
+
+    Of two that planned the study, neither was checked against the shared model, so confounding counts too.
+    """
+    confounding, errors = np.array([_confounding(site) for site in sites]).T
+    risks = np.array([[float(total(site.everyone.arms)) / 2] for site in sites])
+    found = _opposed(risks - 0.5, np.array([[site.everyone.standard_error / 2] for site in sites]))
+    found &= np.sign(median(confounding)) * confounding < _OPPOSED_Z * errors
+    return found | (by_two & _opposed(confounding[:, None], errors[:, None]))
 
 
 def _confounding(site: SiteSums) -> tuple[float, float]:

@@ -107,9 +107,9 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
 def _mirrored(network: Contributors) -> Iterator[str]:
     if network.mirrored:
         yield (
-            f"The covariates run against the other sites' at {_names(network.mirrored)}, as they do if the "
-            "arms are swapped or the outcome is reversed. Intervals allow for the opposite effect there. "
-            "Check the coding."
+            f"The covariates or the risks run against the other sites' at {_names(network.mirrored)}, as "
+            "they do if the arms are swapped or the outcome is reversed. Intervals allow for the opposite "
+            "effect there. Check the coding."
         )
 
 
