@@ -21,7 +21,9 @@ def verdict(sums):
     for index, (n, mean, variance) in enumerate(zip(sums.rows, sums.own, sums.variance, strict=True)):
         totals = np.array([n, 0, n * mean])
         products = np.outer(totals, totals) / n + np.diag([0, 0, n * n * variance])
-        basis = SimpleNamespace(mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index])
+        basis = SimpleNamespace(
+            mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index], effective=None
+        )
         effect = Effect.of(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1), 0.0)
         sites[f"{index:03}"] = SimpleNamespace(everyone=effect, basis=basis, off_scale=(), baseline=None)
     request = SimpleNamespace(

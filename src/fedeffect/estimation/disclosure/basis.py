@@ -28,7 +28,7 @@ from fedeffect.exact.message import Message
 # precision and privacy.
 MIX, GRAM = Share(0.015), Share(0.03)
 SCORES, SHAPE = Share(0.1, reads_outcome=True), Share(0.01, reads_outcome=True)
-REGRESSIONS = Share(0.05, reads_outcome=True)
+REGRESSIONS, SQUARES = Share(0.05, reads_outcome=True), Share(0.01, reads_outcome=True)
 
 _RIDGE = 0.05
 """Added to the basis's covariance before whitening, to hide a patient whom a few terms single out."""
@@ -129,7 +129,8 @@ def _sums(
     variance = sampling + float(total(headline[at.NOISE_BY_ARM]))
     means = exact.arrays["vectors"] / exact.arrays["gram"][0, 0]
     covariances = means[:, free] - means[:, :1] * spread.exact_mean
-    shape = _variance_shape(noise, exact.arrays["variance"], spread, free, sampling / scales.influence.max())
+    events = sampling / scales.influence.max()
+    shape = _variance_shape(noise, exact.arrays["variance"], spread, free, events)
     shrinkage, added = np.eye(size), np.zeros((size, size))
     if size and not noise.is_off:
         covariances, added = _score_covariances(
@@ -153,7 +154,28 @@ def _sums(
         "vectors": np.vstack([matrices[0][0], rows * vectors]),
         "matrices": layout.triangle(np.array(matrices)),
         "crossed": np.array([rows * plain[1:named], sampling * _outer(mean, free, shape)[1:named]]),
+        **_squares(
+            noise, exact.arrays["squares"], spread, free, shrinkage, events * min(SHAPE_ROWS / rows, 1)
+        ),
     }
+
+
+def _squares(
+    noise: Noise, exact: Floats, spread: _Moments, free: Index, shrinkage: Floats, events: float
+) -> dict[str, Floats]:
+    """The basis's covariance with the squared scores, over their mean, and the variance of its error.
+
+    A patient is about one part in `events` of those squares. The error is in whitened coordinates, and
+    includes that of sampling.
+    """
+    size, events, sent = len(free), max(events, 1.0), np.zeros(len(exact))
+    noisy, variance = _whitened(
+        noise, SQUARES, spread.root, exact[free], np.zeros(0), math.sqrt(size) / events, 1 / events
+    )
+    if size:
+        sent[free] = matvec(shrinkage, noisy)
+    kept = min(abs(float(total(diagonal(shrinkage)))) / size, 1.0) if size else 1.0
+    return {"squares": sent, "squares_error": np.array([kept * variance + 1 / events])}
 
 
 def _score_covariances(

@@ -91,3 +91,6 @@ OFF_SCALE = MethodChange(4)
 """A site that has a numeric modifier on a scale of its own is left out of curves and profiles."""
 MIRRORS = MethodChange(4)
 """Intervals allow for the opposite effect at a site whose arms may be swapped, or its outcome reversed."""
+MEASURED_VARIANCE = MethodChange(4)
+"""Sites measure how their scores' variance varies with the modifiers. Curves, profiles, the test of variation
+and the transfer between sites allow for it."""

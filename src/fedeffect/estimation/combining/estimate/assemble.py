@@ -27,6 +27,7 @@ from fedeffect.estimation.combining.estimate.subgroups import contrasts, subgrou
 from fedeffect.estimation.combining.estimate.table_one import table_one
 from fedeffect.estimation.combining.estimate.tables import balance, overlap
 from fedeffect.estimation.combining.estimate.types import Estimate, Interval
+from fedeffect.estimation.combining.estimate.uneven_variance import with_measured_variance
 from fedeffect.estimation.combining.estimate.unseen import unseen
 from fedeffect.estimation.combining.estimate.warnings import warnings
 from fedeffect.estimation.combining.estimate.weights import published, weights_of
@@ -34,6 +35,7 @@ from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.methods import (
     DESCRIPTIONS,
     LACKING_COLUMNS,
+    MEASURED_VARIANCE,
     MIRRORS,
     OMISSIONS,
     POSSIBLE_FIGURES,
@@ -187,6 +189,8 @@ def _read(
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
     if SIGNED_BIAS.applies(asked.method):
         kept = corrected(asked, kept)
+    if MEASURED_VARIANCE.applies(asked.method):
+        kept = with_measured_variance(asked, kept)
     set_aside = [
         NonContributor(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
         for name, reason in reasons.items()

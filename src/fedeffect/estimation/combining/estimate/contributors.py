@@ -261,7 +261,9 @@ def stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> EvidenceSums:
     for index, site in enumerate(sites):
         if site.basis is not None:
             mix[index] = site.basis.mix
-            if site.basis.gram is not None:
+            if site.basis.effective is not None:
+                gram[index], pull[index] = site.basis.effective[:-1], site.basis.effective[-1]
+            elif site.basis.gram is not None:
                 gram[index], pull[index] = site.basis.gram, site.basis.scores
     effects = [site.everyone for site in sites]
     rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T

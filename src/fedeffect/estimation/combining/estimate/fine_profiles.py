@@ -24,6 +24,7 @@ from fedeffect.estimation.combining.transfer.curve import fill_unknown, site_cur
 from fedeffect.estimation.combining.transfer.population import SyntheticPopulation, matching
 from fedeffect.estimation.combining.transfer.spectrum import KernelPosterior, regress
 from fedeffect.estimation.messages.cohort.encoding import Codes
+from fedeffect.estimation.messages.methods import MEASURED_VARIANCE
 from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH, ModifierFeatures
@@ -116,7 +117,9 @@ def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
     population = matching(features, sinusoids.margins, sinusoids.mix, sinusoids.mix_noise)
     psi, gram = _small_basis(profiles, population), population.gram()
     variance = relative_variance(profiles, psi)
-    noise = sinusoids.sampling * population.gram(variance / (population.weights @ variance))
+    noise = sinusoids.sampling * population.gram(
+        variance / (population.weights @ variance) * profiles.sums.widening
+    )
     noise += gram * sinusoids.signal / _GRAM_ROWS + (sinusoids.noise + 1e-5 * noise.max()) * np.eye(len(gram))
     posterior = regress(features, gram, sinusoids.pull, noise, sinusoids.score_variance)
     rough = ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
@@ -138,9 +141,20 @@ def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
     return np.asarray((_by_row(values, posterior.covariance) * values).sum(axis=1))
 
 
+def _rougher(profiles: Profiles, psi: Floats) -> Floats | float:
+    """A factor on the posterior's variance, whose prior is the same everywhere. Effects vary as outcomes do.
+
+    About half of that variance's logarithm comes from the prior.
+    """
+    if not MEASURED_VARIANCE.applies(profiles.network.request.method):
+        return 1.0
+    filled = fill_unknown(psi, profiles.population)[:, modifier_columns(profiles)]
+    return np.sqrt(np.maximum(relative_variance(profiles, filled), 1.0))
+
+
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
-        variances = _errors(values, fit.posterior) + omitted
+        variances = _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted
         return fit.sinusoids.intervals(profiles, psi, (values * fit.posterior.slope).sum(axis=1), variances)
 
     return reading
@@ -161,7 +175,9 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
         psi[:, subgroups] = np.nan  # the detail holds their steps
         unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
         (effect, error, _), values = curve.at(psi), values - _by_row(psi[:, columns], explained)
-        errors = np.sqrt(error**2 + _errors(values, fit.posterior) + omitted + unlike)
+        errors = np.sqrt(
+            error**2 + _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
+        )
         half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2] + unshown)
         return list(map(around, effect + (values * fit.posterior.slope).sum(axis=1), half))
 

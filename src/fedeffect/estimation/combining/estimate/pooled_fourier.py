@@ -128,5 +128,5 @@ def relative_variance(profiles: Profiles, psi: Floats) -> Floats:
     """The score's variance at these `modifier_columns`, over its mean, by linear regression on them."""
     sums, columns = profiles.sums, modifier_columns(profiles)
     gram = sums.gram[np.ix_(columns, columns)] / sums.gram[0, 0]
-    slope = solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0])
+    slope = solve(gram + 1e-3 * np.eye(len(gram)), sums.noise[0, columns] / sums.noise[0, 0] * sums.widening)
     return np.maximum(matvec(psi, slope), _LEAST_VARIANCE)

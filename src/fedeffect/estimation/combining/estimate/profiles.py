@@ -142,13 +142,16 @@ def pool(network: Contributors, weights: Floats) -> Pooled | None:
                 shape = basis.gram
             # The models give the variance's shape over patients, and the scores themselves its size.
             noise = (0.9 * shape / shape[0, 0] + 0.1 * basis.gram / basis.gram[0, 0]) * site.everyone.variance
-            sums = (basis.gram, basis.scores, weight * noise * site.rows * site.rows, basis.bias)
+            excess = 0.0
+            if basis.excess is not None:
+                noise, excess = noise + basis.excess, weight * basis.excess[0, 0] * site.rows * site.rows
+            sums = (basis.gram, basis.scores, weight * noise * site.rows * site.rows, basis.bias, excess)
             parts.append([weight * each for each in sums])
     if not parts:
         return None
-    gram, pull, noise, bias = (total(np.array(part), 0) for part in zip(*parts, strict=True))
+    gram, pull, noise, bias, added = (total(np.array(part), 0) for part in zip(*parts, strict=True))
     missed = _missed(sites) if OFF_BASIS.applies(network.request.method) else 0.0
-    return Pooled(gram, pull, noise, bias, named, missed)
+    return Pooled(gram, pull, noise, bias, named, missed, float(noise[0, 0] / (noise[0, 0] - added)))
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:

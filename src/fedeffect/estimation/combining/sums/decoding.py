@@ -160,6 +160,8 @@ def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSu
         off_basis=missed * (scale * scale) if missed is not None and missed.any() else None,
         arms=arms,
         crossed=crossed * [[[1.0]], [[scale * scale]]] if crossed is not None and matrices else None,
+        squares=summary.arrays.get("squares") if matrices else None,
+        squares_error=float(summary.arrays.get("squares_error", [0.0])[0]),
         mix=vectors[0],
         scores=vectors[1] * scale,
         bias=vectors[2:] * scale,

@@ -28,6 +28,12 @@ class BasisSums:
     arms: Floats | None = None  # sum z z' in each arm, with z = (psi, Y - a centre); (2, q + 1, q + 1)
     off_basis: Floats | None = None  # the variance of the effect that psi misses, and its error; (grids, 2)
     crossed: Floats | None = None  # the subgroups' rows of A and C, for all the patients; (2, subgroups, q)
+    squares: Floats | None = (
+        None  # the covariance of psi with the squared score, over the latter's mean; (q,)
+    )
+    squares_error: float = 0.0  # the variance of each entry of that, were psi whitened
+    excess: Floats | None = None  # set by the combiner: what C lacks, where the scores vary more than it says
+    effective: Floats | None = None  # likewise: A and then b, as if noisier patients were fewer; (q + 1, q)
 
     def row(self, column: int) -> Floats:
         """The sum of psi over everyone, for column 0, or over a subgroup. It needs the matrices."""

@@ -17,6 +17,7 @@ from fedeffect.estimation.combining.transfer.evidence import (
 from fedeffect.estimation.combining.transfer.families import fit_families
 from fedeffect.estimation.combining.transfer.logspace import shares
 from fedeffect.estimation.combining.transfer.posterior import Borrowing
+from fedeffect.estimation.messages.methods import MEASURED_VARIANCE
 from fedeffect.exact.linalg import (
     cholesky,
     diagonal,
@@ -49,6 +50,8 @@ class Pooled:
     named: int
     missed: float = 0.0
     """The variance of the effect that sites measured off the basis, on the outcome's scale."""
+    widening: float = 1.0
+    """`noise[0, 0]` over the variance of the scores' total. `BasisSums.excess` takes it above 1."""
 
 
 @dataclass(frozen=True)
@@ -137,7 +140,10 @@ def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
     evidence, model = borrowing.evidence, borrowing.model
     guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
     alone = 1.0 * (np.arange(evidence.sites) == site)
-    others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge)
+    looser = (
+        _noisier(evidence.scaling, network.scaling) if MEASURED_VARIANCE.applies(evidence.method) else None
+    )
+    others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge, looser)
     mean, covariance = others.function(int(family))
     seen = model.forecast.misfit[:, site, family] / np.maximum(evidence.degrees[:, site], 1.0)
     in_tail = 1 - total(model.next.core[site])
@@ -153,6 +159,15 @@ def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
     ratio = network.scaling.unit / unit
     level, omitted = float(borrowing.effect[site] / unit), network.omitted * ratio * ratio
     return Curve(evidence.scaling, evidence.mix[site], slope, covariance, level, omitted, network.bias[:0])
+
+
+def _noisier(effective: Scaling, plain: Scaling) -> Floats:
+    """How many times the usual variance the scores have along each column, and at least 1.
+
+    Where outcomes vary more, effects do too. A ridge that the other columns set would shrink those away.
+    """
+    ratio = np.divide(effective.scale, plain.scale, out=np.ones(len(plain.scale)), where=plain.scale > 0)
+    return np.square(np.maximum(ratio, 1.0))
 
 
 def variation(sums: Pooled) -> tuple[float, int]:

@@ -83,8 +83,13 @@ class Forecast:
     """(part, site, family): the prediction's variance, in each direction."""
 
 
-def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats) -> Families:
-    """`core[s, k]` is the share of site s that donates to family k; `spread` is each part's variance."""
+def fit_families(
+    evidence: Evidence, core: Floats, spread: Floats, ridge: Floats, looser: Floats | None = None
+) -> Families:
+    """`core[s, k]` is the share of site s that donates to family k; `spread` is each part's variance.
+
+    Once the ridge variances are learned, `looser` multiplies that of each column of the common part.
+    """
     count, columns, named = core.shape[1], evidence.columns, evidence.named
     noise = evidence.variance + spread[:, None]
     precision = core / noise[:, :, None]
@@ -104,8 +109,12 @@ def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats
     # The common variances are learned with one family and then held, so that splits compete fairly.
     learned = (np.arange(len(ridge)) < 2) == (count == 1)
     for _ in range(3 if count == 1 else 1):
-        mean, covariance, log_marginal = _posterior(information, pull, np.append(1 / ridge, 0.0)[groups])
+        prior = np.append(1 / ridge, 0.0)[groups]
+        mean, covariance, log_marginal = _posterior(information, pull, prior)
         ridge = np.where(learned, _next_ridge(evidence, groups, ridge, mean, covariance), ridge)
+    if looser is not None:
+        prior[:columns] /= looser
+        mean, covariance, log_marginal = _posterior(information, pull, prior)
     noise_term = dot(total(evidence.degrees * log(noise), 0), total(core))
     log_evidence = log_marginal - 0.5 * float(square + noise_term)
     return Families(count, columns, named, mean, covariance, precision, ridge, log_evidence)

@@ -14,6 +14,7 @@ from fedeffect.estimation.messages.methods import (
     CLUSTERED_TABLE,
     DESCRIPTIONS,
     LACKING_COLUMNS,
+    MEASURED_VARIANCE,
     NOISE,
     UNOBSERVED,
 )
@@ -87,7 +88,9 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
         "knockouts": ("float64", (len(request.gaps) + covariates, figures)),
     }
+    squares: layout.Shapes = {"squares": ("float64", (size,)), "squares_error": ("float64", (1,))}
     return {
+        **(squares if MEASURED_VARIANCE.applies(request.method) else {}),
         **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
         **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects), size)),
         **(_description_shapes(request) if DESCRIPTIONS.applies(request.method) else {}),
@@ -168,6 +171,9 @@ def check(request: ScoreRequest, summary: Message) -> None:
             summary, "fourier", [[-2.0 * rows - 1e6], [-_LARGEST]], [[2.0 * rows + 1e6], [_LARGEST]]
         )
         layout.check_range(summary, "fourier_noise", 0, _LARGEST)
+    if "squares" in arrays:
+        layout.check_range(summary, "squares", -1e6, 1e6)
+        layout.check_range(summary, "squares_error", 0, 1e12)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     _, causes = np.split(arrays["support"][6:], 2)

@@ -42,6 +42,7 @@ _AS_SUMMED = (
     "barred",
     "barred by",
     "variance",
+    "squares",
     "regressions",
     "off_basis",
     "proxies",
@@ -81,7 +82,10 @@ def _offers(
     }
     yield (
         ["matrices"],
-        [PartSize(name, size * (size + 1) // 2, rows * max(len(sources), 1)) for name in ("A", "C")],
+        [
+            *(PartSize(name, size * (size + 1) // 2, rows * max(len(sources), 1)) for name in ("A", "C")),
+            PartSize("squared scores", size, rows),
+        ],
     )
     if grids := off_basis_grids.grids(request):
         yield ["off_basis"], [PartSize("off the basis", 2 * len(grids), rows)]

@@ -48,6 +48,7 @@ def measure(
         "histogram": counts.astype(np.float64) * (rows / len(bins)),
         "patients in bins": patients.astype(np.float64),
         "variance": _variance_shape(scored),
+        "squares": _mix_by_squares(scored, block.first),
     }
     if request.basis.by_arm:
         arms = (~block.treated, block.treated)
@@ -67,6 +68,20 @@ def _variance_shape(scored: Scored) -> Floats:
     for row, column in zip(rooted, scored.psi, strict=True):
         row[:] = np.rint(np.clip(column * (roots / 2), -_GRAM_LIMIT, _GRAM_LIMIT))
     return gram(rooted).astype(np.float64)
+
+
+def _mix_by_squares(scored: Scored, first: Mask) -> Floats:
+    """The mean of psi with rows weighted by their part in the scores' variance, less its plain mean.
+
+    A row's part is its centred score times its patient's total of those.
+    """
+    rows, patient = len(first), np.cumsum(first)
+    centred = scored.effect - float(total(scored.effect)) / rows
+    squares = centred * np.bincount(patient, centred)[patient]
+    if (usual := float(total(squares)) / rows) < 1e-12:
+        return np.zeros(len(scored.psi))
+    sums = product(scored.psi, fixed(squares[None] / usual - 1), LARGEST)[:, 0]
+    return sums.astype(np.float64) / (UNIT * ONE * rows)
 
 
 def _regression(scored: Scored, block: Block, rows: Mask) -> Floats:
