@@ -57,7 +57,7 @@ def test_numbered_and_one_letter_names_are_hidden_in_a_series_changes_and_reason
     )
     studies = {"main": (Shown(shown(estimate(["450", "K", "north", "a1"]))), STUDY)}
     html = pages.series_report(listed, studies, ["450", "K", "north", "a1"])
-    assert "sites.exclude: Site 1" in html and "coverage.required: Site 2, Site 1" in html
+    assert "sites.exclude: Site 1" in html and "coverage.required: Site 1, Site 2" in html
     assert "contribute. Site 1, Site 2, Site 3: It has 11 patients." in html
     assert "age &gt; 450" in html and "series-a1bac2" in html
 
@@ -74,3 +74,11 @@ def test_a_list_of_hidden_sites_does_not_keep_the_order_of_their_names():
     )
     html = report(result, replace(STUDY, sites=SiteChoice(only=tuple(names))))
     assert re.findall(r"Site (\d)", html.partition("We chose only")[2])[:3] == ["1", "2", "3"]
+
+
+def test_a_sentence_does_not_keep_the_order_of_the_names_either():
+    result = estimate(["ash", "birch", "cedar"], warnings=("It leaves out 'ash', 'birch', 'cedar'.",))
+    result = replace(
+        result, sites=tuple(replace(each, rows=1000 * at) for at, each in enumerate(result.sites, 1))
+    )
+    assert "leaves out Site 1, Site 2, Site 3." in report(result)

@@ -72,7 +72,7 @@ async def test_a_summary_that_is_still_being_tried_is_recalled(site, word):
 async def test_once_withdraw_returns_the_node_may_be_killed(site):
     site.start()
     await site.script.ask("s", PROFILE)
-    (left := site.home.data / "check-killed").mkdir()
+    (left := site.home.data / "check-x1_y2_z3").mkdir()
     (left / "rows").write_text("a patient")
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
     site.kill()
@@ -105,7 +105,7 @@ async def test_a_site_rejoins_under_its_present_policy(site):
 
 
 async def test_a_killed_check_is_swept_and_a_data_folder_that_was_there_is_closed(site):
-    (left := site.home.data / "check-killed").mkdir(parents=True)
+    (left := site.home.data / "check-x1_y2_z3").mkdir(parents=True)
     site.home.data.chmod(0o755)
     site.start()
     await site.script.ask("s", PROFILE)
@@ -261,3 +261,10 @@ def test_a_decision_that_cannot_be_stored_says_why(site, monkeypatch):
     monkeypatch.setattr(operator.Approvals, "decide", full)
     with pytest.raises(HomeError, match="disk is full"):
         operator.reject(site.home.path, "s")
+
+
+async def test_a_hospitals_own_files_are_not_taken_for_a_checks(site):
+    (site.home.data / "check-ups").mkdir(parents=True)
+    (site.home.data / "check-list.txt").touch()
+    assert await asyncio.to_thread(operator.withdraw, site.home.path)
+    assert {path.name for path in site.home.data.iterdir()} == {"check-ups", "check-list.txt"}

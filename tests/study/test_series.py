@@ -130,11 +130,12 @@ def test_a_misspelt_derived_column_is_not_dropped(section):
     ("outcome", "changes"),
     [
         ({"derived": {"event": "stroke = 1"}}, {"derived": {"event": "died = 1 AND cardiac = 1"}}),
+        ({"derived": {"hit": "stroke = 1"}}, {"derived": {"event": "died = 1 AND cardiac = 1"}}),
         ({"outcome": "stroke", "follow_up": {"time": "stroke_days"}}, {"follow_up": {"time": "known_days"}}),
     ],
 )
 def test_a_variant_does_not_overwrite_what_defines_another_outcome(outcome, changes):
-    base = MAIN | {"outcome": "event", "derived": {"event": "died = 1"}}
+    base = MAIN | {"outcome": "event", "derived": {"event": "hit", "hit": "died = 1"}}
     members = parse_series(base | {"outcomes": {"stroke": outcome}, "variants": {"strict": changes}})
     assert [member.name for member in members] == ["main", "strict", "stroke"]
 
@@ -146,3 +147,18 @@ def test_a_key_that_was_written_below_the_derived_columns_is_not_dropped():
     assert parse_study(
         MAIN | {"cohort": "cohort", "derived": {"cohort": "age >= 75", "spare": "age + 1"}}
     ).derived
+
+
+def test_a_cohort_that_was_written_below_the_subgroups_is_not_one_of_them():
+    everyone = {key: value for key, value in MAIN.items() if key != "cohort"}
+    for parse, more in ((parse_study, {}), (parse_series, {"variants": {"v": {"seed": 1}}})):
+        with pytest.raises(StudyError, match=r"`cohort` is under \[subgroups\]"):
+            parse(everyone | {"subgroups": {"cohort": "age >= 75"}} | more)
+
+
+def test_a_derived_column_with_a_keys_name_may_serve_one_study_of_a_series():
+    plain = {key: value for key, value in MAIN.items() if key not in ("cohort", "follow_up")}
+    derived = {"follow_up": "stop - start", "cohort": "age >= 75"}
+    timed = {"outcome_type": "survival", "follow_up": {"time": "follow_up", "horizon": 90}}
+    sections = {"outcomes": {"timed": timed}, "variants": {"old": {"restrict": "cohort"}}}
+    assert len(parse_series(plain | {"outcome_type": "binary", "derived": derived} | sections)) == 4

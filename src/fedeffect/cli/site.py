@@ -1,6 +1,7 @@
 """A hospital's commands: run its node, and see and control what leaves."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -118,8 +119,15 @@ def approve(study: str, home: Path) -> None:
 @options.study_id
 @options.node_home
 def reject(study: str, home: Path) -> None:
-    """Decline a held study. Its result will list this site as declined."""
+    """Decline a held or approved study. Nothing more of it will leave this site."""
     operator.reject(home, study)
+    with suppress(operator.LogBroken):
+        if any((entry.study, entry.kind) == (study, "summary") for entry in operator.release_log(home)):
+            raise Failure(
+                f"Nothing more of {study} will leave, but summaries have already left, and a result may hold "
+                "them. `site log --study` lists them.",
+                FAILED,
+            )
     note(f"Declined {study}.")
 
 

@@ -16,7 +16,7 @@ from fedeffect.sources.datetimes import LOOKS_LIKE, from_typed
 from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.sources.readers import is_number
 from fedeffect.sources.source import Source
-from fedeffect.study.codes import are_spelt_numbers, is_lettered
+from fedeffect.study.codes import are_spelt_numbers, is_numeral
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.roles import every_test, formulas, operands, reads
@@ -63,7 +63,7 @@ def _coded(request: ScoreRequest) -> set[str]:
         each.name
         for each in columns
         if isinstance(each, Category)
-        and (any(map(is_lettered, each.levels)) or not are_spelt_numbers(each.levels))
+        and not (all(map(is_numeral, each.levels)) and are_spelt_numbers(each.levels))
     }
 
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
-from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.estimation.combining.estimate.types import Estimate, Omission
 
 T = TypeVar("T")
 
@@ -23,6 +23,11 @@ _SITE_LISTS = ("sites", "coverage")  # how a series' changes begin if they list 
 _LONG_NUMBER = 5  # digits; by judgement, a name with so many is no count, year or threshold
 _COMPOUND = re.compile(r"\w+_\w+")
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
+_ALIASES = re.compile(r"(Site|other site) \d+(, (Site|other site) \d+)+")
+
+
+def _in_order(aliases: Iterable[str]) -> list[str]:
+    return sorted(aliases, key=lambda alias: (len(alias), alias))
 
 
 class Pseudonyms:
@@ -65,11 +70,13 @@ class Pseudonyms:
         elif isinstance(value, tuple):
             hidden = tuple(self.apply(item, field) for item in value)
             if field in _NAME_SETS:  # which are stored in the order of the real names
-                hidden = tuple(sorted(hidden, key=lambda alias: (len(alias), alias)))
+                hidden = tuple(_in_order(hidden))
         elif isinstance(value, dict):
             hidden = {self.apply(key, field): self.apply(item) for key, item in value.items()}
         elif isinstance(value, msgspec.Struct):
             parts = {name: self.apply(getattr(value, name), name) for name in value.__struct_fields__}
+            if isinstance(value, Omission):
+                parts["sites"] = tuple(_in_order(parts["sites"]))
             hidden = msgspec.structs.replace(value, **parts)
         return hidden
 
@@ -80,7 +87,10 @@ class Pseudonyms:
         parts = self._quoted.split(self._listed.sub(r"'\1'", text) if lists_sites else text)
         parts[1::2] = [self._aliases[name] for name in parts[1::2]]
         parts[::2] = [self._bare(part, field in _SENTENCE_FIELDS) for part in parts[::2]]
-        if (hidden := "".join(parts)) == text or field in _SENTENCE_FIELDS:
+        hidden = "".join(parts)
+        if hidden != text and (lists_sites or field in _SENTENCE_FIELDS):
+            hidden = _ALIASES.sub(lambda found: ", ".join(_in_order(found[0].split(", "))), hidden)
+        if hidden == text or field in _SENTENCE_FIELDS:
             return hidden
         # Two labels that differ only in how they spell a name must stay two.
         if text not in (originals := self._originals.setdefault(hidden, [])):

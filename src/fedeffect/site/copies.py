@@ -10,7 +10,7 @@ from pathlib import Path
 
 from fedeffect.site.home import SiteHome
 
-_CHECK = "check-"
+_CHECK, _RANDOM_NAME = "check-", "[a-z0-9_]" * 8  # as `tempfile` makes one
 
 
 @contextmanager
@@ -24,7 +24,7 @@ def check_folder(home: SiteHome) -> Iterator[Path]:
 
 def sweep_checks(home: SiteHome) -> None:
     """Removes what checks have left behind, unless one is running."""
-    if folders := list(home.data.glob(f"{_CHECK}*")):
+    if folders := [path for path in home.data.glob(_CHECK + _RANDOM_NAME) if path.is_dir()]:
         with suppress(BlockingIOError, FileNotFoundError), _locked(home, fcntl.LOCK_EX | fcntl.LOCK_NB):
             for folder in folders:
                 shutil.rmtree(folder)

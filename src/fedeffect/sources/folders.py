@@ -3,6 +3,7 @@
 import filecmp
 import os
 import re
+import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
@@ -15,7 +16,7 @@ _COPY_MARK = re.compile(
     r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
 )
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
-_SAMPLE_ROWS = 4096
+_SAMPLE_ROWS, _ENDING_BYTES = 4096, 1 << 16
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -39,16 +40,15 @@ def check(folder: Path, files: Sequence[Path]) -> None:
             )
     if not files:
         raise TableError(f"{folder} holds no Parquet file.")
-    known, seen, alike = {*paths}, dict[str, Path](), dict[object, list[Path]]()
+    known, seen, alike = {*paths}, dict[str, Path](), dict[object, Path]()
     has_suffixes = any(path.suffix.lower() in PARQUET_SUFFIXES for path in paths)  # Hive's files have none
     for path in paths:
         original = Path(_COPY_MARK.sub("", path.as_posix()).lstrip("/"))
         if original == path or original not in known:
             original = seen.setdefault(os.path.realpath(folder / path), path)
         if original == path:
-            peers = alike.setdefault(((folder / path).stat().st_size, *partition(path).items()), [])
-            original = next((peer for peer in peers if _is_copy(folder / path, folder / peer)), path)
-            peers.append(path)
+            peer = alike.setdefault((_ending(folder / path), *partition(path).items()), path)
+            original = peer if peer != path and _is_copy(folder / path, folder / peer) else path
         if original != path:
             raise TableError(
                 f"{folder / path} seems to be a copy of {original}, whose patients it would repeat. Move it "
@@ -59,6 +59,13 @@ def check(folder: Path, files: Sequence[Path]) -> None:
                 f"{folder / path} does not end in .parquet, as the table's other files do. Move it out of "
                 "the folder, or begin its name with an underscore."
             )
+
+
+def _ending(file: Path) -> tuple[int, int]:
+    """Its size, and a checksum of its end, where Parquet describes its rows."""
+    with file.open("rb") as opened:
+        opened.seek(max((size := file.stat().st_size) - _ENDING_BYTES, 0))
+        return size, zlib.crc32(opened.read())
 
 
 def _is_copy(file: Path, other: Path) -> bool:

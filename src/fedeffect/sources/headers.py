@@ -10,7 +10,7 @@ from fedeffect.study.table import USUAL_BLANKS, fold
 SAMPLE_ROWS = 200  # read to judge a header; by judgement, more than any title takes
 
 _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
-_SERIAL = re.compile(r"\d{4,}")
+_SERIAL = re.compile(r"[\da-f-]{16,}|\d{4,}")
 _BLANKS = {*map(fold, USUAL_BLANKS)}
 
 
@@ -26,7 +26,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     years, but seldom ones that their own columns could hold.
     """
     rows = [row for row in rows if len(row) == len(header) and row != header]
-    words_above_figures = figures = figures_alike = words_alike = 0
+    words_above_figures = figures = figures_alike = words_alike = answers = 0
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
         if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
@@ -35,11 +35,14 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
             figures += 1
             figures_alike += _could_be_among(name, below)
         elif _is_numbered_like(name, below):
-            figures_alike += 1
+            return True
         elif name in below:
             words_alike += 1
+            answers += len({*below}) > 1
         elif 2 * sum(map(is_figure, below)) > len(below):
             words_above_figures += 1
+    if answers > 2 * words_above_figures > 0:
+        return True
     if words_above_figures:
         return figures_alike > 0 and figures_alike + words_alike > words_above_figures
     names = sum(fold(name) not in _BLANKS for name in header)
@@ -49,7 +52,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
 
 
 def _is_numbered_like(name: str, cells: Sequence[str]) -> bool:
-    """As a record's number is: a long run of digits, among the same letters as in most cells."""
+    """As a record's number is: a long run of digits, or a UUID, among the same letters as in most cells."""
     shape = _SERIAL.sub("\0", name)
     return shape != name and 2 * sum(_SERIAL.sub("\0", cell) == shape for cell in cells) > len(cells)
 

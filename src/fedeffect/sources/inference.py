@@ -1,5 +1,6 @@
 """Decides which columns of text hold numbers, dates or times, from all of their cells."""
 
+import re
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,6 +16,7 @@ _FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$�
 """A number with thousands separators, a currency sign, a percent sign or the like."""
 _WITH_UNIT = r"^[-<> ]*\d+(\.\d+ ?|[ ])[\pL°][\pL\pN/^.%]*$"
 _PADDED, _LETTERED = r"^0\d", r"^[a-z]\d"
+_TITRE = r"1:\d+"  # which looks like a time
 _MOST_NOTES = 3  # different words, such as "not done", that may outnumber a measurement's own values
 _MOST_CODES = 20
 """A column with more distinct numbers than this is a measurement, and not a set of codes. It is a judgement.
@@ -153,7 +155,8 @@ class TypeTally:
     def _are_dates_with_fillers(self) -> bool:
         """Most patients never have most events, so what stands for "no date" may outnumber the dates."""
         fillers, dates = len(self.distinct_words | self.distinct_numbers), len(self.distinct_dates)
-        return dates > _MOST_CODES >= fillers or dates > 1 >= fillers
+        sure = sum(not re.fullmatch(_TITRE, cell) for cell in self.distinct_dates)
+        return dates > _MOST_CODES >= fillers or (sure > 1 and fillers <= _MOST_NOTES)
 
     def _doubt_of_dates(self) -> str | None:
         if self.numbers or self.formatted or self.words:

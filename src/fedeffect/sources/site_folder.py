@@ -1,6 +1,7 @@
 """Finds the sites in a folder of tables, for a network on one machine."""
 
 import os
+import re
 import zipfile
 from collections.abc import Iterator
 from contextlib import suppress
@@ -17,15 +18,20 @@ _READ = (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES)
 _UNREAD = (
     *(".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".sav", ".zsav", ".por", ".rds", ".rda", ".rdata"),
     *(".feather", ".arrow", ".orc", ".avro", ".parq", ".jsonl", ".ndjson", ".pkl", ".pickle", ".h5"),
-    *(".sqlite", ".sqlite3", ".db", ".duckdb", ".mdb", ".accdb", ".dbf", ".psv", ".tab"),
+    *(".sqlite", ".sqlite3", ".duckdb", ".mdb", ".accdb", ".dbf", ".psv", ".tab"),
 )
 _MAYBE_TEXT = (".txt", ".dat")
+_STARTS = {
+    ".db": rb"SQLite format",
+    ".json": rb'\s*(\[\s*\{|\{"[^"]*":\{"0":)',
+}  # records, or as pandas writes
 _PACKED = ("", ".gz", ".gzip", ".bz2", ".xz", ".zst", ".snappy", ".zip", ".7z")
 _SUFFIXES = (
     *(suffix + packed for suffix in (*_READ, *_UNREAD) for packed in _PACKED),
     *(suffix + packed for suffix in _MAYBE_TEXT for packed in _PACKED[1:]),
+    *(".tar.gz", ".tar.bz2", ".tar.xz", ".tar", ".tgz", ".gz", ".bz2", ".xz", ".zst", ".7z"),
 )
-_SEPARATORS, _LINES, _LINE_BYTES = b",;\t|", 10, 1 << 16
+_SEPARATORS, _LINES, _TITLE_LINES, _LINE_BYTES = b",;\t|", 20, 5, 1 << 16
 _HIDDEN = (".", "_", "~$")
 _PARQUET_START = b"PAR1"
 
@@ -96,9 +102,12 @@ def _holds_rows(file: Path) -> bool:
                 return any(
                     name == file.stem or name.lower().endswith(_SUFFIXES) for name in archive.namelist()
                 )
+        if start := _STARTS.get(file.suffix.lower()):
+            with file.open("rb") as opened:
+                return bool(re.match(start, opened.read(_LINE_BYTES)))
         if file.suffix.lower() in _MAYBE_TEXT:
             with file.open("rb") as opened:
-                lines = [opened.readline(_LINE_BYTES) for _ in range(_LINES)]
+                lines = [opened.readline(_LINE_BYTES) for _ in range(_LINES)][_TITLE_LINES:]
             return any(
                 min(line.count(mark) for line in lines) >= max(lines[0].count(mark), 2)
                 for mark in _SEPARATORS

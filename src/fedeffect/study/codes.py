@@ -37,13 +37,13 @@ def as_text(number: float) -> str:
 def are_spelt_numbers(levels: tuple[str, ...]) -> bool:
     """Whether numerals are as numbers are spelt, so that they may have been saved as numbers once.
 
-    A spreadsheet respells them cell by cell, so lettered codes beside them, such as V58.61, show nothing.
+    A spreadsheet respells them cell by cell, so other cells, such as V58.61 or a dash, show nothing.
     """
     return bool(_by_number(levels))
 
 
-def is_lettered(level: str) -> bool:
-    return any(map(str.isalpha, level))
+def is_numeral(level: str) -> bool:
+    return bool(_ZEROS.fullmatch(level))
 
 
 def among(texts: Iterable[str], levels: tuple[str, ...]) -> tuple[str, ...]:
@@ -62,7 +62,7 @@ def may_be_another_code(text: str, level: str, known: Iterable[str]) -> bool:
 
 @functools.lru_cache(maxsize=64)
 def _by_number(levels: tuple[str, ...]) -> Mapping[str, str]:
-    numerals = [level for level in levels if not is_lettered(level)]
+    numerals = [level for level in levels if is_numeral(level)]
     return {_without_zeros(each): each for each in numerals} if all(map(_SPELT.fullmatch, numerals)) else {}
 
 

@@ -35,7 +35,8 @@ _NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
 _LETTERED_CODE = re.compile(r"[a-z]\d")
 _NUMERIC_CODE = re.compile(r"(?!0[\d*?])[\d*?]*(\.[\d?]*[1-9]\*)?")
 """A pattern that numbers can match. They keep no zeros at their start, and no zeros or point at their end."""
-_MIXED_CODE = re.compile(r"\d*[a-z]+\d")
+_CODE = re.compile(r"[a-z]\d\d|\D+\d{3}|[\da-z]{7}$")  # as I50, DX-410 and 0DT40ZZ
+_COUNTED = re.compile(r"\D+\d")  # as day3, which no code is
 _FIGURE = re.compile(r"(\d+(?:\.\d+)?)")
 _CLOCK = re.compile(r"\d\d:\d\d(:\d\d)?")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
@@ -204,11 +205,7 @@ class Test(Condition):
                 for level in levels
             )
         else:
-            sorts = (
-                not _FIGURE.search(bound)
-                or any(map(_MIXED_CODE.match, levels))
-                or all(compare(level, bound) == compare(_as_read(level), _as_read(bound)) for level in levels)
-            )
+            sorts = not _FIGURE.search(bound) or _sorts_as_read(compare, bound, levels)
         if not sorts:
             raise self._mismatch(
                 "text, which does not sort as numbers do. Compare it with a number without quotes, list "
@@ -227,10 +224,16 @@ class Test(Condition):
         return COMPARISONS[self.operator](values, constants[0])
 
 
-def _as_read(text: str) -> list[str | float]:
-    """Its words and numbers in turn, so that 5mg comes before 40mg, and <18 before 18-64."""
-    parts = _FIGURE.split(text.removeprefix("<"))
-    return [float(part) if at % 2 else part for at, part in enumerate(parts)]
+def _sorts_as_read(compare: Callable[[Any, Any], Any], bound: str, levels: tuple[str, ...]) -> bool:
+    """Whether letters give the order of the numbers among them, as they do not for 5mg and 40mg."""
+
+    def read(text: str) -> list[str | float]:
+        first, *rest = _FIGURE.split(text)
+        parts = ["" if rest and bound[0].isdigit() else first, *rest]  # "under 18" comes before 18-64
+        return [float(part) if at % 2 else part for at, part in enumerate(parts)]
+
+    odd = [level for level in levels if compare(level, bound) != compare(read(level), read(bound))]
+    return not odd or (all(map(_CODE.match, odd)) and not any(map(_COUNTED.fullmatch, levels)))
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,9 @@
 """Turns a study file into a checked Study, without reference to any site."""
 
 from collections import Counter
+from collections.abc import Collection, Mapping
 from pathlib import Path
+from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -49,6 +51,23 @@ def read_study(path: Path | str) -> Study:
 
 
 def parse_study(document: object) -> Study:
+    study = parse_member(document)
+    if isinstance(document, dict):
+        check_placed(document, study.derived or ())
+    return study
+
+
+def check_placed(document: Mapping[str, Any], read: Collection[str]) -> None:
+    """In TOML a line belongs to the section above it. `read` has the derived columns that are used."""
+    for section in ("derived", "subgroups"):
+        if "cohort" not in (*document, *read) and "cohort" in (document.get(section) or ()):
+            raise StudyError(
+                f"`cohort` is under [{section}]. Move it above the file's first section, or rename it."
+            )
+
+
+def parse_member(document: object) -> Study:
+    """A study, whose derived columns may be for others of its series."""
     if isinstance(document, dict) and document.keys() & {"outcomes", "variants"}:
         raise StudyError(
             "[outcomes] and [variants] make a series. Submit it with `client.series`, or to /v1/series."
@@ -58,12 +77,7 @@ def parse_study(document: object) -> Study:
     _check_follow_up(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
-    defined, study = {*(study.derived or ())}, without_unused(study)
-    for key in sorted(defined.difference(study.derived or ()).intersection(Study.__struct_fields__)):
-        if isinstance(document, dict) and key not in document:
-            raise StudyError(
-                f"`{key}` is under [derived], where nothing reads it. Move it above the file's first section."
-            )
+    study = without_unused(study)
     _check_roles(study)
     _check_proxies(study)
     _check_choice(study)

@@ -11,7 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, structs
 from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort, wider
-from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, parse_study
+from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
 from fedeffect.study.roles import reads, uses, without_unused
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import convert
@@ -61,7 +61,7 @@ def parse_series(document: Document) -> list[SeriesMember]:
         raise StudyError(
             f"Unknown key {misplaced[0]!r} at the top of the file. A variant is [variants.NAME]."
         )
-    main = parse_study(base)
+    main = parse_member(base)
     outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
     variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
     if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
@@ -75,18 +75,17 @@ def parse_series(document: Document) -> list[SeriesMember]:
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
             if is_followed and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
                 continue
-            if (
-                outcome
-                and variant
-                and _replaces_outcome(of_variant, of_outcome, members[fold(outcome)].study)
-            ):
+            if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
             if fold(name) in members:
                 raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
             try:
-                study = parse_study(_changed(_changed(base, of_outcome), of_variant))
+                study = parse_member(_changed(_changed(base, of_outcome), of_variant))
             except StudyError as error:
                 raise StudyError(f"In {name!r}: {error}") from None
+            first = members[fold(outcome)].study if outcome and variant else study
+            if not _defining(first, of_outcome) <= _defining(study, of_outcome):  # nor would this
+                continue
             for entry in (("outcomes", outcome), ("variants", variant)):
                 read[entry] |= {*(study.derived or ())}
             parent = members.get(fold(outcome or MAIN)) if variant else None
@@ -98,6 +97,7 @@ def parse_series(document: Document) -> list[SeriesMember]:
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
             members[fold(name)] = SeriesMember(name, study, differences, measure_of(study), shares)
+    check_placed(base, set().union(*read.values()))
     for (section, name), used in read.items():
         defined = document[section][name].get("derived", {}) if name else {}
         for unused in sorted({*map(fold, defined)} - used):
@@ -108,19 +108,14 @@ def parse_series(document: Document) -> list[SeriesMember]:
     return list(members.values())
 
 
-def _replaces_outcome(variant: Document, outcome: Document, study: Study) -> bool:
-    """Whether the variant would overwrite what makes `study` one of this outcome."""
-
-    def both_set(key: str) -> set[str]:
-        one, other = (each.get(key) for each in (variant, outcome))
-        return (
-            {*map(fold, one)} & {*map(fold, other)}
-            if isinstance(one, dict) and isinstance(other, dict)
-            else set()
-        )
-
+def _defining(study: Study, outcome: Document) -> set[tuple[str, str]]:
+    """What an [outcomes] section sets, of all that the study's outcome is worked out from."""
     behind = {name for role, name in reads(study.question()) if role in ("outcome", "follow_up")}
-    return "outcome" in variant or "time" in both_set("follow_up") or bool(both_set("derived") & behind)
+    own = behind.intersection(map(fold, outcome.get("derived") or ()))
+    found = {(name, text) for name, text in (study.derived or {}).items() if name in own}
+    if study.follow_up and "time" in (outcome.get("follow_up") or ()):
+        found.add(("follow_up.time", study.follow_up.time))
+    return found
 
 
 def _section(document: Document, section: str, keys: tuple[str, ...]) -> dict[str, Document]:

@@ -280,7 +280,7 @@ class Receipt(Wire, frozen=True):
 # Analysts
 
 
-class Submission(Wire, frozen=True):
+class Submission(Wire, frozen=True, forbid_unknown_fields=True):
     """A study to queue. `study` is its file as a JSON object. One owner's key names one study, for good."""
 
     key: Name

@@ -33,6 +33,12 @@ async def test_workers_that_keep_dying_fail_a_study_only_if_nobody_can_take_over
         assert await run(abs, -1) == 1
 
 
+@pytest.fixture(autouse=True)
+def no_worker_from_another_test(monkeypatch):
+    """A test that starts a coordinator in this process, and sees it fail, leaves its forked worker behind."""
+    monkeypatch.setattr(pools, "_forked", [])
+
+
 def test_a_worker_starts_without_loading_the_server():
     command = [sys.executable, "-X", "importtime", "-c", "import fedeffect.coordinator.compute.jobs"]
     loaded = set(subprocess.run(command, capture_output=True, text=True, check=True).stderr.split())

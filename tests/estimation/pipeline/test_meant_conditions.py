@@ -57,6 +57,7 @@ def test_a_test_of_text_that_the_site_has_lost_is_refused(cohort, held, kind, el
         ("dx BETWEEN '390' AND '459'", [*DOTTED, "V58.1"], [*DOTTED, "999"], float),
         ("dx LIKE '428%' OR dx LIKE '43%'", UNDOTTED, UNDOTTED, float),
         ("dx IN ('038.9', '428.0')", DOTTED, STRIPPED, object),
+        ("dx IN ('038.9', '428.0')", [*DOTTED, "-"], [*STRIPPED, "-"], object),
         ("dx IN ('038.9', '428.0')", [*DOTTED, "V58.61"], [*STRIPPED, "V58.61"], object),
         (
             "dx LIKE '486%' OR dx LIKE 'V%'",

@@ -2,7 +2,7 @@
 
 from click.testing import CliRunner
 
-from fedeffect.cli.site import log
+from fedeffect.cli.site import log, reject
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, question, until
@@ -33,3 +33,14 @@ async def test_the_log_of_one_study_says_that_lines_were_lost(tmp_path):
         assert (
             "not complete" in CliRunner().invoke(log, ["--home", str(site.home.path), "--study", "s"]).output
         )
+
+
+async def test_a_rejection_says_if_summaries_have_already_left(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nhold = true\n')
+        site.start()
+        site.script.post("s", first_step(question()))
+        await until(lambda: operator.held_studies(site.home.path))
+        operator.approve(site.home.path, "s")
+        await site.script.answer("s")
+        assert "already left" in CliRunner().invoke(reject, ["s", "--home", str(site.home.path)]).output

@@ -1,5 +1,6 @@
 """A folder's snapshot is of the very files that are its table."""
 
+import filecmp
 import zipfile
 
 import pytest
@@ -137,7 +138,10 @@ def test_a_copy_of_a_part_is_known_by_its_bytes(tmp_path, copy):
         snapshot_of(tmp_path / "t")
 
 
-@pytest.mark.parametrize("name", ["county.sqlite", "county.txt", "county.parquet.gzip", "county.zip"])
+@pytest.mark.parametrize(
+    "name",
+    ["county.sqlite", "county.txt", "county.parquet.gzip", "county.zip", "county.tar.gz", "county.json"],
+)
 def test_a_table_in_any_other_format_is_not_left_out_in_silence(tmp_path, name):
     def zipped(path, member):
         with zipfile.ZipFile(path, "w") as archive:
@@ -145,10 +149,22 @@ def test_a_table_in_any_other_format_is_not_left_out_in_silence(tmp_path, name):
 
     part(tmp_path / "north.parquet", 80)
     (tmp_path / "readme.txt").write_text("Three tables, all synthetic.\n" * 3 + "Ask Ann, Bob, or Cy.\n" * 9)
+    (tmp_path / "Thumbs.db").write_bytes(bytes(512))
+    (tmp_path / "truth.json").write_text('{"effect": {"estimate": 0.1}}')
     zipped(tmp_path / "result.zip", "estimate.json")
     assert list(find_sources(tmp_path)) == ["north"]
-    (tmp_path / name).write_text("age\tdrug\tdied\n" + "70\t1\t0\n" * 20)
+    (tmp_path / name).write_text("Admissions\nage\tdrug\tdied\n" + "70\t1\t0\n" * 20)
+    if name.endswith(".json"):
+        (tmp_path / name).write_text('{"age":{"0":70}}')
     if name.endswith(".zip"):
         zipped(tmp_path / name, "county")  # as pandas names it
     with pytest.raises(TableError, match=r"county.* cannot be read"):
         find_sources(tmp_path)
+
+
+def test_many_empty_parts_are_not_each_compared_with_all_the_others(tmp_path, monkeypatch):
+    compared, real = [], filecmp.cmp
+    monkeypatch.setattr(filecmp, "cmp", lambda *files, **how: compared.append(files) or real(*files, **how))
+    for at in range(30):
+        part(tmp_path / "t" / f"{at}.parquet", 60)
+    assert snapshot_of(tmp_path / "t").rows == 30 > len(compared)

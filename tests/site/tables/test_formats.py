@@ -269,8 +269,9 @@ def test_a_few_dates_among_many_fillers_are_not_read_as_text(tmp_path, blank, da
     assert snapshot_of(path, missing=(blank,)).kinds["came"] == "date"
 
 
-def test_titres_that_look_like_times_stay_text(tmp_path):
-    cells = ["1:10", "1:20", "1:40", "1:160", *["negative"] * 90]
+@pytest.mark.parametrize("highest", ["1:40", "1:160"])
+def test_titres_that_look_like_times_stay_text(tmp_path, highest):
+    cells = ["1:10", "1:20", "1:40", highest, *["negative"] * 90]
     path = saved(tmp_path / "a.csv", "\n".join(["age,ana", *(f"70,{cell}" for cell in cells)]).encode())
     assert snapshot_of(path).kinds["ana"] == "text"
 

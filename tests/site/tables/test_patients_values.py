@@ -1,6 +1,7 @@
 """A patient's values never pass for a column's name, and never reach a message that may be logged."""
 
 import io
+import uuid
 
 import pandas as pd
 import pytest
@@ -88,10 +89,22 @@ def test_a_first_row_with_a_word_for_its_only_number_is_no_header(tmp_path, rows
         snapshot_of(saved(tmp_path, f"MRN770000,Jane Doe,{'90+' if rows else 69},yes\n{rest}"))
 
 
-async def test_a_refresh_that_keeps_none_of_the_names_is_not_registered(tmp_path):
+@pytest.mark.parametrize("third", ["alive", "died"])
+async def test_a_refresh_that_keeps_few_of_the_names_is_not_registered(tmp_path, third):
     async with Hospital(tmp_path) as site:
         site.start()
         await until(lambda: site.script.sent("register"))
-        site.replace_table({"jane doe": patients()["ward"], "hiv positive": patients()["drug"]})
+        site.replace_table(dict.fromkeys(("jane doe", "hiv positive", third), patients()["ward"]))
         await until(lambda: len(site.script.sent("register")) > 1 or b'"table"' in site.script.calls[-1].body)
         assert not any(b"jane" in call.body for call in site.script.calls)
+
+
+@pytest.mark.parametrize("columns", [(0, 1, 2), (1, 2, 3, 4, 5)])
+def test_a_first_row_is_known_by_its_uuid_or_by_its_flags(tmp_path, columns):
+    def row(n):
+        flags = ["no", "dead", "negative"] if n % 2 else ["yes", "alive", "positive"]
+        cells = [uuid.uuid5(uuid.NAMESPACE_OID, str(n)), f"Doe {'x' * n}", 40 + n if n else "90+", *flags]
+        return ",".join(str(cells[at]) for at in columns)
+
+    with pytest.raises(TableError, match="no header"):
+        snapshot_of(saved(tmp_path, "\n".join(map(row, range(40)))))

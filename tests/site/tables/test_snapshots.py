@@ -275,3 +275,11 @@ def test_the_copy_that_a_killed_node_left_makes_room_for_the_next(tmp_path, monk
     monkeypatch.setattr(snapshots, "ingest", lambda *given: seen.append(left.exists()) or real(*given))
     snapshot_of(write_parquet(tmp_path / "t.parquet", patients()))
     assert seen == [False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/extract-date-with-new-mapping.md")
+def test_a_stated_extract_date_outlasts_saving_the_rows_again_with_a_new_mapping(tmp_path):
+    stated = datetime.date(2020, 1, 1)
+    snapshot_of(write_parquet(tmp_path / "t.parquet", patients()), extract_date=stated)
+    again = write_parquet(tmp_path / "t.parquet", patients(), compression="gzip")
+    assert snapshot_of(again, extract_date=stated, text=("age",)).extract_date == stated

@@ -83,9 +83,10 @@ def _study_of(request: Message) -> Question:
 
 def _check_names(names: Collection[str], policy: Policy, before: Collection[str]) -> None:
     """A table that has lost its header has a patient's values for names, which `*` would let out."""
-    if before and {*before}.isdisjoint(names):
+    if 2 * len({*before}.intersection(names)) < min(len(before), len(names)):
         raise TableError(
-            "The table has none of the columns that it had. Has it lost its header? If not, restart the site."
+            "Most of the table's columns have new names. Has it lost its header? If `site check` shows true "
+            "names, restart the site."
         )
     roles = {role for name in names for role in policy.columns.roles(name)}
     named = policy.columns.named()

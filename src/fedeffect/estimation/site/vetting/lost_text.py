@@ -142,7 +142,7 @@ def _order_differs(test: Test, levels: Sequence[str]) -> list[bool]:
 
 
 def _zeros_matter(test: Test, levels: Sequence[str]) -> list[bool]:
-    numerals = [level for level in levels if not codes.is_lettered(level)]
+    numerals = [level for level in levels if codes.is_numeral(level)]
     has_points, doubts = _have_points(numerals) or "." in str(test.constants[0]), {}
     for level, padded in zip(numerals, _padded(numerals), strict=True):
         endings = ("", "0") if "." in level else ("", ".0", ".00") if has_points else ("",)
