@@ -70,3 +70,13 @@ def test_among_four_sites_one_may_treat_the_least_sick():
         np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
     )
     assert not refused(run(sites).estimate)
+
+
+@still_open("An outcome of several columns could be aimed at a patient, so a few deaths must look like none.")
+def test_ones_in_an_outcome_of_several_flags():
+    sites = wards(*[6000] * 3)
+    for own in sites.values():
+        own |= {"survived": 1 - own["died"], "moved": own["sprain"] * own["diabetes"]}
+    check_harmless(
+        sites, "survived", lambda own: 0 * own["died"] + 1, **BINARY | {"outcome": "survived OR moved"}
+    )
