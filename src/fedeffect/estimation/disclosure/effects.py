@@ -3,7 +3,7 @@
 A patient moves many effects together. So another effect takes `slope` times the headline's noise, and its own
 noise need only hide the remainder. Means are sent, and not totals, so a noisy count cannot bias them. At a
 small site, noisy sums of squares are too rough to give a variance, so they are shrunk towards a prior that
-the noisy means imply.
+the noisy means imply. What that shrinking took off is sent too, since many sites' together are not too rough.
 """
 
 from collections.abc import Callable, Sequence
@@ -119,8 +119,10 @@ def _with_own_noise(sums: dict[str, Floats]) -> dict[str, Floats]:
     return {name: row for name, row in sums.items() if name not in same and row[at.ROWS]}
 
 
-def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, limits: Limits) -> Floats:
-    """The summary's row for each of the request's effects, with noise. One that is withheld is zeros."""
+def effects(
+    noise: Noise, request: ScoreRequest, exact: Message, scales: Scales, limits: Limits
+) -> tuple[Floats, Floats]:
+    """The summary's `effects` and `unshrunk`, a row for each effect. One that is withheld is zeros."""
     sums = dict(zip(request.effects, exact.arrays["effects"], strict=True))
     site = _headline(noise, sums["everyone"], scales)
     rows, others = float(sums["everyone"][at.ROWS]), _with_own_noise(sums)
@@ -132,12 +134,14 @@ def effects(noise: Noise, request: ScoreRequest, exact: Message, scales: Scales,
         kind = {name: relate(site, name, portions[name], len(names), noise) for name in names}
         sent |= _means(noise, share, site, others, kind, portions) if kind else {}
         relations |= kind
-    if relations:
-        _other_squares(noise, site, others, relations, sent)
+    unshrunk = _other_squares(noise, site, others, relations, sent) if relations else {}
     if (off_support := bool(exact.arrays["barred"].any())) or request.question.proxies:
         _add_bias(noise, sums, sent, off_support=off_support)
     sent |= {name: site.headline for name, row in sums.items() if name not in others and row[at.ROWS]}
-    return np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums])
+    return (
+        np.array([sent.get(name, np.zeros_like(site.headline)) for name in sums]),
+        np.array([unshrunk.get(name, np.zeros(3)) for name in sums]),
+    )
 
 
 def _row(rows: float, weight: float, scales: Scales, width: int) -> Floats:
@@ -232,8 +236,8 @@ def _other_squares(
     sums: dict[str, Floats],
     relations: dict[str, Relation],
     sent: dict[str, Floats],
-) -> None:
-    """Fills in the squares of every effect but the headline.
+) -> dict[str, Floats]:
+    """Fills in the squares of every effect but the headline, and returns their rows of `unshrunk`.
 
     Their priors are scaled by the ratio of the headline's squares to its own prior.
     """
@@ -254,9 +258,25 @@ def _other_squares(
     prior, bound = np.array(priors), np.array(bounds)
     exact = np.array([_squares(sums[name], float(sent[name][at.WEIGHT])) for name in relations])
     noisy = noise.add(OTHER_SQUARES, exact, bound * np.sqrt(len(relations)), bound * prior / 3)
+    unshrunk = {}
     for index, (name, relation) in enumerate(relations.items()):
-        squares = _shrunk(Noisy(noisy.values[index], noisy.variance[index]), prior[index], bound[index])
-        _fill_squares(sent[name], squares, scales, relation.size, risk=risk or name.startswith("control"))
+        row, values, variance = sent[name], noisy.values[index], noisy.variance[index]
+        squares = _shrunk(Noisy(values, variance), prior[index], bound[index])
+        _fill_squares(row, squares, scales, relation.size, risk=risk or name.startswith("control"))
+        if not noise.is_off and (doubt := _doubt(site, float(row[at.WEIGHT]) / scales.total)):
+            unshrunk[name] = np.array([values[2] - row[at.SQUARES][2], variance[2], doubt])
+    return unshrunk
+
+
+def _doubt(site: NoisyHeadline, portion: float) -> float:
+    """How far the squares of this portion of the patients can be from that portion of everyone's.
+
+    It is the bound of Cauchy and Schwarz, from how unequal the patients' variances are. Unequal weights show
+    that, and so does a kurtosis above the normal's.
+    """
+    scales = site.scales
+    unequal = float(np.max(scales.heavy / scales.weight * np.maximum(scales.kurtosis / 3, 1.0))) - 1
+    return float(site.headline[at.SQUARES][2] * np.sqrt(max(unequal * portion * (1 - portion), 0.0)))
 
 
 def _of_time_lost(name: str, means: Floats, risks: Floats) -> Floats | float:

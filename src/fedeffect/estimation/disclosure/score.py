@@ -47,7 +47,8 @@ _LEAST_EVENTS = 30  # effective events, with fewer of which the variation off th
 def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: Limits) -> Message:
     arrays, site = exact.arrays, scales(noise, exact, limits)
     sent: dict[str, Any] = {name: arrays[name] for name in VERDICTS}
-    sent["rows"], sent["effects"] = site.rows, effects(noise, request, exact, site, limits)
+    sent["rows"] = site.rows
+    sent["effects"], sent["unshrunk"] = effects(noise, request, exact, site, limits)
     sent |= basis(noise, request, exact, site, sent["effects"])
     headline = sent["effects"][0]
     n_events = max(

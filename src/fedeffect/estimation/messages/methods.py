@@ -85,6 +85,8 @@ EVERYONES_CURVES = MethodChange(4)
 SICKER_PATIENTS = MethodChange(4)
 """A site is not discordant if it has the others' odds ratio, at a risk that its covariates can explain.
 Intervals allow for that ratio at a site that is replaced."""
+UNSHRUNK = MethodChange(4)
+"""The variance of an effect in some of the patients is restored from the pooled noisy squares."""
 CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
 OFF_SCALE = MethodChange(4)

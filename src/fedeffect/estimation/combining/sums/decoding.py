@@ -28,7 +28,7 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 
 
-def _effects(sent: Floats, centre: Floats, scale: Floats) -> Floats:
+def _effects(sent: Floats, unshrunk: Floats | None, centre: Floats, scale: Floats) -> Floats:
     """A row of figures for each effect, on the outcome's own scale. `centre` and `scale` are columns."""
     square, (control, treated, apart) = scale * scale, sent[:, at.SQUARES].T
     point = np.ones((len(sent), 3))
@@ -38,7 +38,7 @@ def _effects(sent: Floats, centre: Floats, scale: Floats) -> Floats:
     products[:, [4, 5, 7, 8]] += np.array([control, across, across, treated]).T * square
     noise = np.repeat(sent[:, at.COMMON_NOISE, None], 4, 1)
     noise[:, ::3] += sent[:, at.NOISE_BY_ARM]
-    figures = np.empty((len(sent), moments.BIAS.start + at.BIAS.stop - at.BIAS.start))
+    figures = np.zeros((len(sent), moments.BIAS.start + at.BIAS.stop - at.BIAS.start))
     figures[:, moments.ROWS], figures[:, moments.PRODUCTS] = np.trunc(sent[:, at.ROWS]), products
     figures[:, moments.TOTALS] = sent[:, at.WEIGHT, None] * point
     figures[:, moments.EXPECTED] = sent[:, at.EXPECTED] * square
@@ -47,6 +47,9 @@ def _effects(sent: Floats, centre: Floats, scale: Floats) -> Floats:
     figures[:, moments.NOISE] = noise * square
     figures[:, moments.SHARED_NOISE] = sent[:, at.SHARED_NOISE] * square[:, 0]
     figures[:, moments.BIAS] = sent[:, at.BIAS] * scale
+    if unshrunk is not None:
+        figures[:, moments.UNSHRUNK] = np.column_stack([unshrunk, np.full(len(sent), apart[0])]) * square
+        figures[:, moments.UNSHRUNK.start + 1] *= square[:, 0]
     return figures
 
 
@@ -80,7 +83,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=False))
     noisy, units = "count_noise" in arrays, _units(request)
     if noisy:
-        found = map(Effect, _effects(arrays["effects"], units[:, :1], units[:, 1:]))
+        found = map(Effect, _effects(arrays["effects"], arrays.get("unshrunk"), units[:, :1], units[:, 1:]))
     else:
         found = map(legacy.effect, arrays["effects"], *units.T.tolist())
     effects = {name: e if released[name] else None for name, e in zip(request.effects, found, strict=True)}

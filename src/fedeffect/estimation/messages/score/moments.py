@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.caching import cached_property
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, exp, floats, total
 
 
 @dataclass(frozen=True)
@@ -45,7 +45,10 @@ class Moments:
 
 # An effect's figures, in order. They lie in one row, so that a thousand sites' can be handled at once.
 ROWS, TOTALS, PRODUCTS, EXPECTED, FOURTH = 0, slice(1, 4), slice(4, 13), slice(13, 15), 15
-ONE_EVENT, NOISE, SHARED_NOISE, BIAS = slice(16, 18), slice(18, 22), 22, slice(23, None)
+ONE_EVENT, NOISE, SHARED_NOISE = slice(16, 18), slice(18, 22), 22
+UNSHRUNK, BIAS = slice(23, 27), slice(27, None)  # the summary's `unshrunk`, and then the headline's squares
+
+_STEPS = (np.arange(40) + 0.5) / 40  # at which a posterior is evaluated, over five deviations each way
 
 
 class Effect:
@@ -173,7 +176,35 @@ def pooled_figures(figures: Floats) -> Effect:
         control, treated = (rows * control + more * first) / both, (rows * treated + more * second) / both
         rows += more
     sums[ONE_EVENT] = control, treated
-    return Effect(sums)
+    return _restored(Effect(sums))
+
+
+def _restored(effect: Effect) -> Effect:
+    """The effect, with the squares that its sites' shrinking took off.
+
+    A site shrinks noisy squares towards those of its usual patient. For patients who vary more, every site
+    errs the same way, while the noise averages out. So the pooled squares get their posterior mean, under a
+    normal prior that is cut at nothing and at everyone's squares. They are never lowered.
+    """
+    (gap, noise, doubt, whole), figures = effect.figures[UNSHRUNK].tolist(), effect.figures.copy()
+    if min(noise, doubt, effect.weight) <= 0:
+        return effect
+    (control, across), (_, treated) = (effect.moments.covariance * (effect.weight * effect.weight)).tolist()
+    sent, floors = control + treated - 2 * across, effect.expected + effect.one_event
+    trust = doubt * doubt / (doubt * doubt + noise)
+    centre, spread = sent + trust * gap, max(math.sqrt(trust * noise), 1e-100)
+    low, high = np.clip([centre - 5 * spread, centre + 5 * spread], 0.0, max(whole, sent, 0.0))
+    points = low + (high - low) * _STEPS
+    distances = np.square((points - centre) / spread)
+    chances = exp((distances.min() - distances) / 2)
+    chances /= total(chances)
+    mean, before = float(total(chances * points)), max(sent, float(total(floors)))
+    if mean > before:
+        figures[PRODUCTS][[4, 8]] += (mean - sent) * floors / total(floors)
+        figures[FOURTH] *= mean / before
+    figures[FOURTH] += total(chances * np.square(points - mean))
+    figures[UNSHRUNK] = 0.0
+    return Effect(figures)
 
 
 def without(whole: Floats, part: Floats) -> Floats:
@@ -190,4 +221,5 @@ def without(whole: Floats, part: Floats) -> Floats:
     noise[:, 3] += (treated - across) * kept
     rest[:, ONE_EVENT], rest[:, NOISE] = whole[:, ONE_EVENT], np.maximum(noise, 0.0)
     rest[:, SHARED_NOISE] = added - shared
+    rest[:, UNSHRUNK] = whole[:, UNSHRUNK] + part[:, UNSHRUNK] * [-1.0, 1.0, 1.0, 0.0]
     return rest

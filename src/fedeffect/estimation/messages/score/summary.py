@@ -17,6 +17,7 @@ from fedeffect.estimation.messages.methods import (
     MEASURED_VARIANCE,
     NOISE,
     UNOBSERVED,
+    UNSHRUNK,
 )
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score import legacy, off_basis_grids
@@ -96,6 +97,9 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         **(_description_shapes(request) if DESCRIPTIONS.applies(request.method) else {}),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         **(_fourier_shapes(request.basis.fourier) if request.basis.fourier.size else {}),
+        # For the squares of each effect's difference: the noisy sum less the shrunk one, the variance of that
+        # noise, and how far off the shrunk one could be.
+        **({"unshrunk": ("float64", (len(request.effects), 3))} if UNSHRUNK.applies(request.method) else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
         "events": ("int64", (2,)),
@@ -174,6 +178,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
     if "squares" in arrays:
         layout.check_range(summary, "squares", -1e6, 1e6)
         layout.check_range(summary, "squares_error", 0, 1e12)
+    if "unshrunk" in arrays:
+        layout.check_range(summary, "unshrunk", [-_LARGEST, 0.0, 0.0], _LARGEST)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     _, causes = np.split(arrays["support"][6:], 2)
