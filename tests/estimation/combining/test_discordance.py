@@ -25,7 +25,9 @@ def verdict(sums):
             mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index], effective=None
         )
         effect = Effect.of(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1), 0.0)
-        sites[f"{index:03}"] = SimpleNamespace(everyone=effect, basis=basis, off_scale=(), baseline=None)
+        sites[f"{index:03}"] = SimpleNamespace(
+            everyone=effect, basis=basis, off_scale=(), baseline=None, sensitivity=None
+        )
     request = SimpleNamespace(
         method=sums.method,
         question=SimpleNamespace(outcome_type="continuous"),

@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL
 from tests.estimation.pipeline.test_lacking import set_aside
 from tests.estimation.pipeline.wards import BINARY, covers, entry, run
 
@@ -121,3 +122,21 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
     estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None).estimate
     assert covers(entry(estimate, "s3").own, truths[3].mean())
     assert covers(estimate.effect, np.concatenate(truths).mean())
+
+
+def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_competing_event():
+    random, rows, sites = np.random.default_rng(0), 12_000, {}
+    for at in range(4):
+        age, cancer = random.normal(size=rows), 1.0 * (random.random(rows) < 0.25)
+        treated = 1.0 * (random.random(rows) < expit(0.5 * age + 1.2 * cancer - 0.3))
+        rates = np.exp([0.4 * age + 0.3 * cancer - 1.2, 0.5 * age + 2 * cancer - 2.3, np.full(rows, -1.5)])
+        times = HORIZON * random.standard_exponential((3, rows)) / rates
+        ends = {
+            "time": times.min(0),
+            "readmitted": 1.0 * (times.argmin(0) == 0),
+            "died": 1.0 * (times.argmin(0) == 1),
+        }
+        sites[f"s{at}"] = {"treated": treated, "age": age} | ends | ({"cancer": cancer} if at > 1 else {})
+    estimate = run(sites, **SURVIVAL, covariates=["age", "cancer"], features=None).estimate
+    found = estimate.survival.restricted_mean
+    assert not set_aside(estimate) and covers(found, 0) and abs(found.estimate) < 1.2

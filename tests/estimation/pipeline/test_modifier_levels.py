@@ -188,3 +188,13 @@ def test_products_of_levels_leave_room_for_age_by_each_level():
     finished = run(sites, covariates=names, modifiers=names)
     found = predicted(finished, payer=["k00"] * 2, kind=["k02"] * 2, sex=["k00"] * 2, age=[-1.5, 1.5])
     assert [each.estimate for each in found] == pytest.approx([-1.5, 1.5], abs=0.5)
+
+
+def test_a_site_that_numbers_a_flag_from_one_is_left_out_of_its_curve():
+    sites = network(
+        [8000] * 4, lambda r, rows, at: {"kind": 1.0 * (r.random(rows) < 0.4)}, lambda c: 2 * c["kind"]
+    )
+    sites["site_0"]["kind"] += 1
+    finished = by_kind(sites)
+    assert is_near(curve(finished)["0"], 0, 0.4) and is_near(curve(finished)["1"], 2, 0.4)
+    assert {each.part: each.sites for each in finished.estimate.omissions}["modifiers.kind"] == ("site_0",)

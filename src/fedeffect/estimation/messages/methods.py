@@ -89,8 +89,11 @@ UNSHRUNK = MethodChange(4)
 """The variance of an effect in some of the patients is restored from the pooled noisy squares."""
 CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
+UNSEEN_FEW = MethodChange(4)
+"""A subgroup allows for the few outside it where a whole cohort stands for it. A small site's variance allows
+for the rare large outcomes that the network shows."""
 OFF_SCALE = MethodChange(4)
-"""A site that has a numeric modifier on a scale of its own is left out of curves and profiles."""
+"""A site that has a modifier on a scale or numbering of its own is left out of curves and profiles."""
 MIRRORS = MethodChange(4)
 """Intervals allow for the opposite effect at a site whose arms may be swapped, or its outcome reversed."""
 MEASURED_VARIANCE = MethodChange(4)

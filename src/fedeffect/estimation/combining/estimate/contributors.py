@@ -25,6 +25,7 @@ from fedeffect.estimation.combining.estimate.intervals import (
     stretched,
     within,
 )
+from fedeffect.estimation.combining.estimate.rare_values import floored
 from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.evidence import EvidenceSums, Flags
@@ -82,7 +83,7 @@ class Contributors:
         ordered = tuple(sums[name] for name in names)
         stacked = stack(request, ordered)
         borrowing = borrow(stacked)
-        discordance = judge(borrowing, effects := [site.everyone for site in ordered])
+        discordance = judge(borrowing, effects := floored(request, ordered))
         usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
         if SICKER_PATIENTS.applies(request.method) and usual.any() and not usual.all():
             rows, by_mix = usual * stacked.rows, np.zeros(len(names))
@@ -265,7 +266,7 @@ def stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> EvidenceSums:
                 gram[index], pull[index] = site.basis.effective[:-1], site.basis.effective[-1]
             elif site.basis.gram is not None:
                 gram[index], pull[index] = site.basis.gram, site.basis.scores
-    effects = [site.everyone for site in sites]
+    effects = floored(request, sites)
     rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T
     named = int(np.count_nonzero(request.basis.blocks < 2))
     return EvidenceSums(rows, own, variance, mix, gram, pull, named, request.method)

@@ -6,15 +6,19 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedeffect.estimation.combining.estimate.lacking_measures import risk_variance
 from fedeffect.estimation.combining.estimate.model_bias import model_bias
 from fedeffect.estimation.combining.sums.types import BasisSums, SiteSums
-from fedeffect.estimation.messages.methods import CARRIED_LACK
+from fedeffect.estimation.messages.methods import CARRIED_LACK, UNSEEN_FEW
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
 from fedeffect.exact.maths import Floats
 
 _TAIL, _RAREST = 0.2, 0.005
 """Shares of a site's patients, by judgement: a number's tail, and a level that it has next to none of."""
+_STRAYS, _STRAY_EFFECT = 21, 2.0
+"""Where a whole cohort stands for a subgroup: the most patients outside it under the default policy, and by
+judgement how far their effect may be from the others', in the outcome's standard deviations."""
 
 
 def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
@@ -36,10 +40,17 @@ def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: fl
     shares = {effect: 1.0 for effect in whole if effect is not None} | _over_time(site)
     figures, factors = np.array([effect.figures for effect in shares]), np.array([*shares.values()])
     terms = (factors * figures[:, TOTALS.start])[:, None] * allowances
+    moves = bias * factors
+    if site.lack and site.lack.in_time and site.restricted_mean:
+        at = list(shares).index(site.restricted_mean)
+        moves[at] += site.lack.in_time[0] - factors[at] * site.lack.bias
+        terms[at, 1] = site.lack.in_time[1] * site.restricted_mean.weight
     uneven = [site.lack.uneven if site.lack else 0.0] * CARRIED_LACK.applies(request.method)
     distances = np.array([_distance(site, effect) for effect in shares])
     terms = np.hstack([terms, (distances * figures[:, TOTALS.start])[:, None] * uneven])
-    moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, bias * factors), terms])), strict=True))
+    if UNSEEN_FEW.applies(request.method):
+        terms = np.column_stack([terms, [_strays(request, site, effect) for effect in shares]])
+    moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, moves), terms])), strict=True))
     if (basis := site.basis) is not None:
         furthest = _furthest_profile(request, basis) * np.array(uneven)
         terms = np.vstack([basis.bias, np.r_[allowances, furthest][:, None] * basis.mix])
@@ -62,6 +73,18 @@ def with_effects(site: SiteSums, change: Callable[[Effect], Effect]) -> SiteSums
         restricted_mean=new(site.restricted_mean),
         time_lost=new(site.time_lost),
         curve=site.curve and tuple(map(change, site.curve)),
+    )
+
+
+def _strays(request: ScoreRequest, site: SiteSums, effect: Effect) -> float:
+    """The allowance in a subgroup's total for the few outside it, if the whole cohort stands for it."""
+    if effect.rows < site.everyone.rows or effect not in site.subgroups.values():
+        return 0.0
+    is_risk = request.question.outcome_type != "continuous"
+    return (
+        _STRAYS
+        * _STRAY_EFFECT
+        * (math.sqrt(risk_variance(site)) if is_risk else request.encoding.outcome.scale)
     )
 
 

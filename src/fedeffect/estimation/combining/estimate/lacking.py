@@ -28,6 +28,7 @@ from fedeffect.estimation.combining.transfer.posterior import borrow
 from fedeffect.estimation.messages.gaps import Gap, gaps_of
 from fedeffect.estimation.messages.methods import CARRIED_LACK
 from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.messages.score.summary import ablated_outcomes
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, expit, total
 from fedeffect.study.spelling import some_of
@@ -60,6 +61,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
         names, lacks = list(kept), _weighed(request, list(kept.values()), lacks)
         if not (leaving := _leaving(request, list(kept.values()), lacks)):
             lacks = _widened(request, list(kept.values()), lacks)
+            lacks = _in_time(request, list(kept.values()), lacks)
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
         for at in leaving:
@@ -198,6 +200,27 @@ def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
     return weighed
 
 
+def _donors(request: ScoreRequest, sites: Sequence[SiteSums]) -> tuple[Sequence[Gap], Donors]:
+    gaps = gaps_of(np.array([site.filled for site in sites]))
+    return gaps, Donors(request, sites, *_standing(request, sites, gaps)[:2])
+
+
+def _in_time(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
+    """Adds the restricted mean's own figures, scaled as the site's estimate has scaled the risk's."""
+    if not (plan := request.question.follow_up) or ablated_outcomes(request) == 1:
+        return lacks
+    (gaps, donors), span = _donors(request, sites), plan.horizon - (plan.landmark or 0.0)
+    timing = replace(donors, sites=[replace(site, ablations=site.time_ablations) for site in sites])
+
+    def timed(site: SiteSums, gap: Gap, lack: Lack) -> Lack:
+        risk, lost = donors.lack(site, gap), timing.lack(site, gap)
+        chance = lack.bias / risk.bias if risk.bias else 1.0
+        growth = lack.allowance / risk.allowance if risk.allowance else 1.0
+        return replace(lack, in_time=(-span * chance * lost.bias, span * growth * lost.allowance))
+
+    return [lack and timed(site, gap, lack) for site, gap, lack in zip(sites, gaps, lacks, strict=True)]
+
+
 def _widened(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
     """Each allowance, raised where the site's outcomes suggest more bias than the others measured.
 
@@ -206,8 +229,7 @@ def _widened(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
     """
     if not CARRIED_LACK.applies(request.method):
         return lacks
-    gaps = gaps_of(np.array([site.filled for site in sites]))
-    donors = Donors(request, sites, *_standing(request, sites, gaps)[:2])
+    gaps, donors = _donors(request, sites)
     times = {gap: donors.most_times(gap) for gap in set(gaps)}
     measured, by_risk, most, applied = np.array(
         [

@@ -8,6 +8,7 @@ from fedeffect.estimation.combining.estimate.attrition import attrition
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.diagnostics import site_diagnostics
 from fedeffect.estimation.combining.estimate.intervals import UPPER_95, around, reaches, spanning, with_bias
+from fedeffect.estimation.combining.estimate.rare_values import floored
 from fedeffect.estimation.combining.estimate.types import Interval, Site
 from fedeffect.estimation.combining.transfer.posterior import LowRank
 from fedeffect.estimation.messages.methods import SHARP_SITES
@@ -31,7 +32,7 @@ def site_entries(
     bias = np.array([site.everyone.bias / site.everyone.weight for site in network.sums])
     lent = weights.times(bias) if isinstance(weights, LowRank) else matmul(weights, bias)
     margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(lent)))
-    effects = [site.everyone for site in network.sums]
+    effects = floored(network.request, network.sums)
     sharp = SHARP_SITES.applies(network.request.method)
     quantiles = _QUANTILES if sharp else _SPANNING_QUANTILES
     usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *quantiles))

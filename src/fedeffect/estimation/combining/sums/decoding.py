@@ -15,6 +15,7 @@ from fedeffect.estimation.combining.sums.types import (
     Support,
 )
 from fedeffect.estimation.messages import layout
+from fedeffect.estimation.messages.cohort.encoding import Number
 from fedeffect.estimation.messages.gaps import shares_of
 from fedeffect.estimation.messages.layout import MASKED
 from fedeffect.estimation.messages.methods import OFF_SCALE
@@ -90,6 +91,9 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
     assert everyone is not None
     curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))
+    ablations, sets = None, len(request.gaps) + len(question.covariates)
+    if released.get("knockouts"):
+        ablations = _ablations(arrays["knockouts"], outcome.scale)
     sums = SiteSums(
         rows=control + treated,
         arm_rows=(control, treated),
@@ -110,7 +114,8 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         fourier=_fourier_sums(summary, outcome.scale),
         bias=BiasEvidence(*arrays.get("bias", np.zeros(0)).tolist()).scaled(outcome.scale),
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
-        ablations=_ablations(arrays["knockouts"], outcome.scale) if released.get("knockouts") else None,
+        ablations=None if ablations is None else ablations[:sets],
+        time_ablations=None if ablations is None else ablations[sets:],
         baseline=_baseline(summary) if released.get("baseline") else None,
         excluded=excluded_rows(summary),
         tallies=arrays.get("tallies"),
@@ -127,11 +132,17 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
 
 
 def _off_scale(request: ScoreRequest, checks: Checks) -> tuple[str, ...]:
-    """Other units cannot be told from other patients, so nobody knows whom such a site's sums are for."""
-    numbers = (
-        request.question.covariates[term.source] for term in request.basis.terms if term.kind == "number"
+    """Other units cannot be told from other patients, so nobody knows whom such a site's sums are for.
+
+    So it is with levels that are numbered, since one site's 1 may be another's 0. Odd words match no level.
+    """
+    columns = (request.encoding.columns[index] for index in request.basis.covariates)
+    return tuple(
+        column.name
+        for column in columns
+        if column.name in checks.odd_columns
+        and (isinstance(column, Number) or all(map(str.isdigit, column.levels[: column.expected])))
     )
-    return tuple(name for name in numbers if name in checks.odd_columns)
 
 
 def _baseline(summary: Message) -> Baseline:

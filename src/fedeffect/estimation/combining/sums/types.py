@@ -114,6 +114,9 @@ class Lack:
     uneven: float = 0.0  # the bias's standard deviation over the site's patients
     by_mix: float = 0.0  # the part of the allowance that is for the site's own mix of patients
     by_chance: float = 0.0  # as much of it as the noise on the measures could explain
+    in_time: tuple[float, float] | None = (
+        None  # with a competing event: the restricted mean's bias and allowance
+    )
 
 
 @dataclass(frozen=True)
@@ -138,10 +141,11 @@ class SiteSums:
     bias: BiasEvidence = field(default_factory=BiasEvidence)
     filled: Floats | None = None  # the rough share of patients who have each covariate
     ablations: Floats | None = None  # see `site.score.ablation.measure`
+    time_ablations: Floats | None = None  # its further rows, for a competing event
     baseline: Baseline | None = None
     excluded: Excluded | None = None
     tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows
     tally_noise: float = 0.0  # the variance of the noise in each of those counts of events
     at_risk: Floats | None = None  # see `disclosure.counts.at_risk`
-    off_scale: tuple[str, ...] = ()  # numeric modifiers that are on a scale of its own; it then has no basis
+    off_scale: tuple[str, ...] = ()  # modifiers that are on a scale of its own; it then has no basis
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

@@ -67,6 +67,12 @@ _DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
 }
 
 
+def ablated_outcomes(request: ScoreRequest) -> int:
+    """A competing event adds a second, since the restricted mean's bias does not follow from the risk's."""
+    plan = request.question.follow_up
+    return 1 + bool(plan and plan.competing and CARRIED_LACK.applies(request.method))
+
+
 def parts(request: ScoreRequest) -> tuple[str, ...]:
     """What each entry of `released` stands for."""
     later = {"knockouts": LACKING_COLUMNS, "baseline": DESCRIPTIONS}
@@ -87,7 +93,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     figures = ABLATION_FIGURES + 1 if CARRIED_LACK.applies(request.method) else 3
     lacking: layout.Shapes = {
         "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
-        "knockouts": ("float64", (len(request.gaps) + covariates, figures)),
+        "knockouts": ("float64", (ablated_outcomes(request) * (len(request.gaps) + covariates), figures)),
     }
     squares: layout.Shapes = {"squares": ("float64", (size,)), "squares_error": ("float64", (1,))}
     return {

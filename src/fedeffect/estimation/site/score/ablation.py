@@ -7,7 +7,7 @@ give each patient a second, independent measure, and the covariance of the two s
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from itertools import product
 
@@ -17,7 +17,7 @@ from fedeffect.estimation.messages.gaps import Gap
 from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
 from fedeffect.estimation.messages.proximal.measures import Measures
 from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES
+from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablated_outcomes
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.predictor import Predictor
@@ -39,12 +39,21 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
     """(each of the request's gaps and then each covariate alone, FIGURES), in standardised units.
 
     The single covariates are for sites whose gap was not known in time. They skip the regression, which
-    overstates what a covariate with a close proxy adds.
+    overstates what a covariate with a close proxy adds. With a competing event, as many rows follow for the
+    time that is lost to either event.
     """
+    outcomes = range(ablated_outcomes(request))
+    return np.vstack([_measure(request, cohort, predictor, bool(in_time)) for in_time in outcomes])
+
+
+def _measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor, in_time: bool) -> Floats:
     plain, count, bridge = request.encoding.plain, len(request.encoding.columns), None
     if request.question.proxies:
         measures = Measures(request.question, request.encoding)
         bridge = channels.Bridge.of(measures, predictor, cohort.read(0, _ROWS_AT_ONCE))
+
+    def levels(rows: ModelRows) -> Floats:
+        return channels.levels(predictor.predict(rows).means, bridge, in_time=in_time)
 
     def codes_of(gap: Gap) -> list[int]:
         return [*gap, *(count + at for at, index in enumerate(plain) if index in gap)]
@@ -57,7 +66,7 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
         if gaps:
             rows = cohort.read(0, min(max(budget // len(gaps), least), most))
             sets = list(map(codes_of, gaps))
-            for codes, (changes, again) in zip(sets, _changes(predictor, bridge, rows, sets), strict=True):
+            for codes, (changes, again) in zip(sets, _changes(levels, rows, sets), strict=True):
                 first, second = (total(u * v, 0) / 2 for u, v in (changes, again))
                 bias = _mean(first)
                 uneven = math.sqrt(max(_mean(first * second) - bias * _mean(second), 0.0))
@@ -69,20 +78,20 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
 
 
 def _changes(
-    predictor: Predictor, bridge: channels.Bridge | None, rows: ModelRows, sets: Sequence[list[int]]
+    levels_of: Callable[[ModelRows], Floats], rows: ModelRows, sets: Sequence[list[int]]
 ) -> Iterator[tuple[Floats, Floats]]:
     """For each set: the changes from a patient's codes to another's, and from a third's to a fourth's."""
     count, others = (
         len(rows.lots),
         [np.roll(rows.codes, len(rows.lots) * part // 4, axis=1) for part in (2, 1, 3)],
     )
-    own, step = channels.levels(predictor.predict(rows).means, bridge), max(_ROWS_AT_ONCE // (3 * count), 1)
+    own, step = levels_of(rows), max(_ROWS_AT_ONCE // (3 * count), 1)
     for start in range(0, len(sets), step):
         versions = list(product(sets[start : start + step], others))
         copies = ModelRows(*(np.tile(part, len(versions)) for part in vars(rows).values()))
         for at, (codes, swapped) in enumerate(versions):
             copies.codes[codes, at * count : (at + 1) * count] = swapped[codes]
-        levels = np.split(channels.levels(predictor.predict(copies).means, bridge), len(versions), -1)
+        levels = np.split(levels_of(copies), len(versions), -1)
         for at in range(0, len(versions), 3):
             yield channels.changes(own, levels[at]), channels.changes(levels[at + 1], levels[at + 2])
 

@@ -56,14 +56,18 @@ class Bridge:
         return cls(sides, covariance(z, outcome) / shared, float(treated - control) / shared)
 
 
-def levels(means: Means, bridge: Bridge | None) -> Floats:
-    """(2, channels, rows): what selects, and the outcome. `changes` compares two of these."""
+def levels(means: Means, bridge: Bridge | None, *, in_time: bool) -> Floats:
+    """(2, channels, rows): what selects, and the outcome. `changes` compares two of these.
+
+    With `in_time`, the outcome is the share of follow-up that is lost to the event or the competing one.
+    """
     seen, outcome = np.stack([1 - means["treatment"], means["treatment"]]), means["outcome"]
     if "lived" in means:  # as if the hazards were constant
         lived = np.maximum(means["lived"], _LEAST_CHANCE)
         ending = np.maximum(outcome + means.get("competing", 0.0), _LEAST_CHANCE)
         seen = seen * exp(-0.5 * means["censored"] / lived)
-        outcome = outcome / ending * (1 - exp(-ending / lived))
+        ended = 1 - exp(-ending / lived)
+        outcome = 1 - ended * lived / ending if in_time else outcome / ending * ended
     seen = np.maximum(seen * means.get("observed", 1.0), _LEAST_CHANCE)
     if bridge is None:
         return np.array([seen, outcome])

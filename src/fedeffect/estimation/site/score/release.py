@@ -22,7 +22,7 @@ from fedeffect.estimation.messages.score.baseline_terms import term_count
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.bias_evidence import BIAS_TERMS
 from fedeffect.estimation.messages.score.moments import Moments
-from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES
+from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablated_outcomes
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.cohort.selection import Census
 from fedeffect.estimation.site.score import baseline, checks, tallies
@@ -99,7 +99,7 @@ def _offers(
             ],
         )
     sets = len(request.gaps) + len(question.covariates)
-    yield ["knockouts"], [PartSize("knockouts", ABLATION_FIGURES * sets, values)]
+    yield ["knockouts"], [PartSize("knockouts", ABLATION_FIGURES * ablated_outcomes(request) * sets, values)]
     if question.proxies:  # the other three would assume that there is no hidden confounder
         yield ["proxies"], [PartSize("proxies", PROXY_FIGURES, rows)]
     else:
