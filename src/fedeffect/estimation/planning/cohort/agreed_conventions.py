@@ -186,13 +186,20 @@ def _units(
     near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
     if (thresholds or measure) and (voters := near or sites):
         typical = typical_of(list(voters.values()))
-        units = Units(column, typical, least_factor(column), of_text)
+        is_count = 2 * sum(map(_is_small_count, voters.values())) > len(voters)
+        units = Units(column, typical, LEAST_TIME_FACTOR if is_count else least_factor(column), of_text)
         if measure == "follow_up":
             alike = [name for name, site in voters.items() if 0.5 <= site.centre / (typical.centre or 1) <= 2]
             usual = median_low([events.get(name, 0.0) for name in alike] or [0.0])
             units = Units(column, typical, LEAST_TIME_FACTOR, of_text, float(coarse(usual, 6)))
         _check_upheld(column, voters, lambda name: units.fault(voters[name], events.get(name, 0.0)))
         yield units
+
+
+def _is_small_count(site: Description) -> bool:
+    """Small whole numbers from 0 or 1, such as a stay's days. Only a unit of time could rescale those."""
+    common = site.cuts[6:17]  # from the 2nd to the 69th percentile
+    return common[0] in (0, 1) and site.centre <= FEW_VALUES and all(cut == round(cut) for cut in common)
 
 
 def _reaches(site: Description, threshold: float) -> bool:
