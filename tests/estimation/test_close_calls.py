@@ -37,10 +37,10 @@ def refuses(check, *arguments):
 @pytest.mark.parametrize("column", ["marked", "age"])
 def test_whether_an_arm_is_closed_does_not_turn_on_one_patient(column):
     def is_widened(secret, seed):
-        columns = wards.ward(2000, seed)
-        marked = np.argsort(-columns["age"])[:61]
-        columns["treated"][marked] = np.r_[secret, np.zeros(60)]
-        columns["marked"] = np.isin(np.arange(2000), marked) * 1.0
+        columns = wards.ward(5000, seed)
+        marked = np.argsort(-columns["age"])[:111]
+        columns["treated"][marked] = np.r_[secret, np.zeros(110)]
+        columns["marked"] = np.isin(np.arange(5000), marked) * 1.0
         columns["age"][marked] += 10
         found = wards.run({"site": columns}, **wards.BINARY, covariates=[column]).estimate
         return any("widened" in warning for warning in found.warnings)
@@ -52,7 +52,7 @@ def test_whether_an_arm_is_closed_does_not_turn_on_one_patient(column):
 
 @pytest.mark.parametrize(
     "ends",
-    [[(80, treated) for treated in range(10)], [(rows, 0) for rows in range(44, 20, -1)]],
+    [[(80, treated) for treated in range(10)], [(rows, 0) for rows in range(72, 20, -1)]],
     ids=["exceptions", "size"],
 )
 def test_an_end_opens_by_degrees(ends):

@@ -27,6 +27,7 @@ _EDGES = expit((np.arange(1, BINS) - BINS // 2) / 8)  # between a chance's bins
 CLIFF, _PER_EXCEPTION = 16, 10
 """A closed end needs so many of the arm's patients just past it, and so many more for each exception
 within it."""
+_PER_DOUBT = 6  # patients past CLIFF who make up for one of its gap
 _BESIDE = 100  # "just past" takes in no more rows than would usually hold so many of the arm
 _COMMON_LEVEL, _SURELY_CLOSED = 0.02, 100
 """A level with under this share of the rows needs so many expected patients, and not CLIFF, for an empty arm
@@ -52,6 +53,14 @@ class Judge:
     def lacking(self, found: ArrayLike, needed: ArrayLike) -> Floats:
         """The gap between a count and its threshold."""
         return np.maximum(floats(needed) + self.spare - floats(found), 0)
+
+    def short_of_a_cliff(self, found: Floats) -> Floats:
+        """The gap between the arm's patients past a stretch and CLIFF. Below 0, there are more than enough.
+
+        It closes slowly above CLIFF, since a smooth tail with a few exceptions often has a little more.
+        """
+        over, at_cliff = found - CLIFF, max(most_leeway(self.limits) - 2, 0)
+        return at_cliff - np.minimum(over, over / _PER_DOUBT)
 
     def spans(self, gaps: Floats) -> Mask:
         """The gaps along the last axis are of nested kinds of patient, and share one draw."""
@@ -131,7 +140,7 @@ def _closed_levels(counts: Counts, shares: Floats, judge: Judge) -> Mask:
     """
     rows = counts.sum(0)
     expected = shares[:, None] * rows
-    as_common = np.maximum(judge.lacking(expected, CLIFF), judge.lacking(rows, _COMMON_LEVEL * rows.sum()))
+    as_common = np.maximum(judge.short_of_a_cliff(expected), judge.lacking(rows, _COMMON_LEVEL * rows.sum()))
     gaps = floats(counts) + np.minimum(as_common, judge.lacking(expected, _SURELY_CLOSED))
     return judge.spans(gaps[..., None])[..., 0]
 
@@ -169,5 +178,7 @@ def _exceptions(rows: Counts, inside: Counts, judge: Judge) -> Floats:
     # The bin in which the window ends counts in part, or one more row could bring in all of it.
     beyond = (rows[past] - reach) / np.maximum(rows[past] - rows[past - 1], 1)
     found = inside[past] - beyond * (inside[past] - inside[past - 1]) - inside
-    over = found * window / np.maximum(reach - rows, 1) - (CLIFF + judge.spare)
-    return floats(np.minimum(over, np.maximum(over, 0) * rows / (_PER_EXCEPTION * window)))
+    spare = -judge.short_of_a_cliff(found * window / np.maximum(reach - rows, 1))
+    return floats(
+        np.where(spare < 0, spare, spare * np.minimum(rows / (_PER_EXCEPTION * window), 1) * _PER_DOUBT)
+    )

@@ -122,7 +122,7 @@ def _stages(sample: Block, *, survival: bool) -> list[tuple[int, Mask, Mask, NDA
 
 def _is_all_unseen(seen: Mask, ended: NDArray[np.int8], judge: kinds.Judge) -> bool:
     """Whether next to nobody got through an interval, and not because most had their event in it."""
-    found, explained = np.count_nonzero(seen), max(int(ended.sum()), 0) / 2
+    found, explained = np.count_nonzero(seen), max(int(ended.sum()), 0)
     return bool(judge.spans(found + explained + judge.lacking([len(seen) - found], kinds.CLIFF))[0])
 
 
