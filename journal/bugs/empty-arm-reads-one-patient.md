@@ -25,7 +25,7 @@ The last row of that table was the first fix, and caused a regression: with four
 Smooth tails have a few exceptions beside a cliff of about 20, so the gap now closes by one for every six patients past 16. That gives 3.25. A gap of 2 at 16, and not 3, gave 4.85.
 
 **Measured** on the worlds of `test_small_worlds.py`. Under barring rules the headline covered in 154 of 168. Without noise it covered in 157, and in 153 on a slightly earlier build. The 112 smooth worlds all covered, before and after.
-`benchmarks.accuracy coverage --held-out --scale 0.08 --draws 2` gives the same network width as before.
+`benchmarks.accuracy coverage --held-out --scale 0.08 --draws 2` changes 4 of 26 worlds. Three are 1.1 to 1.2 times as wide, and `poor-overlap` goes from 2.4 times the oracle's width to 3.9.
 
 **The cost** is width at small sites with poor overlap. These are mean ratios to the width before, for the first fix and the final one.
 
