@@ -87,6 +87,8 @@ SICKER_PATIENTS = MethodChange(4)
 Intervals allow for that ratio at a site that is replaced."""
 UNSHRUNK = MethodChange(4)
 """The variance of an effect in some of the patients is restored from the pooled noisy squares."""
+LOCAL_BIAS = MethodChange(4)
+"""A profile's allowance for bias is that of such patients, however flat the curve is."""
 CALIBRATED_RISKS = MethodChange(4)
 """Calibration corrects the control arm's risk too, as well as the ratio."""
 UNSEEN_FEW = MethodChange(4)

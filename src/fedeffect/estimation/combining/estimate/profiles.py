@@ -23,7 +23,7 @@ from fedeffect.estimation.combining.transfer.curve import (
     variation,
 )
 from fedeffect.estimation.combining.transfer.regression import regression_effect
-from fedeffect.estimation.messages.methods import EVERYONES_CURVES, OFF_BASIS, SEEN_POINTS
+from fedeffect.estimation.messages.methods import EVERYONES_CURVES, LOCAL_BIAS, OFF_BASIS, SEEN_POINTS
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
@@ -151,7 +151,11 @@ def pool(network: Contributors, weights: Floats) -> Pooled | None:
         return None
     gram, pull, noise, bias, added = (total(np.array(part), 0) for part in zip(*parts, strict=True))
     missed = _missed(sites) if OFF_BASIS.applies(network.request.method) else 0.0
-    return Pooled(gram, pull, noise, bias, named, missed, float(noise[0, 0] / (noise[0, 0] - added)))
+    widening, is_local = (
+        float(noise[0, 0] / (noise[0, 0] - added)),
+        LOCAL_BIAS.applies(network.request.method),
+    )
+    return Pooled(gram, pull, noise, bias, named, missed, widening, shrinks_bias=not is_local)
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:

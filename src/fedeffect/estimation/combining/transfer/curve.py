@@ -35,6 +35,7 @@ _GRID_POINTS = 9  # prior variances that are tried for each block of the basis
 OMITTED_SHARES = (0.005, 0.4, 2.5)
 """The variance that the basis omits, as multiples of what its named, early Fourier and late Fourier terms
 each explain. Chosen on simulated shapes: journal/profile-intervals.md."""
+_BIAS_RIDGE = 0.003  # of a column's squares; a judgement, just enough for columns that are nearly alike
 _SUPPORTED = 0.02  # the test of variation skips a column if earlier ones explain all but this share of it
 
 
@@ -52,6 +53,7 @@ class Pooled:
     """The variance of the effect that sites measured off the basis, on the outcome's scale."""
     widening: float = 1.0
     """`noise[0, 0]` over the variance of the scores' total. `BasisSums.excess` takes it above 1."""
+    shrinks_bias: bool = True
 
 
 @dataclass(frozen=True)
@@ -103,7 +105,9 @@ def pooled_curve(sums: Pooled) -> Curve:
     bread = inverse(gram + prior)
     scatter = np.pad(slopes, ((0, 0), (1, 0))) - slope
     covariance = matmul(matmul(bread, noise + prior), bread) + matmul((chance * scatter).T, scatter)
-    bias = matmul(scaling.sums(sums.bias), bread) / scaling.unit
+    # The scores choose the prior, and a flat curve says nothing of where an unseen bias lies.
+    of_bias = bread if sums.shrinks_bias else inverse(gram + np.minimum(prior, _BIAS_RIDGE * rows))
+    bias = matmul(scaling.sums(sums.bias), of_bias) / scaling.unit
     omitted = max(_omitted(gram, pull, named), sums.missed / (scaling.unit * scaling.unit))
     return Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
 
