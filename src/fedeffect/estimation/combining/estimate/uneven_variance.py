@@ -26,6 +26,7 @@ _PATIENTS = 4096  # that are made up
 _LEAST_DRAWN, _LEAST_SHARE = 0.03, 1e-4  # a rare level is drawn more often, and weighted down to its share
 _RIDGE = 1e-4  # on standardised columns, for those that others determine
 _CHANCE = 2.0  # of a slope's squared standard errors, which are taken off its square
+_STEEPEST = 100.0  # the slope if one patient in 10,000 had all the variance
 _LEAST_LEVEL = 0.2  # a floor on a site's fitted mean variance, over the network's
 
 
@@ -75,6 +76,7 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
 
     def slopes(covariances: Floats) -> Floats:
         found = solve_lower(root, columns.scaled(matvec(covariances.T, weights))[:, None])[:, 0]
+        found = np.clip(found, -_STEEPEST, _STEEPEST)
         return found * np.maximum(1 - _CHANCE * error / np.maximum(found * found, 1e-100), 0.0)
 
     measured = slopes(np.array(squares))
