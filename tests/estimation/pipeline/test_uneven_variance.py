@@ -64,3 +64,15 @@ def test_such_patients_are_no_sign_that_the_effect_varies():
 def test_an_even_spread_is_not_widened():
     study, error = finished("even", 0)
     assert stated_error(study.estimate.modifiers["icu"][-1].effect) < 1.2 * error
+
+
+def test_the_search_does_not_fit_the_noise_in_such_patients():
+    random, names, sites, errors = np.random.default_rng(0), [f"x{at}" for at in range(5)], {}, []
+    for rows in (24_000, 16_000, 8000, 4000):
+        site = dict(zip(names, random.normal(size=(5, rows)), strict=True))
+        site |= {"icu": 1.0 * (random.random(rows) < 0.04), "treated": 1.0 * (random.random(rows) < 0.5)}
+        mean = 2000 + 12000 * site["icu"]
+        sites[f"site_{rows}"] = site | {"days": (days := OUTCOMES["costs"][2](random, mean))}
+        errors += [*(days - mean)]
+    found = run(sites, covariates=[*names, "icu"], features=None).estimate
+    assert found.standard_error < 1.15 * 2 * np.std(errors) / math.sqrt(len(errors))

@@ -66,7 +66,7 @@ def _rank(state: State, offered: Sequence[Term], count: int, threshold: float) -
     curvature, score, weight = _quadratic(state, offered)
     penalty = 1 / (prior_of(state.columns, terms).variance * float(weight.max()))
     thresholds = np.array([threshold + _PER_ATOM * len(term) for term in offered])
-    chosen = select(curvature, score, penalty, len(state.terms), count, thresholds)
+    chosen = select(curvature, score, penalty, len(state.terms), count, thresholds, state.noisiness(offered))
     return {terms[at]: threshold + excess for at, excess in chosen.items()}
 
 
@@ -79,6 +79,7 @@ def prune(state: State, count: int) -> tuple[State, list[float]]:
         [part + np.diag(penalty[used]) for part, used in zip(curvatures, state.used, strict=True)],
         [row[used] for row, used in zip(result.coefficients, state.used, strict=True)],
         [used >= given for used in state.used],
+        state.noisiness(state.learned),
     )
     worth = _worth_if_kept(state, [state.learned[at] for at in order], costs)
     places = np.flatnonzero(worth)[:count]

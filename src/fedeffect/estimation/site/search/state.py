@@ -16,8 +16,12 @@ from fedeffect.estimation.site.nuisance.fit_sample import FitBlock, FitSample, R
 from fedeffect.estimation.site.nuisance.likelihood import Likelihood
 from fedeffect.estimation.site.nuisance.newton import Fit, fit
 from fedeffect.exact import features as exact
+from fedeffect.exact import whole
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.regression import LOSS_UNIT, whole_residuals
+
+# Judgements: the rows on which `noisiness` is measured, and the ratio up to which it is put down to chance.
+_NOISINESS_ROWS, _BY_CHANCE = 32_768, 1.5
 
 
 @dataclass(frozen=True)
@@ -89,6 +93,31 @@ class State:
         """Of the first so many rows."""
         fmap = self.columns.compile(terms)
         return np.hstack([fmap.features(chunk.codes) for chunk in self.sample.first(rows).chunks()])
+
+    def noisiness(self, terms: Sequence[Term]) -> Floats:
+        """(models, terms): how many times its nominal variance each term's score has, and at least 1.
+
+        A least-squares model has one dispersion, but a term may pick out the noisiest patients.
+        """
+        found = np.ones((len(self.models), len(terms)))
+        plain = [m for m, model in enumerate(self.models) if model.link != "logistic"]
+        if not (plain and terms):
+            return found
+        fmap, rows, sums = self.columns.compile(terms), 0, np.zeros((3, len(terms), 2 * len(plain)))
+        for chunk in self.sample.chunks():
+            residual, weight = self.residuals(chunk)[:, plain].astype(np.float64)
+            squares = np.divide(residual * residual, weight, out=np.zeros_like(weight), where=weight > 0)
+            weights = np.vstack([np.rint(16 * np.minimum(squares, 1e4)), weight > 0])
+            features = fmap.features(chunk.codes).astype(np.int16)
+            sums[0] += total(weights)
+            sums[1:] += [whole.multiply(each, weights) for each in (features, features * features)]
+            if (rows := rows + weights.shape[1]) >= _NOISINESS_ROWS:
+                break
+        observed, even = np.split(sums / np.maximum(sums[0], 1.0), 2, axis=2)
+        variance = even[2] - even[1] * even[1]
+        ratio = (observed[2] - (2 * observed[1] - even[1]) * even[1]) / np.maximum(variance, 1e-6)
+        found[plain] = np.maximum(ratio.T / _BY_CHANCE, 1.0)
+        return found
 
     @property
     def losses(self) -> Floats:

@@ -11,13 +11,20 @@ from fedeffect.exact.maths import Floats, total
 
 
 def select(
-    curvature: Floats, score: Floats, penalty: Floats, given: int, count: int, threshold: Floats
+    curvature: Floats,
+    score: Floats,
+    penalty: Floats,
+    given: int,
+    count: int,
+    threshold: Floats,
+    noisiness: Floats,
 ) -> dict[int, float]:
     """Forward selection of up to `count` features after the first `given`, with each one's excess gain.
 
     `score` is (models, features), taken where the other features' coefficients are zero and scaled to unit
     dispersion. `curvature` is (features, features). A feature's gain is its score statistic allowing for all
-    that is already chosen, summed over the models. Its excess over the threshold must be positive.
+    that is already chosen, divided by its `noisiness` and summed over the models. Its excess over the
+    threshold must be positive.
     """
     factor = factorise(curvature[:given, :given], penalty[:given])
     solved = linalg.solve_lower(factor, np.hstack([curvature[:given, given:], score[:, :given].T]))
@@ -28,7 +35,7 @@ def select(
     required, chosen = threshold.astype(np.float64), {}
     for row in range(given, len(basis)):
         information = np.maximum(left, 0) + penalty[given:]
-        excess = total(score * score, axis=0) / information - required
+        excess = total(score * score / noisiness, axis=0) / information - required
         best = int(excess.argmax())
         if excess[best] <= 0:
             break
@@ -41,12 +48,16 @@ def select(
 
 
 def eliminate(
-    curvatures: Sequence[Floats], coefficients: Sequence[Floats], optional: Sequence[NDArray[np.bool_]]
+    curvatures: Sequence[Floats],
+    coefficients: Sequence[Floats],
+    optional: Sequence[NDArray[np.bool_]],
+    noisiness: Floats,
 ) -> tuple[list[int], Floats]:
     """Backward elimination: the optional features from the last dropped to the first, and their worth.
 
-    All models share them. Each step drops the one with the least Wald statistic, summed over the models, and
-    that is its worth. The curvatures are at unit dispersion and include the penalty.
+    All models share them. Each step drops the one with the least Wald statistic, divided by its `noisiness`
+    and summed over the models, and that is its worth. The curvatures are at unit dispersion and include the
+    penalty.
     """
     inverses = []
     for curvature, mask in zip(curvatures, optional, strict=True):
@@ -58,7 +69,8 @@ def eliminate(
     values = np.array([row[mask] for row, mask in zip(coefficients, optional, strict=True)])
     names, costs = list(range(values.shape[1])), np.zeros(values.shape[1])
     for last in reversed(range(len(names))):
-        statistic = total(values * values / np.maximum(linalg.diagonal(covariance), 1e-300), axis=0)
+        variances = np.maximum(linalg.diagonal(covariance), 1e-300) * noisiness[:, names[: last + 1]]
+        statistic = total(values * values / variances, axis=0)
         worst = int(statistic.argmin())
         swap, swapped = [worst, last], [last, worst]
         names[worst], names[last], costs[last] = names[last], names[worst], statistic[worst]
