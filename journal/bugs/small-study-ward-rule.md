@@ -45,3 +45,4 @@ A small study takes two to six more rounds, and about twice the processor time. 
 (300 trees of 8 leaves, a rate of 0.03). So its tests now set linear models beside the published figure, and the default ones beside the boosted.
 
 **Open.** Harsh smooth shapes gain little, and stay up to 5 SE off centre at 4,800 rows. So do rules at sites under about 300 rows: `test_open_biases.py`.
+A larger multiple on the residual test, 0.85 for 0.65, took `waves` from 37 to 40 covered of 40 tuning draws. On the manual's seeds it gained nothing, in `waves` (27 of 30) or `blind-7` (28), and cost 3 to 6% in width. It was not kept.

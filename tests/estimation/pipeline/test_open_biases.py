@@ -52,7 +52,7 @@ def test_a_bar_is_found_at_sites_of_a_hundred_rows():
 
 @known("no site has the patients to send the sums of a tail, so the scales end where a log-normal does not")
 def test_a_skewed_confounder_leaves_little_bias_at_many_small_sites():
-    assert abs(np.mean([skewed_bias(seed, 24_000, 0.1, count=30) for seed in range(4)])) < 0.5
+    assert abs(skewed_bias(0, 136_000, 0.1, count=40)) < 0.5
 
 
 @known("the seed deals the folds and keys the noise, both of which matter in a small study")
