@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from fedeffect.coordinator import node
 from fedeffect.coordinator.cluster import gossip
 from fedeffect.coordinator.compute.interface import WorkersKeepDying
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -148,3 +149,17 @@ def test_a_restarted_peer_gets_the_open_answers_in_pages(simulated, monkeypatch)
         await asyncio.sleep(10)
         assert victim.run.coordinator.components.answer_store.position == 10
         assert max(sizes) < 4000
+
+
+async def test_a_coordinator_whose_follower_runs_out_of_memory_starts_afresh(monkeypatch):
+    runs = []
+
+    async def run(_home, _me, _settings, stop):
+        runs.append(stop)
+        if len(runs) == 1:
+            raise ExceptionGroup("a loop failed", [MemoryError()])
+        stop.set()
+
+    monkeypatch.setattr(node, "_run", run)
+    await node._until_signalled(None, None, None)
+    assert len(runs) == 2

@@ -35,6 +35,7 @@ from fedeffect.disk import is_disposable
 from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
 from fedeffect.identity.home import Home
+from fedeffect.ledger.shortages import RETRY_S
 from fedeffect.logs import log_as_json
 from fedeffect.threads import Threads, bound_starts
 from fedeffect.wire.draining import draining_runner
@@ -85,6 +86,9 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
             await _run(home, me, settings, stop)
         except* ledger.HistoryChanged:
             log.error("it had served a history that the network does not share; starting afresh")
+        except* MemoryError:
+            log.error("the machine is short of memory; starting afresh")
+            await asyncio.sleep(RETRY_S)
     log.info("stopped")
 
 
