@@ -136,12 +136,12 @@ def test_a_level_that_every_site_hides_is_allowed_for_in_the_other(usual):
     def flag(random, rows, at):
         return {"kind": 1.0 * ((np.arange(rows) < 8) != usual)}
 
-    finished = by_kind(
-        network([200] * 30, flag, lambda c: 6 * (c["kind"] != usual)), modifiers=["kind", "age"]
-    )
+    sites = network([200] * 30, flag, lambda c: 6 * (c["kind"] != usual))
+    finished = by_kind(sites, modifiers=["kind", "age"])
     assert covers(curve(finished)[str(usual)], 0)
     assert covers(predicted(finished, kind=[usual], age=[0])[0], 0)
-    assert min(each.high - each.low for each in curve(finished, "age").values()) < 0.45
+    exact = by_kind(sites, options=EXACT, modifiers=["kind", "age"])  # a draw of noise can widen any curve
+    assert min(each.high - each.low for each in curve(exact, "age").values()) < 0.35
 
 
 def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():
