@@ -11,6 +11,8 @@ fell to its floor of 0.0001, where 0.02 was right, and the penalties vanished wi
 
 **A wrong guess** was that the steps were only slow. More of them would have reached the overfitted model.
 
+**What failed.** At first a fold also started again where it already had all its rows, only to drop the other fold's penalties. At sites of 200 that made a curve up to twice as wide, so it needs more rows to be had. The figures below are from before that change.
+
 **Test.** `test_a_cost_that_follows_a_skewed_prior_cost_is_fitted_at_a_large_site`. In 12 draws of the first script every site contributes, and the headline covers in 11. The other is 3.1 standard errors out.
 
 **Cost.** In the three scripts 21% to 30% of attempts start again, and in a study of length of stay none of 40.

@@ -107,8 +107,8 @@ def _descend(
     like: Sequence["Descent"],
     linear_rows: int,
 ) -> Fit | None:
-    """None if a linear model was misled by its curvature, and a better one can be had."""
-    improvable = bool(like) or likelihood.sample.first(linear_rows) is not likelihood.sample
+    """None if a linear model was misled by its curvature, and there are more rows to take it from."""
+    improvable = likelihood.sample.first(linear_rows) is not likelihood.sample
     first, known = likelihood.evaluate(start), likelihood.sample.known * likelihood.sample.shares
     descents = [
         Descent(
