@@ -257,6 +257,7 @@ TUESDAY, REMOVED = replace(MONDAY, rows=200), replace(MONDAY, withdrawn=True, by
     [
         (REMOVED, [TUESDAY], None, True),
         (REMOVED, [TUESDAY], 1000, True),
+        (REMOVED, [TUESDAY], 2000, True),
         (replace(MONDAY, withdrawn=True), [TUESDAY], 1000, True),
         (replace(MONDAY, withdrawn=True), [replace(TUESDAY, rejoin="back")], 2000, False),
         (REMOVED, [REMOVED, TUESDAY], 2000, False),

@@ -90,10 +90,11 @@ def test_a_member_who_was_away_admits_a_coordinator_that_an_old_release_added() 
     assert not shrunk.admits(held("c2", issued=100), saved_at=200)
 
 
-def test_a_dated_list_needs_no_date_from_its_file() -> None:
+def test_a_dated_list_refuses_a_removed_coordinator_whenever_it_was_signed() -> None:
     shrunk = FOUNDED.revised([C1], ["c1", "c2"], signed_until=200).left_with(())
     for saved_at in (0, 9e9):
-        assert [shrunk.admits(held("c2", issued), saved_at) for issued in (200, 201)] == [False, True]
+        assert [shrunk.admits(held("c2", issued), saved_at) for issued in (200, 201)] == [False, False]
+        assert shrunk.admits(held("c2", 100, generation=2), saved_at)
 
 
 @pytest.mark.xfail(strict=True, reason="neither the lists nor the certificates of 0.3.0 say who came first")

@@ -81,8 +81,9 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         """Whether an unlisted coordinator has joined since this list, and so is not one that it removed.
 
         0.3.0 gave no generations and dated no list. For those, the time at which it was saved must do.
+        A date is otherwise no evidence, since an old copy of the authority may renew a removed coordinator.
         """
-        if held.is_later(self.revision + 1, self.signed_until()) or not self.revision:
+        if held.generation > self.revision or not self.revision:
             return True
         return not (held.generation or self.signed_until()) and held.issued >= saved_at
 

@@ -51,7 +51,7 @@ BREAK_S = 20.0
 TWIN_S, TWIN_ENTRIES = 3600.0, 64
 """How long another copy's registration is left standing, since that copy may have gone; and how many."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
-REMOVED = "the network's operator has removed this site; restart the node to join again"
+REMOVED = "the network's operator has removed this site; to join again, restart the node or run `site rejoin`"
 
 
 def serve(path: Path) -> None:
@@ -117,7 +117,8 @@ class SiteNode:
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
         self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
-        self._is_removed = False
+        self._seen: int | None = None  # the number of its latest record, unless contact has broken since
+        self._removed_at: tuple[str | None] | None = None  # its last rejoining, when it saw itself removed
         self._cursor, self._ahead, self._heard_at = "", False, time.time()
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
@@ -197,7 +198,7 @@ class SiteNode:
             await self._register_if_new()
 
     async def _register_if_new(self) -> None:
-        if self._offer is None or self._is_removed or self._home.withdrawn_file.exists():
+        if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
             return
         rejoin = self._home.last_rejoin()
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
@@ -219,7 +220,7 @@ class SiteNode:
         if registered.withdrawn:
             self._withdraw_again(rejoin)
             return
-        self._told, self._entry = offer, registered.entry
+        self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
         poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
@@ -295,11 +296,15 @@ class SiteNode:
 
     def _note_removal(self, work: api.Work, was_away: bool) -> None:
         """A site that was taken for gone comes back. So does one whose return a restore has undone."""
-        if not work.removed:
-            self._is_removed = False
-        elif not (self._is_removed or was_away) and work.entry.number == self._entry.number + 1:
-            self._is_removed = True
+        if work.entry.number and not work.removed:
+            self._removed_at = None
+        elif work.removed and not was_away and work.entry.number - 1 == self._seen:
+            self._removed_at = (self._home.last_rejoin(),)
             self._events.log("trouble", doing="polling", cause=REMOVED)
+        self._seen = None if was_away else work.entry.number  # the answer may be from before the break
+
+    def _is_removed(self) -> bool:
+        return self._removed_at == (self._home.last_rejoin(),)
 
     def _is_forgotten(self, held: api.Entry) -> bool:
         """Whether the network holds another registration than this node's, as after it is restored.

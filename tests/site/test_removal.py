@@ -1,0 +1,57 @@
+"""A node stays out of the network only if it saw itself removed, and until its hospital says otherwise."""
+
+import asyncio
+import signal
+
+import pytest
+
+from fedeffect.site import operator
+from fedeffect.wire import api
+from tests.site.harness import Hospital, until
+
+
+@pytest.fixture
+async def site(tmp_path):
+    async with Hospital(tmp_path) as hospital:
+        hospital.script.entry = api.Entry(number=5, digest="own")
+        yield hospital
+
+
+async def heard(site, **facts):
+    """Changes what the network says, and gives the count of registrations once the site has acted on it."""
+    vars(site.script).update(facts)
+    polls = len(site.script.sent("poll"))
+    await until(lambda: len(site.script.sent("poll")) > polls + 3)
+    return len(site.script.sent("register"))
+
+
+def removal(number):
+    return {"removed": True, "entry": api.Entry(number=number, digest="removed")}
+
+
+async def test_a_removal_holds_after_a_restore_has_renumbered_the_registration(site):
+    site.start()
+    await heard(site)
+    before = await heard(site, entry=api.Entry(number=2, digest="own"))
+    assert await heard(site, **removal(3)) == before
+
+
+async def test_a_removal_outlasts_a_backup_from_before_the_site_joined_but_not_a_rejoining(site):
+    site.start()
+    before = await heard(site)
+    await heard(site, **removal(6))
+    assert await heard(site, removed=False, registered=False, entry=api.Entry()) == before
+    operator.rejoin(site.home.path)
+    await until(lambda: len(site.script.sent("register")) > before)
+
+
+async def test_a_site_that_was_removed_while_it_was_frozen_comes_back(site):
+    site.start("import fedeffect.site.node as node; node.BREAK_S = 1")
+    before = await heard(site)
+    polls = len(site.script.sent("poll"))
+    await until(lambda: len(site.script.sent("poll")) > polls)
+    site.process.send_signal(signal.SIGSTOP)
+    await asyncio.sleep(2)  # the answer to that poll now waits for it
+    vars(site.script).update(removal(6))
+    site.process.send_signal(signal.SIGCONT)
+    await until(lambda: len(site.script.sent("register")) > before)
