@@ -100,3 +100,9 @@ def test_a_dated_list_refuses_a_removed_coordinator_whenever_it_was_signed() -> 
 @pytest.mark.xfail(strict=True, reason="neither the lists nor the certificates of 0.3.0 say who came first")
 def test_a_copied_home_admits_a_name_that_an_old_release_added_again() -> None:
     assert Network("test", (C1,), revision=1).admits(held("c2", issued=300), saved_at=400)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/renewal-readmits-removed-coordinator.md")
+def test_an_old_copy_of_the_authority_cannot_renew_a_removed_machine_whose_name_is_in_use_again() -> None:
+    again = FOUNDED.revised([C1], ["c1"], 100).revised([C1, C2], ["c1"], 200)
+    assert not again.admits(held("c2", issued=300), saved_at=200)

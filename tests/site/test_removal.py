@@ -55,3 +55,27 @@ async def test_a_site_that_was_removed_while_it_was_frozen_comes_back(site):
     vars(site.script).update(removal(6))
     site.process.send_signal(signal.SIGCONT)
     await until(lambda: len(site.script.sent("register")) > before)
+
+
+async def test_a_removal_holds_when_it_follows_a_standbys_registration(site):
+    site.script.entry = api.Entry(number=5, digest="own", rows=600)
+    site.start()
+    await heard(site)
+    standby = api.Entry(number=7, digest="standby", rows=600)
+    site.script.next_entry, site.script.entry = standby, api.Entry(number=8, digest="own", rows=600)
+    await until(lambda: len(site.script.sent("register")) > 1)  # it replaces the standby's once
+    before = await heard(site, entry=api.Entry(number=9, digest="standby", rows=600))
+    assert await heard(site, **removal(10)) == before
+
+
+async def test_a_removal_holds_for_a_site_that_started_without_its_table(site):
+    site.start()
+    await heard(site)
+    site.kill()
+    (site.home.path / "table.parquet").rename(away := site.home.path / "away")
+    site.start()
+    before = await heard(site)
+    await heard(site, **removal(6))
+    away.rename(site.home.path / "table.parquet")
+    await until(lambda: b'"table"' not in site.script.sent("poll")[-1].body)
+    assert await heard(site) == before
