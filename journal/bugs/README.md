@@ -193,47 +193,77 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | Entry | Bug |
 |---|---|
 | [accepted-answer-is-replaced](accepted-answer-is-replaced.md) | An accepted answer could be replaced after a power cut |
+| [analysts-pool-their-results](analysts-pool-their-results.md) | The budget missed analysts who pooled their results |
+| [approval-cannot-be-taken-back](approval-cannot-be-taken-back.md) | An approval could not be taken back |
 | [approval-misses-late-flag](approval-misses-late-flag.md) | An approval could cover passing a budget that the hospital was not shown |
 | [approve-covers-unseen-question](approve-covers-unseen-question.md) | An approval covered a question that was never shown |
 | [away-site-turns-off-reversal-check](away-site-turns-off-reversal-check.md) | A site's absence turned off the check for a reversed outcome |
+| [backup-to-a-mount-point](backup-to-a-mount-point.md) | A backup to the top of a disk was made on another disk, and then failed |
 | [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
+| [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
+| [codes-partly-point-zero](codes-partly-point-zero.md) | 4280 and 4280.0 stayed two codes in one file |
+| [codes-that-differ-by-case](codes-that-differ-by-case.md) | Two codes that differ only by case were merged in silence |
+| [cohort-below-subgroups](cohort-below-subgroups.md) | A `cohort` written below `[subgroups]` became a subgroup |
 | [collection-counts-twice](collection-counts-twice.md) | Collection counted a file twice, and a test failed now and then |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
+| [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
+| [dates-among-fillers](dates-among-fillers.md) | A mostly blank date column was read as text |
 | [dates-as-digits](dates-as-digits.md) | Dates held as 20240131 were subtracted as numbers |
+| [days-ordered-as-letters](days-ordered-as-letters.md) | `>= 'day3'` dropped day14 |
 | [decimal-codes-pass-as-measurement](decimal-codes-pass-as-measurement.md) | Codes such as 428.1 were fitted as a measurement |
 | [decisions-turn-on-one-patient](decisions-turn-on-one-patient.md) | Decisions that left a site were exact tests of one patient |
 | [declined-then-scored-as-planned](declined-then-scored-as-planned.md) | A site that declined or missed a planning round was scored as if it had been planned for |
+| [derived-follow-up-refused](derived-follow-up-refused.md) | A sound series was refused for a derived column named `follow_up` |
 | [difference-in-days-or-hours](difference-in-days-or-hours.md) | One formula gave hours at two sites and days at a third |
+| [digest-differs-after-restore](digest-differs-after-restore.md) | A pending study's digest differed after a restore with a withdrawn site (no bug) |
 | [digit-dates-in-least](digit-dates-in-least.md) | Dates held as 20240131 passed inside LEAST, and their refusal gave no cause |
 | [digit-timestamps-pass](digit-timestamps-pass.md) | Timestamps held as 20240131083000 were subtracted as numbers |
 | [disks-from-before-a-restore](disks-from-before-a-restore.md) | Disks that went back to before the last restore or upgrade told nobody |
+| [doses-ordered-as-letters](doses-ordered-as-letters.md) | `dose >= '40mg'` took in 5mg |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
-| [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore go unnoticed once the era's signer has gone (open) |
+| [empty-arm-reads-one-patient](empty-arm-reads-one-patient.md) | Whether an interval was widened for an empty arm turned on one patient |
+| [empty-parts-take-minutes](empty-parts-take-minutes.md) | A folder with many empty parts took minutes to read |
+| [ended-study-shown-as-queued](ended-study-shown-as-queued.md) | A coordinator with a full disk showed a study as queued just as it ended |
+| [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore went unnoticed once the era's signer had gone |
+| [extract-date-returns-after-emptying](extract-date-returns-after-emptying.md) | A stale extract date came back once `data` was emptied |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
+| [extract-date-with-new-mapping](extract-date-with-new-mapping.md) | A stated extract date outlasted new rows that came with a new mapping |
 | [false-loss-sticks](false-loss-sticks.md) | An old home that had caught up went on saying that records were lost |
 | [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
+| [fence-cuts-small-divisors](fence-cuts-small-divisors.md) | The fence cut values that a small divisor made large |
 | [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
+| [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
+| [folder-copy-by-another-name](folder-copy-by-another-name.md) | A copy of a part was read as more patients |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
+| [forked-worker-outlives-its-test](forked-worker-outlives-its-test.md) | A test of the workers failed now and then |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
+| [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
+| [headerless-after-a-restart](headerless-after-a-restart.md) | A headerless table with UUIDs was published at the next restart |
+| [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
 | [heterogeneity-blind-to-stage](heterogeneity-blind-to-stage.md) | A modifier with a few numbers could only act in a line |
+| [hidden-names-in-order](hidden-names-in-order.md) | `--hide-names` listed chosen sites in the order of their real names |
+| [hidden-names-in-sentences](hidden-names-in-sentences.md) | `--hide-names` kept the real names' order in sentences |
 | [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
 | [horizon-overflows](horizon-overflows.md) | An absurd horizon failed only after the sites had worked |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
+| [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
+| [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
+| [lacking-flag-commoner-there](lacking-flag-commoner-there.md) | A lacking flag that is far commoner at the site got next to no allowance |
 | [late-flag-of-zeros](late-flag-of-zeros.md) | A late site's new extract could have a flag of zeros |
 | [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
 | [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
@@ -245,83 +275,150 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [late-third-site-leans-the-other-way](late-third-site-leans-the-other-way.md) | A sound site was refused for swapped arms, but only when it was late |
 | [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
 | [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
+| [leak-check-reads-one-patient](leak-check-reads-one-patient.md) | The checks for a leaked outcome and for other units turned on one patient |
 | [level-that-every-site-hides](level-that-every-site-hides.md) | A level that every site withholds counted in the reference level, with no allowance |
+| [linear-fit-misled-by-its-curvature](linear-fit-misled-by-its-curvature.md) | A plain study of a cost or a lab failed with "did not converge" |
 | [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
+| [log-of-one-study-hides-a-gap](log-of-one-study-hides-a-gap.md) | `site log --study` did not say that the log had lost lines |
+| [lone-home-ignores-members-list](lone-home-ignores-members-list.md) | A home from before the growth took writes from a member who had seen the growth |
+| [long-codes-share-a-label](long-codes-share-a-label.md) | Two long codes had one label |
 | [lost-database-loses-pinned-table](lost-database-loses-pinned-table.md) | A site that lost its database deleted a table that a study needed |
 | [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
 | [low-risk-site-of-two-refused](low-risk-site-of-two-refused.md) | A sound site of two was refused for a constant outcome |
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
+| [mirrored-site-passes](mirrored-site-passes.md) | A site with the opposite effect by miscoding went into the headline |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
+| [missing-with-an-exponent](missing-with-an-exponent.md) | `missing = ["1e30"]` left that number in |
+| [modifier-numbered-from-one](modifier-numbered-from-one.md) | A site that coded a modifier 1 and 2 had its "no" patients counted as "yes" |
 | [modifier-on-another-scale](modifier-on-another-scale.md) | A sound site with far higher values of a modifier shifted its curve |
+| [more-formats-dropped](more-formats-dropped.md) | `run` still left out tables in four forms, and stopped at `Thumbs.db` |
 | [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
+| [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
+| [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
 | [nobody-has-the-flag](nobody-has-the-flag.md) | Sites at which truly nobody has a flag were set aside by chance |
 | [nodes-exit-when-short-of-threads](nodes-exit-when-short-of-threads.md) | A site or a coordinator exited when its machine was short of threads or files |
 | [old-authority-copy-and-reused-name](old-authority-copy-and-reused-name.md) | An old copy of the authority signed certificates that a coordinator could not use |
+| [old-disk-brings-old-policy](old-disk-brings-old-policy.md) | A site's old disk brought back its old policy |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
 | [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
 | [older-site-excused-for-fewer-events](older-site-excused-for-fewer-events.md) | Older patients excused a site that missed most events |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
 | [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
+| [outcome-flag-of-ones](outcome-flag-of-ones.md) | A `survived` that was 1 for everyone passed |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
+| [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
+| [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
+| [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
+| [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
 | [predict-for-excluded-children](predict-for-excluded-children.md) | `predict` gave an effect for children whom the cohort left out |
 | [predict-refuses-own-levels](predict-refuses-own-levels.md) | `predict` refused the study's own levels, and columns that it does not use |
 | [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
 | [predict-true-false](predict-true-false.md) | `predict` read True as not '1' |
+| [predict-yes-under-a-digit](predict-yes-under-a-digit.md) | `predict` gave a profile of "yes" the effect of no |
 | [product-of-two-flags](product-of-two-flags.md) | An effect that needs two flags at once was off the basis |
+| [profile-allowance-spread-evenly](profile-allowance-spread-evenly.md) | A profile's allowance for never-treated patients was spread over everyone |
+| [profile-at-a-site-depends-on-neighbours](profile-at-a-site-depends-on-neighbours.md) | A profile's last bits at one site depended on the other profiles |
 | [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
+| [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
 | [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
+| [registration-shows-one-patient](registration-shows-one-patient.md) | A registration showed whether one patient had a value |
+| [rehabilitation-hospital-refused](rehabilitation-hospital-refused.md) | A hospital with stays four times as long was refused for other units |
+| [rejection-after-sending](rejection-after-sending.md) | `site reject` said "Declined" of a study that had published |
+| [rejoin-after-removal](rejoin-after-removal.md) | `site rejoin` did nothing for a removed site |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
 | [removal-during-a-write](removal-during-a-write.md) | A site that was removed while a version was being written was still in it |
-| [removal-lost-by-second-restore](removal-lost-by-second-restore.md) | A second restore, of a later backup, can undo a site's removal (open) |
+| [removal-lost-by-second-restore](removal-lost-by-second-restore.md) | A second restore, of a later backup, undid a site's removal |
+| [removal-not-witnessed](removal-not-witnessed.md) | A removed site came back with no restart, in three ways |
+| [removed-clock-still-counts](removed-clock-still-counts.md) | A removed coordinator's clock stayed in the network's calendar |
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
+| [renewal-accepted-after-move](renewal-accepted-after-move.md) | A renewal that was accepted after a move cut a coordinator off |
+| [renewal-readmits-removed-coordinator](renewal-readmits-removed-coordinator.md) | An old copy of the authority let a removed coordinator back in |
 | [renewed-twice-cannot-move](renewed-twice-cannot-move.md) | A coordinator that had asked twice for a renewal could not move |
 | [replaced-at-same-address](replaced-at-same-address.md) | A member who was away refused new coordinators at the old addresses |
-| [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away is locked out if 0.3.0 replaced every coordinator (open) |
+| [replaced-site-has-sicker-patients](replaced-site-has-sicker-patients.md) | A discordant site was replaced as if its patients were no sicker |
+| [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away was locked out if 0.3.0 had replaced every coordinator |
 | [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
+| [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
+| [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
+| [reversed-outcome-shows-in-its-rate](reversed-outcome-shows-in-its-rate.md) | A reversed outcome that nothing predicts passed, though its rate showed it |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
 | [revoked-pending-key-loops](revoked-pending-key-loops.md) | A member who was revoked before accepting a grant could not enrol again |
+| [rule-among-dozens-of-covariates](rule-among-dozens-of-covariates.md) | A rule at tiny sites was missed among dozens of covariates |
+| [sas-zeros-in-last-page](sas-zeros-in-last-page.md) | The zeros in a SAS file's last page became patients |
+| [scale-ignored-under-text](scale-ignored-under-text.md) | A `scale` was ignored for a column under `text` |
+| [scale-moves-single-precision](scale-moves-single-precision.md) | `scale` moved 32-bit values off their thresholds |
+| [search-fits-noisy-patients](search-fits-noisy-patients.md) | The search for terms fitted the noise in costly patients |
 | [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width |
+| [second-plan-forgets-a-fault](second-plan-forgets-a-fault.md) | A fault that a second plan found midway was forgotten |
+| [seconds-have-no-noise](seconds-have-no-noise.md) | The seconds that a site reported had no noise |
 | [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
 | [series-held-by-refusals](series-held-by-refusals.md) | An honest series on a rare disease was held by a site that only refused |
+| [series-held-for-a-shared-column](series-held-for-a-shared-column.md) | The budget held an honest series whose outcome read a column of its cohorts |
 | [settings-path-counts-site-twice](settings-path-counts-site-twice.md) | A table that a settings file named became two sites |
 | [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
+| [slow-and-absent-sites](slow-and-absent-sites.md) | Three recorded waits and differences, judged against the promises: not changed |
+| [slow-backup-fails](slow-backup-fails.md) | A slow backup of a busy coordinator always failed |
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
+| [slow-query-holds-the-site](slow-query-holds-the-site.md) | A slow PostgreSQL query held up every study at its site |
+| [small-site-without-the-rare-harm](small-site-without-the-rare-harm.md) | Small sites missed a rare large harm, in narrow intervals |
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
-| [sound-large-site-called-reversed](sound-large-site-called-reversed.md) | A sound large site is now and then called reversed: still open |
+| [sound-large-site-called-reversed](sound-large-site-called-reversed.md) | A sound large site was now and then called reversed |
+| [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Open: three sound hospitals have just the values of a miscoding |
+| [span-beside-a-column](span-beside-a-column.md) | A span of dates beside another column had a very wide interval |
+| [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
+| [stripped-codes-beside-a-dash](stripped-codes-beside-a-dash.md) | One dash hid a column's lost zeros |
+| [stripped-codes-beside-v-codes](stripped-codes-beside-v-codes.md) | Codes that had lost their zeros were missed if the column also had a V code |
+| [subgroup-interval-too-narrow](subgroup-interval-too-narrow.md) | A subgroup's interval was too narrow where its patients vary more than others |
+| [subgroup-that-is-nearly-everyone](subgroup-that-is-nearly-everyone.md) | A subgroup that is nearly everyone allowed nothing for the few outside it |
+| [submission-ignores-keys](submission-ignores-keys.md) | The HTTP API ignored unknown keys beside a study |
+| [swapped-rare-drug-late](swapped-rare-drug-late.md) | Swapped arms passed at a late third site when the drug was rare |
+| [table-in-other-format-dropped](table-in-other-format-dropped.md) | `run` left out a hospital whose table had an unlisted format |
+| [table-one-campaign-is-free](table-one-campaign-is-free.md) | A campaign through Table 1 was free at a large site |
 | [text-digits-skip-checks](text-digits-skip-checks.md) | Numerals held as text skipped the checks on numbers |
 | [text-flag-or-blank-counts-as-empty](text-flag-or-blank-counts-as-empty.md) | A site whose flag was Y or blank counted as having no patients |
 | [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
+| [text-times-ordered-as-letters](text-times-ordered-as-letters.md) | Times of day held as text were compared letter by letter |
+| [tiny-change-is-not-adjusted](tiny-change-is-not-adjusted.md) | A covariate that was tiny on the network's scale was not adjusted for |
+| [titres-set-aside](titres-set-aside.md) | Titres were set aside as dates |
 | [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
 | [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
-| [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, is missed: still open |
+| [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, was missed |
+| [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
 | [upgrade-charges-twice](upgrade-charges-twice.md) | An upgrade charged recent studies to the budget a second time |
 | [upgrade-dates-old-rows-as-new](upgrade-dates-old-rows-as-new.md) | A study that an upgrade restarted gave old rows a new date |
 | [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
+| [variant-redefines-a-column-above](variant-redefines-a-column-above.md) | A variant could still replace another outcome, from one column higher |
+| [variant-redefines-another-outcome](variant-redefines-another-outcome.md) | A variant overwrote another outcome's definition |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
+| [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
+| [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
+| [withdrawal-stops-at-a-link](withdrawal-stops-at-a-link.md) | `site withdraw` left the copies where a folder was a link |
+| [withdrawn-old-disk-registers](withdrawn-old-disk-registers.md) | A withdrawn site's old disk registered a new extract |
+| [womens-hospital-under-or](womens-hospital-under-or.md) | A women's hospital was refused where the cohort barred men inside an OR |
 | [write-crosses-histories](write-crosses-histories.md) | A write that was begun on a wrong history could reach the right one |
 | [xpt-cut-label](xpt-cut-label.md) | A label that was cut inside a letter stopped a site |
