@@ -10,6 +10,7 @@ from fedeffect.study.table import USUAL_BLANKS, fold
 SAMPLE_ROWS = 200  # read to judge a header; by judgement, more than any title takes
 
 _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
+_ROWS_A_KIND = 5  # a judgement
 _SERIAL = re.compile(r"[\da-f-]{16,}|\d{4,}")
 _BLANKS = {*map(fold, USUAL_BLANKS)}
 
@@ -26,7 +27,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     years, but seldom ones that their own columns could hold.
     """
     rows = [row for row in rows if len(row) == len(header) and row != header]
-    words_above_figures = figures = figures_alike = words_alike = answers = 0
+    words_above_figures = figures = figures_alike = words_alike = answers = strangers = 0
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
         if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
@@ -41,7 +42,9 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
             answers += len({*below}) > 1
         elif 2 * sum(map(is_figure, below)) > len(below):
             words_above_figures += 1
-    if answers > 2 * words_above_figures > 0:
+        elif len({_SERIAL.sub("", cell) for cell in below}) * _ROWS_A_KIND <= len(below):
+            strangers += 1  # a word above a few others, or above records' numbers
+    if words_above_figures and answers > 2 * (words_above_figures + strangers):
         return True
     if words_above_figures:
         return figures_alike > 0 and figures_alike + words_alike > words_above_figures

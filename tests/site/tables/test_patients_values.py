@@ -108,3 +108,15 @@ def test_a_first_row_is_known_by_its_uuid_or_by_its_flags(tmp_path, columns):
 
     with pytest.raises(TableError, match="no header"):
         snapshot_of(saved(tmp_path, "\n".join(map(row, range(40)))))
+
+
+@pytest.mark.parametrize("other", ["sex", "mrn_text"])
+def test_three_names_that_are_also_answers_do_not_outweigh_a_true_header(tmp_path, other):
+    def row(n):
+        answers = ("treated,died,smoker", "control,survived,non-smoker")[n % 2]
+        return f"{'MF'[n % 3 > 0] if other == 'sex' else f'P{n:05}'},{40 + n},{answers}\n"
+
+    assert (
+        snapshot_of(saved(tmp_path, f"{other},age,treated,died,smoker\n" + "".join(map(row, range(40))))).rows
+        == 40
+    )

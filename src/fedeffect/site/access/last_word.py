@@ -35,7 +35,7 @@ class LastWord:
         self._home, self._file, self._lock = home, home.path / "policy.seen", threading.Lock()
         self._seen = _Seen(SealedPolicy(number=0, content=b""), None)
         with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            self._seen = msgspec.json.decode(self._file.read_bytes(), type=_Seen)
+            self._seen = msgspec.msgpack.decode(self._file.read_bytes(), type=_Seen)
 
     def catch_up(self, latest: SealedPolicy | None) -> bool:
         """Takes in what the network holds. Returns whether the policy file had to be made stricter."""
@@ -48,10 +48,12 @@ class LastWord:
             except InvalidTag:  # it is from a machine with another secret
                 self._note(self._seal(latest.number, own), own)
                 return False
-            if (kept := own.within(msgspec.json.decode(text, type=Policy))) != own:
+            theirs = msgspec.msgpack.decode(text, type=Policy)  # JSON has no infinity
+            if (kept := own.within(theirs)) != own:
                 write_file(self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
                 write_policy(self._home.policy_file, kept)
-            self._note(latest, kept)
+            # What was written here since this disk last sealed a policy is a new word, and is sealed next.
+            self._note(latest, kept if _as_word(own) == self._seen.own else theirs)
             return kept != own
 
     def sealed(self, policy: Policy) -> SealedPolicy:
@@ -62,7 +64,7 @@ class LastWord:
             return self._seen.sealed
 
     def _seal(self, number: int, policy: Policy) -> SealedPolicy:
-        packed = zlib.compress(msgspec.json.encode(_as_word(policy)))
+        packed = zlib.compress(msgspec.msgpack.encode(_as_word(policy)))
         padded = packed + bytes(-len(packed) % _PADDED_TO)
         return SealedPolicy(number=number, content=self._cipher().encrypt(padded, [b"%d" % number]))
 
@@ -70,7 +72,7 @@ class LastWord:
         return AESSIV(hmac.digest(self._home.pin_secret(), b"policy", "sha512"))
 
     def _note(self, sealed: SealedPolicy, own: Policy) -> None:
-        write_file(self._file, msgspec.json.encode(seen := _Seen(sealed, _as_word(own))))
+        write_file(self._file, msgspec.msgpack.encode(seen := _Seen(sealed, _as_word(own))))
         self._seen = seen
 
 
