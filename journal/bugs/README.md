@@ -205,6 +205,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
+| [change-score-carried-as-a-ratio](change-score-carried-as-a-ratio.md) | A change score with a discordant site was three to four times too wide |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
@@ -261,6 +262,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
 | [horizon-overflows](horizon-overflows.md) | An absurd horizon failed only after the sites had worked |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
+| [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
 | [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
 | [lacking-flag-commoner-there](lacking-flag-commoner-there.md) | A lacking flag that is far commoner at the site got next to no allowance |
@@ -288,6 +290,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
+| [mirror-allowance-left](mirror-allowance-left.md) | What three fixes cost in width, and one misses: still open |
 | [mirrored-site-passes](mirrored-site-passes.md) | A site with the opposite effect by miscoding went into the headline |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
@@ -301,8 +304,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
+| [no-censoring-taken-for-a-filler](no-censoring-taken-for-a-filler.md) | A survival study refused a site that had no censoring |
 | [nobody-has-the-flag](nobody-has-the-flag.md) | Sites at which truly nobody has a flag were set aside by chance |
 | [nodes-exit-when-short-of-threads](nodes-exit-when-short-of-threads.md) | A site or a coordinator exited when its machine was short of threads or files |
+| [noisy-level-shrunk-away](noisy-level-shrunk-away.md) | A noisy level's large effect was shrunk away: partly fixed |
 | [old-authority-copy-and-reused-name](old-authority-copy-and-reused-name.md) | An old copy of the authority signed certificates that a coordinator could not use |
 | [old-disk-brings-old-policy](old-disk-brings-old-policy.md) | A site's old disk brought back its old policy |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
@@ -334,6 +339,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
+| [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
 | [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
@@ -357,6 +363,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
 | [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
 | [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
+| [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
 | [reversed-outcome-shows-in-its-rate](reversed-outcome-shows-in-its-rate.md) | A reversed outcome that nothing predicts passed, though its rate showed it |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
@@ -383,9 +390,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [slow-query-holds-the-site](slow-query-holds-the-site.md) | A slow PostgreSQL query held up every study at its site |
 | [small-site-without-the-rare-harm](small-site-without-the-rare-harm.md) | Small sites missed a rare large harm, in narrow intervals |
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
+| [sound-header-taken-for-a-row](sound-header-taken-for-a-row.md) | A sound header was taken for a patient's row |
 | [sound-large-site-called-reversed](sound-large-site-called-reversed.md) | A sound large site was now and then called reversed |
 | [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Open: three sound hospitals have just the values of a miscoding |
 | [span-beside-a-column](span-beside-a-column.md) | A span of dates beside another column had a very wide interval |
+| [squares-show-an-extreme-patient](squares-show-an-extreme-patient.md) | The new sums of squares showed an extreme patient's rare flag |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
@@ -394,6 +403,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [subgroup-interval-too-narrow](subgroup-interval-too-narrow.md) | A subgroup's interval was too narrow where its patients vary more than others |
 | [subgroup-that-is-nearly-everyone](subgroup-that-is-nearly-everyone.md) | A subgroup that is nearly everyone allowed nothing for the few outside it |
 | [submission-ignores-keys](submission-ignores-keys.md) | The HTTP API ignored unknown keys beside a study |
+| [swapped-letters-in-a-list](swapped-letters-in-a-list.md) | `IN ('north', 'esat')` was published on half of its cohort |
 | [swapped-rare-drug-late](swapped-rare-drug-late.md) | Swapped arms passed at a late third site when the drug was rare |
 | [table-in-other-format-dropped](table-in-other-format-dropped.md) | `run` left out a hospital whose table had an unlisted format |
 | [table-one-campaign-is-free](table-one-campaign-is-free.md) | A campaign through Table 1 was free at a large site |

@@ -1,3 +1,5 @@
+from contextlib import nullcontext
+
 import msgspec
 import pytest
 
@@ -78,3 +80,13 @@ def test_letter_case_and_outer_spaces_never_change_the_question():
 def test_a_misspelt_required_site_is_named():
     with pytest.raises(StudyError, match="Did you mean 'st_marys'"):
         check_sites(parse_study(STUDY | {"coverage": {"required": ["st_mary"]}}), ["county", "st_marys"])
+
+
+@pytest.mark.parametrize(
+    ("listed", "is_a_slip"), [("'north', 'esat'", True), ("'stage iii', 'stage iv'", False)]
+)
+def test_swapped_letters_in_a_list_are_a_slip_and_another_stage_is_not(listed, is_a_slip):
+    catalog = CATALOG | {"payer": [Offer("text", ("east", "north", "stage i", "stage iii"), complete=True)]}
+    study = parse_study(STUDY | {"cohort": f"payer IN ({listed})"})
+    with pytest.raises(StudyError, match="esat") if is_a_slip else nullcontext():
+        check_columns(study.question(), catalog)

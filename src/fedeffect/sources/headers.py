@@ -35,7 +35,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
         if is_figure(name):
             figures += 1
             figures_alike += _could_be_among(name, below)
-        elif _is_numbered_like(name, below):
+        elif {*below} != {name} and _is_numbered_like(name, below):
             return True
         elif name in below:
             words_alike += 1

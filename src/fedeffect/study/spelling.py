@@ -1,7 +1,10 @@
 """Names in messages: one that is not known, and the first few of a long list."""
 
 import difflib
+import re
 from collections.abc import Iterable
+
+_NUMBERED = re.compile(r"\d|\b[ivx]+[abc]?\b")
 
 
 def unknown(what: str, name: str, known: Iterable[str]) -> str:
@@ -18,9 +21,10 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
 
 
 def misspells(word: str, known: str) -> bool:
-    """Whether the two are nearly the same. Codes that differ in a digit are not."""
-    is_alike = bool(difflib.get_close_matches(word[:100], [known], cutoff=0.8))
-    return is_alike and [*filter(str.isdigit, word)] == [*filter(str.isdigit, known)]
+    """Whether the two are nearly the same. Those that differ in a digit or a Roman numeral are not."""
+    is_jumbled = len(word) >= 4 and sorted(word) == sorted(known)
+    is_alike = is_jumbled or bool(difflib.get_close_matches(word[:100], [known], cutoff=0.8))
+    return is_alike and _NUMBERED.findall(word) == _NUMBERED.findall(known)
 
 
 def some_of(names: Iterable[str], most: int, separator: str = ", ") -> str:

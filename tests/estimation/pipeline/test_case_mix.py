@@ -138,3 +138,12 @@ def test_sicker_patients_are_excused_by_a_covariate_of_any_kind(kind):
         else:
             site["score"] = np.exp(0.6 * score)
     assert entry(run(sites, **BINARY, covariates=["score"]).estimate, "site_0").status == "included"
+
+
+def test_a_change_score_is_not_carried_over_as_a_ratio():
+    sites = {f"site_{at}": hospital(at, 30_000, sicker=1.6 * (at == 0)) for at in range(6)}
+    for at, site in enumerate(sites.values()):
+        luck = np.random.default_rng(at).normal(0, 1, 30_000)
+        site["days"] = luck - 0.1 - 0.4 * site["score"] + (0.2 if at == 0 else -0.2) * site["treated"]
+    estimate = run(sites, covariates=["score"]).estimate
+    assert entry(estimate, "site_0").status == "discordant" and estimate.effect.low > -0.26

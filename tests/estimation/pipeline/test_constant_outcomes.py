@@ -107,3 +107,12 @@ def test_a_filler_that_gives_everyone_the_usual_answer_is_refused():
     sites = hospitals()
     sites["site_0"] = filled(sites["site_0"], "survived", 1.0)
     assert list(refusals(sites, **BINARY | {"outcome": "survived"})) == ["site_0"]
+
+
+def test_a_site_with_no_censoring_is_not_taken_for_a_filler():
+    sites, random = wards(*[ROWS] * 4), np.random.default_rng(2)
+    for at, site in enumerate(sites.values()):
+        site["stay"] = random.exponential(8, ROWS)
+        site["discharged"] = 1.0 * (random.random(ROWS) > 0.04 * (at > 0))
+    study = {"outcome": "discharged", "outcome_type": "survival", "follow_up": {"time": "stay", "horizon": 7}}
+    assert not refusals(sites, **study)

@@ -159,10 +159,13 @@ def test_an_outcome_written_for_one_patient_looks_the_same_whatever_their_secret
     def width(secret):
         raw, _ = columns(0)
         raw |= {"n": raw["patient_id"], "secret": np.where(raw["patient_id"] == 17, secret, raw["age"] % 2)}
-        effect = run_study(parse_study(study), {"s": MemoryTable.of(raw)}).estimate.effect
-        return effect.high - effect.low
+        tables = {"s": MemoryTable.of(raw)}
+        effects = [
+            run_study(parse_study(study | {"seed": seed}), tables).estimate.effect for seed in range(16)
+        ]
+        return np.mean([each.high - each.low for each in effects])  # the width has noise of its own
 
-    assert width(1) == pytest.approx(width(0), rel=0.3)
+    assert width(1) == pytest.approx(width(0), rel=0.2)
 
 
 def test_a_site_that_lacks_a_source_lacks_only_what_is_derived_from_it():

@@ -119,9 +119,14 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
             {} if lacks else {"cancer": cancer}
         )
         truths.append(expit(odds - 0.1) - expit(odds))
-    estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None).estimate
-    assert covers(entry(estimate, "s3").own, truths[3].mean())
-    assert covers(estimate.effect, np.concatenate(truths).mean())
+    kept = 0
+    for seed in range(6):  # the bias is near that at which a site is set aside, so the noise decides
+        estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None, seed=seed).estimate
+        site = entry(estimate, "s3")
+        kept += (is_kept := site.own is not None)
+        assert covers(site.own, truths[3].mean()) if is_kept else "cancer" in site.reason
+        assert covers(estimate.effect, np.concatenate(truths[: 3 + is_kept]).mean())
+    assert kept >= 3
 
 
 def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_competing_event():

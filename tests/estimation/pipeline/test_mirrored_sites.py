@@ -57,3 +57,13 @@ def test_a_reversed_outcome_that_nothing_predicts_shows_in_its_rate(is_reversed)
     assert not is_warned(right)
     if is_reversed:
         check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/mirror-allowance-left.md")
+def test_the_arms_risks_allow_for_a_reversed_site():
+    sites, random = wards(*[3000] * 4), np.random.default_rng(0)
+    for own in sites.values():
+        own["died"] = 1.0 * (random.random(3000) < expit(-0.8 - 0.1 * own["treated"]))
+    right = run(sites, **BINARY).estimate.arms.treated.outcome.estimate
+    sites["site_1"]["died"] = 1 - sites["site_1"]["died"]
+    assert covers(run(sites, **BINARY).estimate.arms.treated.outcome, right)

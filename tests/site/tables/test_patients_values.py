@@ -52,6 +52,7 @@ def test_a_headerless_table_of_words_is_refused(tmp_path):
         "age,cost,2019\n80,9,2000\n70,8,2100\n",
         "age,asthma,gout\n80,asthma,\n70,,gout\n",
         "na\n140\n",
+        "age,rx_11289\n80,rx_11289\n70,\n",
         "arm,sex\na,f\narm,sex\nb,m\n",
     ],
 )

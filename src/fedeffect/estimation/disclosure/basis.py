@@ -160,6 +160,10 @@ def _sums(
     }
 
 
+_FURTHEST = 3.0
+"""How many times a usual patient's part of the squares is hidden, as for a rare flag. A judgement."""
+
+
 def _squares(
     noise: Noise, exact: Floats, spread: _Moments, free: Index, shrinkage: Floats, events: float
 ) -> dict[str, Floats]:
@@ -170,7 +174,13 @@ def _squares(
     """
     size, events, sent = len(free), max(events, 1.0), np.zeros(len(exact))
     noisy, variance = _whitened(
-        noise, SQUARES, spread.root, exact[free], np.zeros(0), math.sqrt(size) / events, 1 / events
+        noise,
+        SQUARES,
+        spread.root,
+        exact[free],
+        np.zeros(0),
+        _FURTHEST * math.sqrt(size) / events,
+        1 / events,
     )
     if size:
         sent[free] = matvec(shrinkage, noisy)

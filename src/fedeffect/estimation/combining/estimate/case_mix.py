@@ -54,7 +54,7 @@ def multiples(request: ScoreRequest, sites: Sequence[SiteSums], usual: Flags, by
     shares, is_risk = _shares(sites, usual), request.question.outcome_type != "continuous"
     arms = matvec(np.array([site.everyone.arms for site in sites]).T, shares)
     distances, means = _distances(request.encoding, sites, shares)
-    if not means or not (is_risk or arms[0] * arms[1] > 0):
+    if not means or not (is_risk or arms.min() > 0):  # a negative mean is of a change, which has no ratio
         return np.ones((len(sites), 2))
     level, slopes = None, _bearings(len(means), sites, shares)
     if is_risk:

@@ -23,7 +23,13 @@ from fedeffect.estimation.combining.transfer.curve import (
     variation,
 )
 from fedeffect.estimation.combining.transfer.regression import regression_effect
-from fedeffect.estimation.messages.methods import EVERYONES_CURVES, LOCAL_BIAS, OFF_BASIS, SEEN_POINTS
+from fedeffect.estimation.messages.methods import (
+    EVERYONES_CURVES,
+    LOCAL_BIAS,
+    MEASURED_VARIANCE,
+    OFF_BASIS,
+    SEEN_POINTS,
+)
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
@@ -155,7 +161,17 @@ def pool(network: Contributors, weights: Floats) -> Pooled | None:
         float(noise[0, 0] / (noise[0, 0] - added)),
         LOCAL_BIAS.applies(network.request.method),
     )
-    return Pooled(gram, pull, noise, bias, named, missed, widening, shrinks_bias=not is_local)
+    return Pooled(
+        gram,
+        pull,
+        noise,
+        bias,
+        named,
+        missed,
+        widening,
+        not is_local,
+        MEASURED_VARIANCE.applies(network.request.method),
+    )
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:

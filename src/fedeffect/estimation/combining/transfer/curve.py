@@ -54,6 +54,8 @@ class Pooled:
     widening: float = 1.0
     """`noise[0, 0]` over the variance of the scores' total. `BasisSums.excess` takes it above 1."""
     shrinks_bias: bool = True
+    follows_noise: bool = False
+    """Whether a column's ridge is looser where the scores vary more, as in `_noisier`."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,8 @@ def pooled_curve(sums: Pooled) -> Curve:
     ladder = exp(log(0.05 / rows) * (1 - np.arange(_GRID_POINTS) / (_GRID_POINTS - 1)))
     block = np.arange(1, columns) >= named
     grid = np.where(block, ladder[None, :, None] / 4, ladder[:, None, None]).reshape(len(ladder) ** 2, -1)
+    if sums.follows_noise:
+        grid = grid * np.maximum(diagonal(noise) / np.maximum(diagonal(gram), 1e-100), 1.0)[1:]
     lower = cholesky(gram[1:, 1:] + np.eye(columns - 1) / grid[:, None, :])
     slopes = solve_factored(lower, pull[1:, None])[..., 0]
     log_evidence = 0.5 * (dot(slopes, pull[1:]) - log_determinant(lower) - total(log(grid)))

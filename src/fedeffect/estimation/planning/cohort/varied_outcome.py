@@ -31,7 +31,7 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
             if 2 * sum(mostly_holds(opposite, each) for each in profiles) > len(sites)  # risks truly differ
         )
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
-    flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
+    flags = [site.description(columns[0]) for site in sites if len(columns) == 1 and not question.follow_up]
     noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
     least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else None
     if columns and (unusual or measured or least_noes):

@@ -25,6 +25,8 @@ _GRAM_LIMIT = 2047  # the largest value that `gram` takes
 
 Rowwise = TypeVar("Rowwise", Block, Scored)
 
+_MOST_ALONE = 5  # a judgement
+
 
 def kept(block: Block, scored: Scored, request: ScoreRequest) -> tuple[Block, Scored]:
     """The block with only the basis's covariates, to save memory until `measure` runs."""
@@ -73,11 +75,14 @@ def _variance_shape(scored: Scored) -> Floats:
 def _mix_by_squares(scored: Scored, first: Mask) -> Floats:
     """The mean of psi with rows weighted by their part in the scores' variance, less its plain mean.
 
-    A row's part is its centred score times its patient's total of those.
+    A row's part is its centred score times its patient's total of those. None counts for more than
+    the `_MOST_ALONE`th largest, since the noise would not hide which flags an extreme patient has.
     """
     rows, patient = len(first), np.cumsum(first)
     centred = scored.effect - float(total(scored.effect)) / rows
     squares = centred * np.bincount(patient, centred)[patient]
+    most = np.sort(np.abs(squares))[-min(_MOST_ALONE, rows)]
+    squares = np.clip(squares, -most, most)
     if (usual := float(total(squares)) / rows) < 1e-12:
         return np.zeros(len(scored.psi))
     sums = product(scored.psi, fixed(squares[None] / usual - 1), LARGEST)[:, 0]
