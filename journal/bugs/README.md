@@ -290,7 +290,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
-| [mirror-allowance-left](mirror-allowance-left.md) | What three fixes cost in width, and one misses: still open |
+| [mirror-allowance-left](mirror-allowance-left.md) | What four fixes cost in width, and one misses: still open |
 | [mirrored-site-passes](mirrored-site-passes.md) | A site with the opposite effect by miscoding went into the headline |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
