@@ -340,6 +340,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
+| [rare-word-makes-a-header](rare-word-makes-a-header.md) | A first patient's rare word made their row a header |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
 | [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
@@ -384,6 +385,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
+| [slips-in-lists-again](slips-in-lists-again.md) | 'stageIII' passed in a list, and a rare 'ER-/PR+' was refused |
 | [slow-and-absent-sites](slow-and-absent-sites.md) | Three recorded waits and differences, judged against the promises: not changed |
 | [slow-backup-fails](slow-backup-fails.md) | A slow backup of a busy coordinator always failed |
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
@@ -403,6 +405,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [subgroup-interval-too-narrow](subgroup-interval-too-narrow.md) | A subgroup's interval was too narrow where its patients vary more than others |
 | [subgroup-that-is-nearly-everyone](subgroup-that-is-nearly-everyone.md) | A subgroup that is nearly everyone allowed nothing for the few outside it |
 | [submission-ignores-keys](submission-ignores-keys.md) | The HTTP API ignored unknown keys beside a study |
+| [survival-filler-passes](survival-filler-passes.md) | An event of all ones passed in a survival study |
 | [swapped-letters-in-a-list](swapped-letters-in-a-list.md) | `IN ('north', 'esat')` was published on half of its cohort |
 | [swapped-rare-drug-late](swapped-rare-drug-late.md) | Swapped arms passed at a late third site when the drug was rare |
 | [table-in-other-format-dropped](table-in-other-format-dropped.md) | `run` left out a hospital whose table had an unlisted format |

@@ -6,6 +6,7 @@ import pytest
 from fedeffect.study.check import Offer, check_columns, check_sites
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study, read_study
+from fedeffect.study.spelling import misspells
 
 STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["Age", "payer"]}
 CATALOG = {
@@ -90,3 +91,7 @@ def test_swapped_letters_in_a_list_are_a_slip_and_another_stage_is_not(listed, i
     study = parse_study(STUDY | {"cohort": f"payer IN ({listed})"})
     with pytest.raises(StudyError, match="esat") if is_a_slip else nullcontext():
         check_columns(study.question(), catalog)
+
+
+def test_a_lost_space_is_a_slip_and_other_signs_are_not():
+    assert misspells("stageiii", "stage iii") and not misspells("er-/pr+", "er+/pr-")

@@ -42,8 +42,8 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
             answers += len({*below}) > 1
         elif 2 * sum(map(is_figure, below)) > len(below):
             words_above_figures += 1
-        elif len({_SERIAL.sub("", cell) for cell in below}) * _ROWS_A_KIND <= len(below):
-            strangers += 1  # a word above a few others, or above records' numbers
+        elif 0 < len({_SERIAL.sub("", cell) for cell in below}) <= min(2, len(below) / _ROWS_A_KIND):
+            strangers += 1  # a word above two others, or above records' numbers. Among more, it may be rare
     if words_above_figures and answers > 2 * (words_above_figures + strangers):
         return True
     if words_above_figures:

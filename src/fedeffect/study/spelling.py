@@ -22,7 +22,9 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
 
 def misspells(word: str, known: str) -> bool:
     """Whether the two are nearly the same. Those that differ in a digit or a Roman numeral are not."""
-    is_jumbled = len(word) >= 4 and sorted(word) == sorted(known)
+    if word.replace(" ", "") == known.replace(" ", ""):
+        return True
+    is_jumbled = len(word) >= 4 and word.isalpha() and sorted(word) == sorted(known)
     is_alike = is_jumbled or bool(difflib.get_close_matches(word[:100], [known], cutoff=0.8))
     return is_alike and _NUMBERED.findall(word) == _NUMBERED.findall(known)
 

@@ -116,3 +116,12 @@ def test_a_site_with_no_censoring_is_not_taken_for_a_filler():
         site["discharged"] = 1.0 * (random.random(ROWS) > 0.04 * (at > 0))
     study = {"outcome": "discharged", "outcome_type": "survival", "follow_up": {"time": "stay", "horizon": 7}}
     assert not refusals(sites, **study)
+
+
+def test_an_event_of_all_ones_is_refused_where_others_are_often_censored():
+    sites, random = wards(*[ROWS] * 4), np.random.default_rng(2)
+    for at, site in enumerate(sites.values()):
+        site["stay"] = random.exponential(8, ROWS)
+        site["discharged"] = 1.0 * (random.random(ROWS) > 0.35 * (at > 0))
+    study = {"outcome": "discharged", "outcome_type": "survival", "follow_up": {"time": "stay", "horizon": 7}}
+    assert list(refusals(sites, **study)) == ["site_0"]

@@ -121,3 +121,10 @@ def test_three_names_that_are_also_answers_do_not_outweigh_a_true_header(tmp_pat
         snapshot_of(saved(tmp_path, f"{other},age,treated,died,smoker\n" + "".join(map(row, range(40))))).rows
         == 40
     )
+
+
+def test_a_first_patients_rare_word_does_not_make_a_header(tmp_path):
+    flags, groups = ("no,dead,negative", "yes,alive,positive"), ("white", "black", "asian")
+    rest = "".join(f"{40 + n},{flags[n % 2]},{groups[n % 3]},\n" for n in range(40))
+    with pytest.raises(TableError, match="no header"):
+        snapshot_of(saved(tmp_path, f"90+,{flags[0]},pacific islander,a note\n{rest}"))

@@ -11,6 +11,9 @@ from fedeffect.study.conditions import Not
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, uses
 
+_OFTEN_CENSORED = 0.15
+"""Where some site censors under this share, another may truly see every event. A judgement."""
+
 
 def agree_varied(question: Question, registered: RegisteredSites, most_voters: int) -> Iterator[Varied]:
     """It does not depend on whether a site is at fault now, since one may come back with another table."""
@@ -31,9 +34,11 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
             if 2 * sum(mostly_holds(opposite, each) for each in profiles) > len(sites)  # risks truly differ
         )
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
-    flags = [site.description(columns[0]) for site in sites if len(columns) == 1 and not question.follow_up]
+    flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
     noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
     least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else None
+    if question.follow_up and least_noes and least_noes < _OFTEN_CENSORED:
+        least_noes = None
     if columns and (unusual or measured or least_noes):
         yield Varied(columns[0], unusual, measured, least_noes)
 
