@@ -229,6 +229,30 @@ def test_the_noise_on_a_cost_for_each_day_does_not_follow_the_longest_stays():
     )
 
 
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "100 * post / (post + pre)",
+        "100 * post / (post + pre + rest)",
+        "100 * ABS(post - pre) / pre",
+        "age * post / (rest * SQRT(pre))",
+    ],
+)
+def test_an_ordinary_quotient_is_about_as_precise_as_its_stored_values(formula):
+    sites, random = wards(3000, 2000), np.random.default_rng(0)
+    for columns in sites.values():
+        columns["pre"] = pre = random.lognormal(4.5, 0.5, len(columns["age"]))
+        columns["post"], columns["rest"] = pre * random.lognormal(
+            -0.05 * columns["treated"], 0.2, (2, len(pre))
+        )
+        columns["stored"] = eval(formula, {"SQRT": np.sqrt, "ABS": np.abs}, columns)
+    stored, found = (
+        run(sites, **each).estimate for each in ({"outcome": "stored"}, derived(formula, outcome="x"))
+    )
+    assert found.standard_error < 2 * stored.standard_error
+    assert covers(found.effect, stored.effect.estimate)
+
+
 def test_a_cohorts_noise_does_not_follow_the_costs_of_other_patients():
     sites = wards(3000, 3000)
     for columns in sites.values():

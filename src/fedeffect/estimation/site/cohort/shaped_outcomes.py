@@ -108,7 +108,8 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
 
 
 def _is_bare(formula: Formula, derived: Formulas) -> bool:
-    """Whether it is a short product or quotient of stored columns and their differences.
+    """Whether it is a short product or quotient of stored columns, their differences and their short sums,
+    or of the roots and absolute values of these.
 
     It has no constant with which to choose the patients at the ends of its range.
     """
@@ -119,15 +120,25 @@ def _factors(formula: Formula, derived: Formulas) -> float:
     match _defined(formula, derived):
         case ColumnReference():
             return 1
-        case Operation("*" | "/", operands):
+        case Operation("*" | "/" | "sqrt" | "abs", operands):
             return sum(_factors(each, derived) for each in operands)
-        case Operation("-", operands) if all(
-            isinstance(_defined(each, derived), ColumnReference) for each in operands
-        ):
+        case Operation("-", operands) if all(_addends(each, derived) == 1 for each in operands):
+            return 1
+        case Operation("+") if _addends(formula, derived) <= _MOST_DEGREE:
             return 1
         case Operation() | Condition() if sources(names(formula), derived):
             return np.inf
     return 0
+
+
+def _addends(formula: Formula, derived: Formulas) -> float:
+    """How many stored columns it adds up. It is infinite for any other formula."""
+    match _defined(formula, derived):
+        case ColumnReference():
+            return 1
+        case Operation("+", operands):
+            return sum(_addends(each, derived) for each in operands)
+    return np.inf
 
 
 def _follows_bare(formula: Formula, derived: Formulas) -> bool:
