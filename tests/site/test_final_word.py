@@ -2,8 +2,10 @@
 
 import asyncio
 import errno
+import shutil
 import sqlite3
 import stat
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
@@ -13,6 +15,9 @@ from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site import home, operator
 from fedeffect.site.access.policy import ColumnRules
+from fedeffect.site.copies import check_folder, sweep_checks
+from fedeffect.site.node import SiteNode
+from fedeffect.site.tables.snapshots import Snapshots
 from tests.site.harness import Hospital, question, until
 
 ALLOW_ALL = '[columns]\nany = ["*"]\n'
@@ -72,7 +77,7 @@ async def test_a_summary_that_is_still_being_tried_is_recalled(site, word):
 async def test_once_withdraw_returns_the_node_may_be_killed(site):
     site.start()
     await site.script.ask("s", PROFILE)
-    (left := site.home.data / "check-x1_y2_z3").mkdir()
+    (left := site.home.data / "check-x1_y2_z3/tmpa1_b2_c3/snapshot").mkdir(parents=True)
     (left / "rows").write_text("a patient")
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
     site.kill()
@@ -268,3 +273,27 @@ async def test_a_hospitals_own_files_are_not_taken_for_a_checks(site):
     (site.home.data / "check-list.txt").touch()
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
     assert {path.name for path in site.home.data.iterdir()} == {"check-ups", "check-list.txt"}
+
+
+def test_a_dated_folder_of_the_hospitals_stays_and_a_finished_checks_copy_goes(site):
+    with check_folder(site.home) as scratch:
+        Snapshots(scratch, site.home.source()).current()
+        shutil.copytree(scratch, left := site.home.data / "check-x1_y2_z3")
+    (own := site.home.data / "check-20240131").mkdir()
+    (own / "extract.csv").write_text("the only copy")
+    sweep_checks(site.home)
+    assert (own / "extract.csv").exists() and not left.exists()
+
+
+@pytest.mark.parametrize("passes", range(4))
+async def test_a_signal_to_stop_is_not_lost_just_as_the_node_is_told_to_tidy(passes):
+    worker = SimpleNamespace(call=lambda _: asyncio.Event().wait())
+    node = SimpleNamespace(_must_tidy=asyncio.Event(), _finished=set(), _worker=worker)
+    tidying = asyncio.create_task(SiteNode._tidy(node))
+    await asyncio.sleep(0.01)
+    node._must_tidy.set()
+    for _ in range(passes):
+        await asyncio.sleep(0)
+    tidying.cancel()
+    await asyncio.wait([tidying], timeout=1)
+    assert tidying.cancelled()

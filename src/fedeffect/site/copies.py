@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedeffect.site.home import SiteHome
+from fedeffect.site.tables.snapshots import is_made_here
 
 _CHECK, _RANDOM_NAME = "check-", "[a-z0-9_]" * 8  # as `tempfile` makes one
 
@@ -24,10 +25,17 @@ def check_folder(home: SiteHome) -> Iterator[Path]:
 
 def sweep_checks(home: SiteHome) -> None:
     """Removes what checks have left behind, unless one is running."""
-    if folders := [path for path in home.data.glob(_CHECK + _RANDOM_NAME) if path.is_dir()]:
+    if folders := [path for path in home.data.glob(_CHECK + _RANDOM_NAME) if _is_left_by_check(path)]:
         with suppress(BlockingIOError, FileNotFoundError), _locked(home, fcntl.LOCK_EX | fcntl.LOCK_NB):
             for folder in folders:
                 shutil.rmtree(folder)
+
+
+def _is_left_by_check(path: Path) -> bool:
+    """A hospital's own `check-20240131` has such a name too, but holds other things."""
+    with suppress(OSError):
+        return not path.is_symlink() and all(is_made_here(each.name) for each in path.iterdir())
+    return False
 
 
 def drop_copies(home: SiteHome) -> None:

@@ -354,7 +354,8 @@ class SiteNode:
 
     async def _tidy(self) -> None:
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._must_tidy.wait(), TIDY_EVERY_S)
+            async with asyncio.timeout(TIDY_EVERY_S):  # `wait_for` can swallow a cancellation
+                await self._must_tidy.wait()
         self._must_tidy.clear()
         finished = set(self._finished)
         await self._worker.call(lambda: self._refresh(finished))

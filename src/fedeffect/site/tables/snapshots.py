@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import re
 import shutil
 import tempfile
 import threading
@@ -37,6 +38,11 @@ _ATTEMPTS = 3  # at reading a file that changes meanwhile
 QUERY_EVERY_S = 3600.0  # between an idle site's checks of a database, each of which runs the whole query
 HUNG_S = 5.0
 """A `stat` of the source that takes this long means that its network share has stopped answering."""
+
+
+def is_made_here(name: str) -> bool:
+    """Whether `Snapshots` gives such names: to a version, a source's state, or a build in progress."""
+    return bool(re.fullmatch(rf"[0-9a-f]{{64}}(\.state)?|{_SCRATCH}[a-z0-9_]{{8}}", name))
 
 
 def _read_manifest(folder: Path) -> SnapshotManifest:
