@@ -59,11 +59,44 @@ def test_a_reversed_outcome_that_nothing_predicts_shows_in_its_rate(is_reversed)
         check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/mirror-allowance-left.md")
 def test_the_arms_risks_allow_for_a_reversed_site():
     sites, random = wards(*[3000] * 4), np.random.default_rng(0)
     for own in sites.values():
         own["died"] = 1.0 * (random.random(3000) < expit(-0.8 - 0.1 * own["treated"]))
-    right = run(sites, **BINARY).estimate.arms.treated.outcome.estimate
+    study = BINARY | {"subgroups": {"old": "age > 65"}}
+    right = run(sites, **study).estimate
     sites["site_1"]["died"] = 1 - sites["site_1"]["died"]
-    assert covers(run(sites, **BINARY).estimate.arms.treated.outcome, right)
+    wrong = run(sites, **study).estimate
+    for found, truth in (
+        (wrong.arms, right.arms),
+        (wrong.subgroups["old"].arms, right.subgroups["old"].arms),
+    ):
+        assert covers(found.treated.outcome, truth.treated.outcome.estimate)
+        assert covers(found.control.outcome, truth.control.outcome.estimate)
+
+
+def test_a_contrary_policy_does_not_put_the_arms_risks_in_doubt():
+    def estimate(seed):
+        sites, random = wards(3000, 3000, seed=seed), np.random.default_rng(seed)
+        for own, policy in zip(sites.values(), (0.8, -0.8), strict=True):
+            own["treated"] = 1.0 * (random.random(3000) < expit(policy * own["risk"]))
+            own["died"] = 1.0 * (random.random(3000) < expit(own["risk"] - 1.5))
+        return run(sites, **BINARY).estimate
+
+    found = [estimate(seed) for seed in range(3)]
+    assert any(map(is_warned, found)) and max(each.arms.treated.outcome.high for each in found) < 0.35
+
+
+@pytest.mark.parametrize("is_reversed", [True, False])
+def test_a_site_is_cleared_by_helping_and_harming_the_same_patients(is_reversed):
+    sites, random = wards(*[6000] * 3), np.random.default_rng(0)
+    for name, own in sites.items():
+        own["treated"], own["woman"] = 1.0 * (random.random((2, 6000)) < 0.5)
+        level = 0.6 if name == "site_1" and not is_reversed else 0.4
+        own["died"] = 1.0 * (random.random(6000) < level + own["treated"] * (0.2 * own["woman"] - 0.1))
+    if is_reversed:
+        sites["site_1"]["died"] = 1 - sites["site_1"]["died"]
+    found = run(sites, subgroups={"women": "woman = 1"}, **BINARY).estimate
+    women = found.subgroups["women"]
+    assert is_warned(found) == is_reversed
+    assert covers(women, 0.1) if is_reversed else women.high - women.low < 0.07

@@ -10,6 +10,7 @@ Constants that name no source are judgements, with no recorded tuning.
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 
@@ -76,6 +77,8 @@ class Contributors:
     discordance: Discordance
     mirrored: tuple[str, ...] = ()
     """The sites whose sums allow for their effect having the wrong sign."""
+    if_reversed: tuple["Contributors", ...] = ()
+    """The network as it would be if some of those sites have their outcome reversed."""
 
     @classmethod
     def of(cls, request: ScoreRequest, sums: Mapping[str, SiteSums]) -> "Contributors":
@@ -173,7 +176,9 @@ class Contributors:
         shown = [found for found in map(show, self.readings(self.part(pick))) if found is not None]
         if shown and show is interval:
             shown[0] = self.for_all_patients(shown[0], by_modifiers=False)
-        return spanning(shown[0], shown[-1]) if shown else None
+        elif shown:  # a difference has an allowance for a reversed outcome, but the arms move further
+            shown += filter(None, (other.state(pick, show) for other in self.if_reversed))
+        return reduce(spanning, shown) if shown else None
 
     def consensus(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
         """An estimand with discordant sites replaced by what the main family implies for the same patients.

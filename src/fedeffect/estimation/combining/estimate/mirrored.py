@@ -2,7 +2,7 @@
 
 Swapped arms look like a contrary policy. A reversed outcome cannot be refused where the covariates barely
 predict it, or at one of two sites that planned a study. Either fault mirrors the site's effect, so intervals
-allow for that reading, unless the effect is clearly on the others' side.
+allow for that reading, unless the effect, or the way it varies over patients, is clearly on the others' side.
 No estimate moves, and no site leaves.
 
 The constants are judgements, between a missed fault and a wider interval.
@@ -15,16 +15,21 @@ import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.correction import with_effects
+from fedeffect.estimation.combining.estimate.profiles import pool
 from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.combining.transfer.curve import Curve, pooled_curve
 from fedeffect.estimation.combining.transfer.evidence import Flags, median
 from fedeffect.estimation.messages.request import header_of
-from fedeffect.estimation.messages.score.moments import TOTALS, Effect
-from fedeffect.exact.maths import Floats, total
+from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
+from fedeffect.exact.linalg import dot, matmul, matvec
+from fedeffect.exact.maths import Floats, floats, total
 
 _AGREEING_Z, _OPPOSED_Z = 3.5, 2.0  # at which the others agree, and at which a site runs against them
 _FULL_VOTE = 4.0  # no site counts for a larger z, however large it is
 _LEAST_SHARE = 0.5  # of a typical site's figure, that a mirrored one must reach
 _SURE = 3.0  # the log likelihood ratio at which an effect is on the others' side
+_FURTHER = 0.15  # an outcome is not taken for reversed if that puts its risk so much further from the others'
+_REVERSAL = np.array([[1.0, 0.0, 0.0], [1.0, -1.0, 0.0], [1.0, 0.0, -1.0]])  # of a weight and two scores
 
 
 def allowing_for_mirrors(network: Contributors) -> Contributors:
@@ -33,17 +38,68 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     if len(sites) < 2:
         return network
     suspect = _opposed(*_imbalances(sites))
+    reversible = np.zeros(len(sites), bool)
     if network.request.question.outcome_type == "binary":
-        suspect |= _may_be_reversed(sites, header_of(network.request.message).by_two)
-    suspect &= ~network.discordant
+        reversible = _may_be_reversed(sites, header_of(network.request.message).by_two)
+    suspect = (suspect | reversible) & ~network.discordant
+    if not suspect.any():
+        return network
+    trusted = _curve(network, ~suspect)
     own, variance = np.array([(site.everyone.estimate, site.everyone.variance) for site in sites]).T
     for at in np.flatnonzero(suspect).tolist():
         usual, doubt = median(np.delete(own, at)), median(np.delete(variance, at)) / (len(sites) - 1)
-        suspect[at] = 2 * own[at] * usual < _SURE * (variance[at] + doubt)
+        alone = np.arange(len(sites)) == at
+        by_shape = _shape_evidence(network, alone, trusted or _curve(network, ~alone))
+        suspect[at] = 2 * own[at] * usual / (variance[at] + doubt) + by_shape < _SURE
     if not suspect.any():
         return network
     widened = map(_widened, sites, suspect.tolist())
-    return replace(network, sums=tuple(widened), mirrored=network.named(suspect))
+    others = _if_reversed(network, suspect & reversible)
+    return replace(network, sums=tuple(widened), mirrored=network.named(suspect), if_reversed=others)
+
+
+def _curve(network: Contributors, sites: Flags) -> Curve | None:
+    sums = pool(network, floats(sites & ~network.discordant))
+    return None if sums is None else pooled_curve(sums)
+
+
+def _shape_evidence(network: Contributors, site: Flags, others: Curve | None) -> float:
+    """The log likelihood ratio that a site's effect rises where the others' does, rather than falls."""
+    if others is None or (own := pool(network, floats(site))) is None:
+        return 0.0
+    scaling = replace(others.scaling, centre=np.r_[0.0, own.gram[0, 1:] / own.gram[0, 0]])
+    slope, unit = others.slope, scaling.unit
+    along = matvec(scaling.products(own.gram), slope)
+    found, expected = dot(slope, scaling.sums(own.pull)) / unit, dot(slope, along)
+    variance = dot(slope, matvec(scaling.products(own.noise), slope)) / (unit * unit)
+    variance += dot(along, matvec(others.covariance, along))
+    return float(2 * found * expected / variance) if variance > 0 else 0.0
+
+
+def _if_reversed(network: Contributors, reversible: Flags) -> tuple[Contributors, ...]:
+    """The networks with the lowest risks and with the highest that reversing some of these sites gives."""
+    risks = _risks(network.sums)
+    usual = np.array([median(np.delete(risks, at)) if may else 0.0 for at, may in enumerate(reversible)])
+    reversible = reversible & (np.abs(1 - risks - usual) < np.abs(risks - usual) + _FURTHER)
+    return tuple(
+        replace(network, sums=tuple(map(_reversed, network.sums, side.tolist())))
+        for side in (reversible & (risks > 0.5), reversible & (risks <= 0.5))
+        if side.any()
+    )
+
+
+def _reversed(site: SiteSums, is_reversed: bool) -> SiteSums:
+    def reversed_effect(effect: Effect) -> Effect:
+        figures, moments = effect.figures.copy(), effect.moments
+        figures[TOTALS] = matvec(_REVERSAL, moments.totals)
+        figures[PRODUCTS] = matmul(matmul(_REVERSAL, moments.products), _REVERSAL.T).ravel()
+        return Effect(figures)
+
+    return with_effects(site, reversed_effect) if is_reversed else site
+
+
+def _risks(sites: Sequence[SiteSums]) -> Floats:
+    return np.array([float(total(site.everyone.arms)) / 2 for site in sites])
 
 
 def _imbalances(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]:
@@ -66,7 +122,7 @@ def _may_be_reversed(sites: Sequence[SiteSums], by_two: bool) -> Flags:
     Of two that planned the study, neither was checked against the shared model, so confounding counts too.
     """
     confounding, errors = np.array([_confounding(site) for site in sites]).T
-    risks = np.array([[float(total(site.everyone.arms)) / 2] for site in sites])
+    risks = _risks(sites)[:, None]
     found = _opposed(risks - 0.5, np.array([[site.everyone.standard_error / 2] for site in sites]))
     found &= np.sign(median(confounding)) * confounding < _OPPOSED_Z * errors
     return found | (by_two & _opposed(confounding[:, None], errors[:, None]))
