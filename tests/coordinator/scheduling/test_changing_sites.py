@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteMembership
+from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE
 from fedeffect.exact.message import canonical_json
 from fedeffect.study.model import StudyError
 from fedeffect.wire import api
@@ -215,6 +216,31 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         lax = api.Submission(key="lax", study=STUDY | {"coverage": {"min_patient_share": 0.1, "wait_s": 0}})
         variant = await net.analyst.call(lambda c: c.studies.submit("ann", lax, "series", main))
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
+
+
+@pytest.mark.parametrize("refreshes", [False, True])
+def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, refreshes):
+    offered, planned = [], ToyCompute.next
+
+    async def noting(self, round, summaries):
+        offered.append(WIDER_SCORE in summaries)
+        return await planned(
+            self, round, {site: summaries[site] for site in summaries if site != WIDER_SCORE}
+        )
+
+    monkeypatch.setattr(ToyCompute, "next", noting)
+
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        await net.analyst.until(main := await net.analyst.submit("main"))
+        offered.clear()
+        net.sites["s1"].rows += 500 * refreshes
+        await net.sites["s1"].register()
+        submission = api.Submission(key="variant", study=STUDY)
+        variant = await net.analyst.call(lambda c: c.studies.submit("ann", submission, "series", main))
+        assert (await net.analyst.until(variant.id)).state == "published"
+        assert any(offered) != refreshes
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,7 @@ class EncodedStep:
     memo: bytes
     asked: tuple[str, ...] | None
     final: bool
+    borrowed: bool = False
 
 
 class ComputeError(Exception):

@@ -91,7 +91,8 @@ def bundle(out: Path, result: Path, request: Path, summaries: Paths, study: str,
 
 
 def _plan(step: Step) -> EncodedStep:
-    return EncodedStep(step.name, step.request.encode(), step.memo.encode(), step.asked, step.final)
+    request, memo = step.request.encode(), step.memo.encode()
+    return EncodedStep(step.name, request, memo, step.asked, step.final, step.borrowed)
 
 
 def _read(path: Path) -> Message:

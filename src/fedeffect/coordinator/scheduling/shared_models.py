@@ -6,9 +6,11 @@ and every site would have to fit them afresh.
 
 from collections.abc import Mapping
 
+import msgspec
+
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy
-from fedeffect.coordinator.state.records import Stage
+from fedeffect.coordinator.state.records import ParticipantList, Participants, Stage
 from fedeffect.ledger import Ledger
 from fedeffect.wire.api import PROTOCOL
 
@@ -19,12 +21,18 @@ def awaits_models(active: ActiveStudy, others: Mapping[str, ActiveStudy]) -> boo
     return wider is not None and wider.has_place and not (wider.stage.round and wider.stage.round.final)
 
 
-async def wider_stage(ledger: Ledger, active: ActiveStudy) -> Stage | None:
-    """The wider study's stage, if it has reached Score and its request is still kept."""
+async def wider_stage(ledger: Ledger, active: ActiveStudy, participants: Participants) -> Stage | None:
+    """The wider study's stage, if it has reached Score on the same tables, and its request is still kept."""
     if (study := active.submitted.wider) is None:
         return None
     _, stage = records.latest_stage(
         await ledger.view_of(f"{records.STAGES}{study}/"), study, active.submitted
     )
     is_kept = stage.format == PROTOCOL and stage.state in ("pending", "published")
-    return stage if is_kept and stage.round and stage.round.final else None
+    if not (is_kept and stage.round and stage.round.final):
+        return None
+    listed = await ledger.read_file(stage.participant_list)
+    for site, theirs in msgspec.json.decode(listed, type=ParticipantList).participants.items():
+        if theirs.pin and (mine := participants.get(site)) and mine.pin and mine.table != theirs.table:
+            return None
+    return stage

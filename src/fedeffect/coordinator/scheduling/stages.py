@@ -133,9 +133,9 @@ class Stages:
                 missed.update(active.stage.missed_planning)
                 wider = None
                 if round.step == "profile" or active.stage.first_plan:
-                    participants = rounds.with_unfit(participants)
-                if round.step == "profile":
-                    wider = None if active.stage.replanned else await wider_stage(self._ledger, active)
+                    participants = rounds.with_unfit(round, participants)
+                if round.step == "profile" and not active.stage.replanned:
+                    wider = await wider_stage(self._ledger, active, participants)
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
                     missed.update(wider.missed_planning)
@@ -202,7 +202,7 @@ class Stages:
         """
         stage = active.stage
         if stage.first_plan and stage.round and stage.format == PROTOCOL and not active.published:
-            participants = rounds.with_unfit(rounds.close(active.participants, active.answers))
+            participants = rounds.with_unfit(stage.round, rounds.close(active.participants, active.answers))
             log.info("second plan given up", extra={"study": active.id, "reason": reason})
             await self._resume(active, stage.first_plan, participants)
             return
@@ -264,7 +264,7 @@ class Stages:
         self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
     ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
-        round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final)
+        round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.borrowed)
         return Stage(
             format=PROTOCOL,
             state="pending",

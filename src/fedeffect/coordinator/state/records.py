@@ -122,7 +122,7 @@ class ParticipantList(StoredRecord, frozen=True, kw_only=True):
     participants: Participants = msgspec.field(name="seats")
 
 
-class Round(msgspec.Struct, frozen=True):
+class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     """Stage N opens round N. `request` and `memo` are files."""
 
     number: int
@@ -131,6 +131,8 @@ class Round(msgspec.Struct, frozen=True):
     memo: str
     asked: tuple[str, ...] | None
     final: bool
+    borrowed: bool = False
+    """It is asked about a wider study's cohort or horizon."""
 
     @property
     def counts_cohorts(self) -> bool:

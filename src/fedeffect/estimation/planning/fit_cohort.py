@@ -88,9 +88,8 @@ def _on_behalf(step: Step, own: _Own) -> Step:
     rule.
     """
     request = with_header(step.request, replace(header_of(step.request), on_behalf_of=own.header.question))
-    return _noting(
-        changed(step, name="map" if step.name == "profile" else step.name, request=request), own=own
-    )
+    name = "map" if step.name == "profile" else step.name
+    return _noting(changed(step, name=name, request=request, borrowed=True), own=own)
 
 
 def _suits(own: _Own, request: Message) -> bool:

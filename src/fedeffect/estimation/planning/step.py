@@ -17,3 +17,5 @@ class Step:
     """What the planner carries to its next step. No site sees it."""
     final: bool = False
     """The Score round: its request stands alone, and its summaries make the estimate."""
+    borrowed: bool = False
+    """It is a wider study's round, so a site's refusal says nothing of this study's own patients."""
