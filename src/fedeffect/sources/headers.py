@@ -27,7 +27,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     years, but seldom ones that their own columns could hold.
     """
     rows = [row for row in rows if len(row) == len(header) and row != header]
-    words_above_figures = figures = figures_alike = words_alike = answers = strangers = 0
+    words_above_figures = figures = figures_alike = words_alike = answers = strangers = rare = 0
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
         if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
@@ -42,9 +42,10 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
             answers += len({*below}) > 1
         elif 2 * sum(map(is_figure, below)) > len(below):
             words_above_figures += 1
-        elif 0 < len({_SERIAL.sub("", cell) for cell in below}) <= min(2, len(below) / _ROWS_A_KIND):
-            strangers += 1  # a word above two others, or above records' numbers. Among more, it may be rare
-    if words_above_figures and answers > 2 * (words_above_figures + strangers):
+        elif 0 < (kinds := len({_SERIAL.sub("", cell) for cell in below})) <= len(below) / _ROWS_A_KIND:
+            strangers += 1  # a word above a few others, or above records' numbers
+            rare |= kinds > 2  # a patient may well have one rare value among several, but seldom two
+    if words_above_figures and answers > 2 * (words_above_figures + strangers - rare):
         return True
     if words_above_figures:
         return figures_alike > 0 and figures_alike + words_alike > words_above_figures

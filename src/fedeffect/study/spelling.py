@@ -4,7 +4,9 @@ import difflib
 import re
 from collections.abc import Iterable
 
-_NUMBERED = re.compile(r"\d|\b[ivx]+[abc]?\b")
+_WORD = re.compile(r"\d+|[^\W\d_]+|[+<>=≤≥]|(?<=\w)-(?!\w)|^-")  # a number, letters, or a sign
+_NUMBERED = re.compile(r"\d+|[ivx]+[abc]?")
+_LONGEST_MARK = 2  # letters, as in 'hepatitis b' and 'ab negative'
 
 
 def unknown(what: str, name: str, known: Iterable[str]) -> str:
@@ -21,12 +23,18 @@ def unknown(what: str, name: str, known: Iterable[str]) -> str:
 
 
 def misspells(word: str, known: str) -> bool:
-    """Whether the two are nearly the same. Those that differ in a digit or a Roman numeral are not."""
-    if word.replace(" ", "") == known.replace(" ", ""):
+    """Whether the two are nearly the same. Those that differ in a number, a sign or a lone letter are not."""
+    mine, theirs = (_WORD.findall(each[:100]) for each in (word, known))
+    numbers, marks = (
+        [[each for each in words if is_kind(each)] for words in (mine, theirs)]
+        for is_kind in (_NUMBERED.fullmatch, lambda each: len(each) <= _LONGEST_MARK)
+    )
+    is_reordered = sorted(mine) == sorted(theirs) and marks[0] == marks[1] and numbers[0] == numbers[1]
+    if is_reordered or "".join(mine) == "".join(theirs):
         return True
     is_jumbled = len(word) >= 4 and word.isalpha() and sorted(word) == sorted(known)
     is_alike = is_jumbled or bool(difflib.get_close_matches(word[:100], [known], cutoff=0.8))
-    return is_alike and _NUMBERED.findall(word) == _NUMBERED.findall(known)
+    return is_alike and numbers[0] == numbers[1] and not (all(marks) and marks[0] != marks[1])
 
 
 def some_of(names: Iterable[str], most: int, separator: str = ", ") -> str:

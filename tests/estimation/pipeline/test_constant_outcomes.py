@@ -125,3 +125,10 @@ def test_an_event_of_all_ones_is_refused_where_others_are_often_censored():
         site["discharged"] = 1.0 * (random.random(ROWS) > 0.35 * (at > 0))
     study = {"outcome": "discharged", "outcome_type": "survival", "follow_up": {"time": "stay", "horizon": 7}}
     assert list(refusals(sites, **study)) == ["site_0"]
+
+
+@pytest.mark.parametrize("count", [2, 4])
+def test_ones_are_refused_at_half_the_sites(count):
+    sites = dict(list(hospitals().items())[:count])
+    broken = {name: filled(sites[name], "died", 1.0) for name in list(sites)[: count // 2]}
+    assert refusals(sites | broken, **BINARY).keys() == broken.keys()

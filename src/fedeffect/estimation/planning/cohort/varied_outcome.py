@@ -36,7 +36,7 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
     measured = tuple(name for name in columns if is_usual(_is_spread(s.description(name)) for s in sites))
     flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
     noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
-    least_noes = float(coarse(min(noes), 4)) if 2 * len(noes) > len(sites) else None
+    least_noes = float(coarse(min(noes), 4)) if noes and 2 * len(noes) >= len(sites) else None
     if question.follow_up and least_noes and least_noes < _OFTEN_CENSORED:
         least_noes = None
     if columns and (unusual or measured or least_noes):
