@@ -9,7 +9,7 @@ import pytest
 
 from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
-from fedeffect.identity.home import Home
+from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Credential, Identity
 
 C1, C2 = Replica("c1", "one.example"), Replica("c2", "two.example")
@@ -102,7 +102,42 @@ def test_a_copied_home_admits_a_name_that_an_old_release_added_again() -> None:
     assert Network("test", (C1,), revision=1).admits(held("c2", issued=300), saved_at=400)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/renewal-readmits-removed-coordinator.md")
-def test_an_old_copy_of_the_authority_cannot_renew_a_removed_machine_whose_name_is_in_use_again() -> None:
-    again = FOUNDED.revised([C1], ["c1"], 100).revised([C1, C2], ["c1"], 200)
-    assert not again.admits(held("c2", issued=300), saved_at=200)
+@pytest.mark.parametrize("list_is", ["one that uses its name again", "undated"])
+def test_an_old_copy_of_the_authority_cannot_renew_or_move_a_removed_machine(
+    tmp_path: Path, list_is: str
+) -> None:
+    old = Authority.create(tmp_path / "old", FOUNDED)
+    removed = old.enrol(tmp_path / "removed", SECOND)
+    later = FOUNDED.revised([C1], ["c1"]).revised([C1, C2], ["c1"], old.signed_until())
+    if list_is == "undated":
+        later = Network("test", (C1,), revision=1)
+    saved_at = time.time()
+    time.sleep(1.01)  # certificates are dated to the second
+    moved = old.regrant("c2")
+    assert moved is not None and not later.admits(removed.accept(moved), saved_at)
+    for _ in range(2):
+        assert not later.admits(old.enrol(removed.path, SECOND).credential(), saved_at)
+    newcomer = old.enrol(tmp_path / "c2", SECOND)
+    assert later.admits(old.enrol(newcomer.path, SECOND).credential(), saved_at)
+
+
+def test_a_removed_machine_that_was_added_again_can_be_renewed_by_an_old_copy(tmp_path: Path) -> None:
+    authority = Authority.create(tmp_path / "authority", FOUNDED)
+    home = authority.enrol(tmp_path / "c2", SECOND)
+    old = Authority(shutil.copytree(authority.path, tmp_path / "old"))
+    again = FOUNDED.revised([C1], ["c1"]).revised([C1, C2], ["c1"], authority.signed_until())
+    authority.keep_network(again)
+    time.sleep(1.01)
+    for signer in (authority, old, old):
+        assert again.admits(signer.enrol(home.path, SECOND).credential(), 0)
+
+
+def test_a_renewal_keeps_the_address_of_a_proxy_until_that_coordinator_moves(tmp_path: Path) -> None:
+    authority, site = Authority.create(tmp_path / "authority", FOUNDED), Identity("site", "county")
+    home = authority.enrol(tmp_path / "county", site)
+    proxied = Replica("c1", "proxy.example", 1), Replica("c2", "proxy.example", 2)
+    write_toml(home.path / "network.toml", Network("test", proxied))
+    assert authority.enrol(home.path, site).network().coordinators == proxied
+    authority.keep_network(FOUNDED.revised([C1, moved := Replica("c2", "new.example")], ["c1", "c2"]))
+    assert authority.enrol(home.path, site).network().coordinators == (proxied[0], moved)
+    assert Authority.create(tmp_path / "new", FOUNDED).enrol(home.path, site).network() == FOUNDED

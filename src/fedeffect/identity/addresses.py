@@ -85,7 +85,7 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         """
         if held.generation > self.revision or not self.revision:
             return True
-        return not (held.generation or self.signed_until()) and held.issued >= saved_at
+        return not (held.generation or self.signed_until()) and held.enrolled >= saved_at
 
     def admits(self, held: "Credential", saved_at: float) -> bool:
         return self.is_current(held) if held.identity.name in self.by_name else self.precedes(held, saved_at)

@@ -17,6 +17,7 @@ import secrets
 import ssl
 import tempfile
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -95,7 +96,11 @@ class Home:
         """
         self.keys.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file(self.keys / f"next-key-{secrets.token_hex(4)}.pem", pki.key_to_pem(key := pki.new_key()))
-        return pki.signing_request(key, identity)
+        held = None
+        if identity.role == "coordinator":
+            with suppress(FileNotFoundError, ValueError):  # a damaged certificate is mended by enrolling
+                held = self.credential()
+        return pki.signing_request(key, identity, held)
 
     def accept(self, grant: Grant) -> pki.Credential:
         """Install a grant. After a crash part-way, accepting it again finishes the job."""
@@ -105,14 +110,15 @@ class Home:
         ]
         if not matching:
             raise HomeError(f"this grant answers a request that was not made in {self.path}")
-        granted, knows_later = pki.credential(grant.certificate), self._knows_later_than(grant)
-        if knows_later:
+        granted, own = pki.credential(grant.certificate), self._own_list_for(grant)
+        # A grant may predate a change of coordinators, or come from an old copy of the authority.
+        if knows_later := own and own.revision > grant.network.revision:
             self.check_generation(granted)
             self._check_host(grant, granted.identity)
         if grant.revoked:
             self.keep_revoked(grant.revoked)
         if not knows_later:
-            write_toml(self.path / "network.toml", grant.network)
+            write_toml(self.path / "network.toml", own.updated(grant.network) if own else grant.network)
         write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())
@@ -144,13 +150,13 @@ class Home:
                 "certificate. For a new one, give `fedeffect network move` again with that address"
             )
 
-    def _knows_later_than(self, grant: Grant) -> bool:
-        """A grant may predate a change of coordinators, or come from an old copy of the authority."""
+    def _own_list_for(self, grant: Grant) -> Network | None:
+        """This home's list of coordinators, if it is already in the grant's network."""
         try:
             is_ours = (self.keys / "coordinators.pem").read_text() == grant.coordinators_root
-            return is_ours and self.network().revision > grant.network.revision
+            return self.network() if is_ours else None
         except (FileNotFoundError, HomeError):
-            return False
+            return None
 
     def client_context(self) -> ssl.SSLContext:
         """For dialling a coordinator."""

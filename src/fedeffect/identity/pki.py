@@ -8,6 +8,7 @@ Members do not check host names: a coordinator's certificate is good behind any 
 import datetime as dt
 import hashlib
 import ipaddress
+import time
 from typing import Any, get_args
 
 import msgspec
@@ -23,6 +24,7 @@ MEMBER_DAYS = 397  # a year and a month to renew in, as is usual for TLS certifi
 ROOT_DAYS = 20 * 365  # long, since a new root means enrolling everybody again
 BACKDATE = dt.timedelta(days=2)  # a machine whose clock is behind must still accept a new certificate
 MAX_NAME_BYTES = 64  # X.509's limit on a common name
+_GENERATION, _ENROLLED = NameOID.GENERATION_QUALIFIER, NameOID.DN_QUALIFIER
 
 Key = ec.EllipticCurvePrivateKey
 
@@ -57,11 +59,17 @@ class Credential(msgspec.Struct, frozen=True):
     revision of the list that it had joined in."""
     issuer: str = ""
     """Names the root that signed it."""
+    first_issued: float | None = None
+    """For a coordinator that was renewed or moved, when its first of this generation was signed."""
+
+    @property
+    def enrolled(self) -> float:
+        return self.first_issued or self.issued
 
     def is_later(self, generation: int, signed_until: int) -> bool:
-        """Whether a coordinator's is of this generation at least, or was signed after that time, if there is
+        """Whether a coordinator's is of this generation at least, or it enrolled after that time, if there is
         one. An old copy of the authority knows no later generation."""
-        return self.generation >= generation or 0 < signed_until < self.issued
+        return self.generation >= generation or 0 < signed_until < self.enrolled
 
 
 def new_key() -> Key:
@@ -81,8 +89,9 @@ def key_from_pem(pem: bytes) -> Key:
     return key
 
 
-def signing_request(key: Key, identity: Identity) -> str:
-    request = x509.CertificateSigningRequestBuilder().subject_name(_subject(identity))
+def signing_request(key: Key, identity: Identity, renews: Credential | None = None) -> str:
+    subject = _subject(identity, renews.generation, renews.enrolled) if renews else _subject(identity)
+    request = x509.CertificateSigningRequestBuilder().subject_name(subject)
     return request.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM).decode()
 
 
@@ -106,16 +115,21 @@ def member_certificate(
 ) -> str:
     """Sign a request. Only its key, role and name are taken from it, never its extensions.
 
-    A coordinator's certificate also names its `host`, which etcd checks.
+    A coordinator's certificate also names its `host`, which etcd checks. Unless its generation rises, it
+    keeps the time of enrolment that the request states, so a removed one does not pass for a newcomer.
     """
-    return _certify(_load_request(request_pem), root_pem, root_key, days, host, generation)
+    request = _load_request(request_pem)
+    is_renewal = host is not None and generation <= _number(request.subject, _GENERATION)
+    enrolled = _number(request.subject, _ENROLLED) if is_renewal else 0
+    return _certify(request, root_pem, root_key, days, host, generation, min(enrolled, time.time()))
 
 
 def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
     """A coordinator's certificate for a new host, with the same key, expiry and generation."""
     old = x509.load_pem_x509_certificate(certificate_pem.encode())
     days = (old.not_valid_after_utc - dt.datetime.now(dt.UTC)) / dt.timedelta(days=1)
-    return _certify(old, root_pem, root_key, days, host, credential(certificate_pem).generation)
+    held = credential(certificate_pem)
+    return _certify(old, root_pem, root_key, days, host, held.generation, held.enrolled)
 
 
 def _certify(
@@ -124,7 +138,8 @@ def _certify(
     root_key: Key,
     days: float,
     host: str | None,
-    generation: int = 0,
+    generation: int,
+    enrolled: float,
 ) -> str:
     identity = _identity(request.subject)
     purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -132,7 +147,7 @@ def _certify(
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
     issuer = x509.load_pem_x509_certificate(root_pem.encode()).subject
     builder = (
-        _builder(_subject(identity, generation), request.public_key(), issuer, root_key, days)
+        _builder(_subject(identity, generation, enrolled), request.public_key(), issuer, root_key, days)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(_key_usage(signs_certificates=False), critical=True)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
@@ -148,14 +163,14 @@ def credential(certificate: str | bytes) -> Credential:
         parsed = x509.load_pem_x509_certificate(certificate.encode())
     else:
         parsed = x509.load_der_x509_certificate(certificate)
-    generations = parsed.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER)
     return Credential(
         _identity(parsed.subject),
         f"{parsed.serial_number:x}",
         parsed.not_valid_after_utc.timestamp(),
         (parsed.not_valid_before_utc + BACKDATE).timestamp(),
-        int(generations[0].value) if generations else 0,
+        _number(parsed.subject, _GENERATION),
         _short_name(parsed.issuer),
+        _number(parsed.subject, _ENROLLED) or None,
     )
 
 
@@ -202,14 +217,22 @@ def signer(content: bytes, signed: bytes, certificate_der: bytes, root_pem: str)
     return credential(certificate_der)
 
 
-def _subject(identity: Identity, generation: int = 0) -> x509.Name:
+def _subject(identity: Identity, generation: int = 0, enrolled: float = 0) -> x509.Name:
     return x509.Name(
         [
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role),
             x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
-            *[x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation))] * bool(generation),
+            *[x509.NameAttribute(_GENERATION, str(generation))] * bool(generation),
+            *[x509.NameAttribute(_ENROLLED, str(int(enrolled)))] * bool(enrolled),
         ]
     )
+
+
+def _number(subject: x509.Name, name: x509.ObjectIdentifier) -> int:
+    try:
+        return next((int(each.value) for each in subject.get_attributes_for_oid(name)), 0)
+    except ValueError:
+        raise CertificateError("the subject's qualifiers must be whole numbers") from None
 
 
 def _host_name(host: str) -> x509.GeneralName:
