@@ -21,6 +21,7 @@ _OLDEST_PYREADSTAT = (1, 3, 6)
 _BATCH_CELLS = 750_000
 _MAX_BATCH_ROWS = 65_536
 _RECORD_BYTES = 80
+_COLUMN_BYTES, _LABEL_BYTES, _COLUMN_LABEL_AT, _SET_LABEL_AT = 140, 40, 16, 112  # from SAS's paper TS-140
 _MOST_ZEROS = 512  # a sector; a sound file may end in a few rows of zeros and empty text
 _HEADER = b"HEADER RECORD*******"
 
@@ -35,7 +36,7 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
     reader, dated = getattr(pyreadstat, _READERS[suffix]), from_stata if suffix == ".dta" else from_sas
     read = partial(reader, output_format="dict", encoding=encoding, disable_datetime_conversion=True)
     try:
-        _, metadata = read(path, metadataonly=True)
+        _, metadata = read(io.BytesIO(_head(path)) if suffix == ".xpt" else path, metadataonly=True)
         rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
         batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
         if suffix != ".sas7bdat":  # whose pages are padded with zeros, so its last rows are looked at
@@ -80,6 +81,24 @@ def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[st
             yield between(start, min(start + rows, metadata.number_rows))
 
 
+def _head(path: Path) -> bytes:
+    """A transport file up to its first row, with blank labels: they are of no use, and may end mid-letter."""
+    header, starts = bytearray(), dict[bytes, int]()
+    with path.open("rb") as file:
+        for record in iter(partial(file.read, _RECORD_BYTES), b""):
+            header += record
+            if record.startswith(_HEADER):
+                starts.setdefault(record[len(_HEADER) :][:3], len(header))
+            if b"OBS" in starts or not starts:
+                break
+    if starts.keys() >= {b"DSC", b"NAM", b"OBS"}:
+        columns = range(starts[b"NAM"], starts.get(b"LAB", starts[b"OBS"]) - _RECORD_BYTES, _COLUMN_BYTES)
+        for at in starts[b"DSC"] + _SET_LABEL_AT, *(each + _COLUMN_LABEL_AT for each in columns):
+            if at + _LABEL_BYTES <= columns.stop:
+                header[at : at + _LABEL_BYTES] = b" " * _LABEL_BYTES
+    return bytes(header)
+
+
 def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
     """Reads a SAS transport file. The library cannot seek, so each batch is handed over as its own file.
 
@@ -92,11 +111,7 @@ def _transported(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[d
     width = sum(metadata.variable_storage_width.values())
     size = width * (rows // _RECORD_BYTES + 1) * _RECORD_BYTES
     with path.open("rb") as file:
-        header = bytearray()
-        for record in iter(partial(file.read, _RECORD_BYTES), b""):
-            header += record
-            if record.startswith(_HEADER + b"OBS"):
-                break
+        file.seek(len(header := _head(path)))
         stated = header[-_RECORD_BYTES:][48:63].strip()
         left = int(stated) if stated.isdigit() else 0  # version 8 must be told, or it reads padding as rows
         while True:

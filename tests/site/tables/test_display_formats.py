@@ -83,11 +83,15 @@ def test_otherwise_a_cut_letter_cannot_be_told_from_another_encoding(tmp_path):
         with_last_byte(tmp_path, "í".encode("cp1252"))
 
 
-@pytest.mark.xfail(strict=True, raises=TableError, reason="journal/bugs/xpt-cut-label.md")
-def test_a_label_that_is_cut_inside_a_letter_stops_no_site(tmp_path):
-    frame, path = pd.DataFrame({"n": [1.0]}), tmp_path / "t.xpt"
-    pyreadstat.write_xport(frame, path, file_format_version=5, column_labels={"n": "x" * 39 + "µ"})
-    assert snapshot_of(path).rows == 1
+@pytest.mark.parametrize("version", [5, 8])
+def test_a_label_that_is_cut_inside_a_letter_stops_no_site(tmp_path, version):
+    frame, path = pd.DataFrame({"n": [1.0], "note": ["Sí"], "m": [2.0]}), tmp_path / "t.xpt"
+    label = "x" * 39 + "µ"
+    labels = {"file_label": label, "column_labels": {"n": label, "m": label}}
+    pyreadstat.write_xport(frame, path, file_format_version=version, **labels)
+    table = snapshot_of(path)
+    assert (table.rows, table.read("m", 0, 1)[0], table.kinds.keys()) == (1, 2, {"n", "note", "m"})
+    assert "sí" in map(str.lower, table.read("note", 0, 1).levels)
 
 
 def test_an_encoding_that_iconv_spells_otherwise_is_refused_with_the_remedy(tmp_path):

@@ -277,9 +277,16 @@ def test_the_copy_that_a_killed_node_left_makes_room_for_the_next(tmp_path, monk
     assert seen == [False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/extract-date-with-new-mapping.md")
 def test_a_stated_extract_date_outlasts_saving_the_rows_again_with_a_new_mapping(tmp_path):
     stated = datetime.date(2020, 1, 1)
     snapshot_of(write_parquet(tmp_path / "t.parquet", patients()), extract_date=stated)
     again = write_parquet(tmp_path / "t.parquet", patients(), compression="gzip")
     assert snapshot_of(again, extract_date=stated, text=("age",)).extract_date == stated
+    assert snapshot_of(again, extract_date=stated, scale={"age": 12}).extract_date == stated
+
+
+def test_rows_that_the_old_mapping_cannot_read_are_other_rows(tmp_path):
+    stated, path = datetime.date(2020, 1, 1), tmp_path / "t.parquet"
+    snapshot_of(write_parquet(path, {"old": np.arange(300)}), extract_date=stated, columns={"n": "old"})
+    later = write_parquet(path, {"new": np.arange(300) + 1})
+    assert snapshot_of(later, extract_date=stated, columns={"n": "new"}).extract_date > stated

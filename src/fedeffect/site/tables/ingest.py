@@ -8,7 +8,7 @@ from itertools import chain
 from typing import Any
 
 import pyarrow as pa
-from msgspec import UNSET, structs
+from msgspec import UNSET, json, structs
 
 from fedeffect.checked import Damaged
 from fedeffect.exact.message import canonical_json, sha256
@@ -70,6 +70,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         f"Column {name!r} identifies patients, so no study can use it. If not, rename it under [columns]."
         for name in sorted(mapped.identifying - {identifier and identifier.name})
     ]
+    mapping = structs.replace(source, path=None, postgres=None, query=None)
     manifest = SnapshotManifest(
         layout=LAYOUT,
         rows=rows,
@@ -78,8 +79,9 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         notes=tuple(notes),
         extract_date=source.extract_date or last_change(source),
         stated_date=source.extract_date,
-        settings=sha256(canonical_json(structs.replace(source, path=None, postgres=None, query=None))),
+        settings=sha256(canonical_json(mapping)),
         content=sha256(canonical_json(mapped.signature or digests(source))) if source.extract_date else UNSET,
+        mapping=json.encode(mapping).decode() if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
     )
     return manifest, mapped.signature

@@ -1,7 +1,8 @@
 """A snapshot's manifest: its columns, their problems, and its extract date."""
 
 import datetime
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from itertools import starmap
 from pathlib import Path
 from typing import Literal
 
@@ -29,6 +30,8 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     """A hash of the source's settings, but for where it is."""
     content: str | UnsetType = UNSET
     """A hash of the source before any setting is applied, if it has a stated date."""
+    mapping: str | UnsetType = UNSET
+    """The settings themselves as JSON, if it has a stated date."""
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
     seal: str = ""
@@ -38,20 +41,31 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
         return structs.replace(self, seal=sha256(canonical_json(structs.replace(self, seal=""))))
 
 
-def _is_later(new: SnapshotManifest, old: SnapshotManifest) -> bool:
-    """Whether another version has other rows, and not the same ones read in another way."""
-    return old.settings == new.settings or old.rows != new.rows or old.content not in (UNSET, new.content)
-
-
 def redated(
-    new: SnapshotManifest, version: str, earlier: Mapping[str, SnapshotManifest], source: Source
+    new: SnapshotManifest,
+    version: str,
+    earlier: Mapping[str, SnapshotManifest],
+    source: Source,
+    version_of: Callable[[Source], str | None],
 ) -> SnapshotManifest:
     """Sets the extract date. A stated one holds for the rows that it was first given for, and later rows take
     their file's date."""
     dated = {name: old for name, old in earlier.items() if old.stated_date == new.stated_date is not None}
     if version in dated:
         return structs.replace(new, extract_date=dated[version].extract_date)
-    if any(_is_later(new, old) or old.extract_date != old.stated_date for old in dated.values()):
+
+    def is_other(old: SnapshotManifest) -> bool:
+        return old.settings == new.settings or old.rows != new.rows or old.extract_date != old.stated_date
+
+    def reads_as(name: str, old: SnapshotManifest) -> bool:
+        """Other bytes have the same rows if the old settings make the old version of them."""
+        if (is_same := old.content in (UNSET, new.content)) or old.mapping is UNSET:
+            return is_same
+        mapping = msgspec.json.decode(old.mapping, type=Source)
+        place = {"path": source.path, "postgres": source.postgres, "query": source.query}
+        return version_of(structs.replace(mapping, **place)) == name
+
+    if any(map(is_other, dated.values())) or not all(starmap(reads_as, dated.items())):
         return structs.replace(new, extract_date=last_change(source))
     return new
 

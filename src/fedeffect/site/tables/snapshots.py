@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -254,11 +255,22 @@ class Snapshots:
             with suppress(OSError):
                 yield version, _read_manifest(self._folder / version)
 
+    def _version_of(self, pool: Executor, source: Source) -> str | None:
+        """The version that these settings would make, if they fit the table. Nothing is kept."""
+        with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as folder:
+            try:
+                manifest, _ = ingest(source, scratch := Scratch(Path(folder)), pool)
+            except TableLocked:
+                raise
+            except TableError:
+                return None
+            return measure(scratch.folder, manifest, pool.map, scratch.checksums)[0]
+
     def _keep(self, scratch: Scratch, manifest: SnapshotManifest, pool: Executor) -> Snapshot:
         folder = scratch.folder
         version, sums = measure(folder, manifest, pool.map, scratch.checksums)
         earlier = remembered(self._dates) | dict(self._manifests())
-        manifest = redated(manifest, version, earlier, self._source).sealed()
+        manifest = redated(manifest, version, earlier, self._source, partial(self._version_of, pool)).sealed()
         if self._dates and manifest.stated_date:
             remember(self._dates, earlier | {version: manifest}, manifest.stated_date)
         (folder / _MANIFEST).write_bytes(msgspec.json.encode(manifest))
