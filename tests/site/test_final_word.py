@@ -297,3 +297,12 @@ async def test_a_signal_to_stop_is_not_lost_just_as_the_node_is_told_to_tidy(pas
     tidying.cancel()
     await asyncio.wait([tidying], timeout=1)
     assert tidying.cancelled()
+
+
+async def test_a_running_site_asks_for_the_latest_policy_before_it_registers_its_own(site):
+    site.start()
+    await site.script.ask("s", PROFILE)
+    site.script.calls.clear()
+    site.home.policy_file.write_text(ALLOW_ALL + 'never = ["ward"]')
+    await until(lambda: site.script.sent("register"))
+    assert site.script.sent("enquire", "register")[0].route == "enquire"

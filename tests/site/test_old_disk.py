@@ -135,3 +135,21 @@ def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network,
     network.kill("county")
     network.restart("county")
     assert status(3) == "included"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(network, tmp_path, restarts):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    eventually(lambda: (home / "node.log").read_text().count('"registered"') == 2)
+    (table := network.sites / "county.csv").rename(away := tmp_path / "away")
+    if restarts:
+        network.kill("county")
+        network.restart("county")
+    eventually(lambda: "stuck" in {site["state"] for site in network.json("status")["sites"]})
+    logged = len((home / "node.log").read_text())
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text()[logged:])
+    network.kill("county")
+    away.rename(table)
+    go_back_to(network, image)
+    eventually(lambda: "early" in (home / "policy.toml").read_text())

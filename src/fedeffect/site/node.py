@@ -114,6 +114,7 @@ class SiteNode:
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
+        self._told_alone: Policy | None = None  # the policy last registered while the table is out of reach
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
         self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
@@ -196,6 +197,23 @@ class SiteNode:
     async def _register(self) -> None:
         async with self._registering:
             await self._register_if_new()
+            if self._troubles.get("tidying") == "table" or self._responder.table_hangs:
+                with suppress(PolicyError, Recalled):
+                    await self._register_policy()
+            else:
+                self._told_alone = None
+
+    async def _register_policy(self) -> None:
+        """No offer can be made without the table, but the network must still keep the latest policy."""
+        told = self._told_alone or (self._told[1] if isinstance(self._told, tuple) else None)
+        if self._home.withdrawn_file.exists() or self._home.policy() == told or self._home.policy_is_fresh():
+            return
+        received = await self._enquire(enquiry := api.Enquiry(policy_only=True))
+        sealed = await asyncio.to_thread(self._last_word.sealed, policy := self._home.policy())
+        is_new = sealed != received.policy and not received.withdrawn
+        if is_new and (await self._enquire(replace(enquiry, policy=sealed))).policy == sealed:
+            self._events.log("policy_registered")
+        self._told_alone = policy
 
     async def _register_if_new(self) -> None:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
@@ -204,10 +222,8 @@ class SiteNode:
         if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
             return
         try:
-            may_be_behind, enquiry = (
-                not isinstance(self._told, tuple),
-                api.Enquiry(policy_only=True, rejoin=rejoin),
-            )
+            may_be_behind = not isinstance(self._told, tuple) or self._told[1] != offer[1]
+            enquiry = api.Enquiry(policy_only=True, rejoin=rejoin)
             if may_be_behind and (await self._enquire(enquiry)).withdrawn:
                 self._withdraw_again(rejoin)
                 return

@@ -216,10 +216,12 @@ class Enquiry(Wire, frozen=True):
     """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
 
     With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
+    So is `policy`, by which a site that cannot read its table has a changed policy kept.
     """
 
     since: Name | None = None
     policy_only: bool = False
+    policy: SealedPolicy | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
 
 

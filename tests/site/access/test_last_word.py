@@ -1,6 +1,8 @@
 """Which of a site's policies the network keeps as its latest."""
 
+import os
 import shutil
+import time
 
 import pytest
 
@@ -50,3 +52,40 @@ def test_a_standby_whose_policy_was_not_touched_does_not_undo_a_relaxing(home):
     standby = copy(home, "standby")
     second = started(home, first, OPEN)
     assert started(standby, second) == second
+
+
+def test_a_standby_that_never_ran_does_not_undo_a_relaxing(home):
+    home.policy_file.write_text(strict := OPEN + 'never = ["ward"]')
+    os.utime(home.policy_file, (0, time.time() - 60))
+    standby, reverted = copy(home, "standby"), copy(home, "reverted")
+    second = started(home, started(home, None), OPEN)
+    assert started(standby, second) == second
+    reverted.policy_file.write_text(strict)
+    os.utime(reverted.policy_file, (0, time.time() + 60))
+    assert started(reverted, second).number > second.number
+
+
+def test_a_restriction_that_was_prepared_long_ago_on_a_new_machine_is_kept(home):
+    (new := copy(home, "new")).policy_file.write_text(OPEN + 'never = ["hiv"]')
+    os.utime(new.policy_file, (0, time.time() - 60))
+    second = started(home, started(home, None, OPEN + 'never = ["ward"]'), OPEN)
+    started(home, started(new, second))
+    assert not home.policy().columns.roles("hiv")
+
+
+@pytest.mark.parametrize("changes", [1, 3])
+def test_a_restriction_that_the_network_dropped_for_anothers_is_sealed_again(home, changes):
+    latest = started(home, None, OPEN)
+    started(standby := copy(home, "standby"), latest, OPEN + 'never = ["hiv"]')
+    for change in range(changes):
+        latest = started(home, latest, OPEN + f'never = ["ward{change}"]')
+    started(home, started(standby, latest))
+    assert not home.policy().columns.roles("hiv")
+
+
+def test_a_standby_that_is_many_changes_behind_does_not_undo_a_relaxing(home):
+    latest = started(home, None, OPEN + 'never = ["ward"]')
+    standby = copy(home, "standby")
+    for change in range(30):
+        latest = started(home, latest, OPEN + f'never = ["hiv{change}"]')
+    assert started(standby, latest) == latest

@@ -77,8 +77,7 @@ class SiteService:
         def registered() -> SiteMembership:
             if roster.keeps_out(site, member.rejoin):
                 return roster.sites[site]
-            policies = filter(None, (member.policy, self._sealed_policy(site)))
-            return replace(member, policy=max(policies, key=lambda each: each.number, default=None))
+            return self._with_latest(site, member, member.policy)
 
         await self._record(site, registered)
         return api.Registered(withdrawn=site in roster.withdrawn, entry=roster.entry(site))
@@ -166,10 +165,27 @@ class SiteService:
         with self._components.presence.attending(site, now()):
             if enquiry.policy_only:
                 await self._ledger_cache.sync()
+                if enquiry.policy and site in self._ledger_cache.roster.sites:
+                    await self._keep_policy(site, enquiry.policy)
                 is_out = self._ledger_cache.roster.keeps_out(site, enquiry.rejoin)
                 return api.Received(policy=self._sealed_policy(site), withdrawn=is_out)
             received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
             return replace(received, policy=self._sealed_policy(site))
+
+    async def _keep_policy(self, site: str, policy: api.SealedPolicy) -> None:
+        def with_policy() -> SiteMembership:
+            member = self._ledger_cache.roster.sites[site]
+            if len(records.encode(later := self._with_latest(site, member, policy))) > MAX_VALUE_BYTES:
+                raise Denied(413, f"The policy of {site} is too large to keep.")
+            return member if member.withdrawn else later
+
+        await self._record(site, with_policy)
+
+    def _with_latest(
+        self, site: str, member: SiteMembership, policy: api.SealedPolicy | None
+    ) -> SiteMembership:
+        policies = filter(None, (policy, self._sealed_policy(site)))
+        return replace(member, policy=max(policies, key=lambda each: each.number, default=None))
 
     def _sealed_policy(self, site: str) -> api.SealedPolicy | None:
         member = self._ledger_cache.roster.sites.get(site)

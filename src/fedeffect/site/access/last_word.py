@@ -5,8 +5,10 @@ network's latest is behind, and its policy is cut to what that one allows too. S
 a policy, nor write one, nor relax one by sending back an old one.
 """
 
+import hashlib
 import hmac
 import threading
+import time
 import zlib
 from contextlib import suppress
 
@@ -21,6 +23,20 @@ from fedeffect.site.home import SiteHome
 from fedeffect.wire.api import SealedPolicy
 
 _PADDED_TO = 1024  # bytes, so that the length says little; a judgement
+_LINEAGE = 24  # replaced policies that are remembered; a judgement
+
+
+class _Replaced(msgspec.Struct, frozen=True, array_like=True):
+    number: int
+    digest: bytes
+    time: float
+
+
+class _Word(msgspec.Struct, frozen=True):
+    """What is sealed: a policy, and the last few that it follows from."""
+
+    policy: Policy
+    lineage: tuple[_Replaced, ...]
 
 
 class _Seen(msgspec.Struct, frozen=True):
@@ -43,17 +59,14 @@ class LastWord:
             if latest is None or latest == self._seen.sealed or latest.number < self._seen.sealed.number:
                 return False
             own = self._home.policy()
-            try:
-                text = zlib.decompress(self._cipher().decrypt(latest.content, [b"%d" % latest.number]))
-            except InvalidTag:  # it is from a machine with another secret
+            if (word := self._open(latest)) is None:
                 self._note(self._seal(latest.number, own), own)
                 return False
-            theirs = msgspec.msgpack.decode(text, type=Policy)  # JSON has no infinity
+            theirs, is_old = word.policy, self._is_replaced(own, word)
             if (kept := own.within(theirs)) != own:
                 write_file(self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
                 write_policy(self._home.policy_file, kept)
-            # What was written here since this disk last sealed a policy is a new word, and is sealed next.
-            self._note(latest, kept if _as_word(own) == self._seen.own else theirs)
+            self._note(latest, kept if is_old else theirs)  # a new word is sealed next
             return kept != own
 
     def sealed(self, policy: Policy) -> SealedPolicy:
@@ -63,8 +76,31 @@ class LastWord:
                 self._note(self._seal(self._seen.sealed.number + 1, policy), policy)
             return self._seen.sealed
 
+    def _is_replaced(self, own: Policy, word: _Word) -> bool:
+        """Whether the network once kept this disk's policy, and the hospital has changed it since."""
+        if self._seen.own is None:  # it has never run, and may as well have been given the policy afresh
+            written = self._home.policy_file.stat().st_mtime
+            return any(each.digest == _digest(own) and written < each.time for each in word.lineage)
+        last = self._open(self._seen.sealed)
+        if last is None or _as_word(own) != self._seen.own:
+            return False
+        number = self._seen.sealed.number
+        if len(word.lineage) == _LINEAGE and number < word.lineage[0].number:
+            return True
+        return any((each.number, each.digest) == (number, _digest(last.policy)) for each in word.lineage)
+
+    def _open(self, sealed: SealedPolicy) -> _Word | None:
+        try:
+            text = zlib.decompress(self._cipher().decrypt(sealed.content, [b"%d" % sealed.number]))
+        except InvalidTag:  # it is from a machine with another secret
+            return None
+        return msgspec.msgpack.decode(text, type=_Word)  # JSON has no infinity
+
     def _seal(self, number: int, policy: Policy) -> SealedPolicy:
-        packed = zlib.compress(msgspec.msgpack.encode(_as_word(policy)))
+        lineage: tuple[_Replaced, ...] = ()
+        if self._seen.own is not None and (last := self._open(self._seen.sealed)):
+            lineage = *last.lineage, _Replaced(self._seen.sealed.number, _digest(last.policy), time.time())
+        packed = zlib.compress(msgspec.msgpack.encode(_Word(_as_word(policy), lineage[-_LINEAGE:])))
         padded = packed + bytes(-len(packed) % _PADDED_TO)
         return SealedPolicy(number=number, content=self._cipher().encrypt(padded, [b"%d" % number]))
 
@@ -79,3 +115,7 @@ class LastWord:
 def _as_word(policy: Policy) -> Policy:
     """Resources are the machine's own affair."""
     return replace(policy, resources=Resources())
+
+
+def _digest(policy: Policy) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(_as_word(policy))).digest()[:8]
