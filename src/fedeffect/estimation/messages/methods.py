@@ -101,3 +101,5 @@ MIRRORS = MethodChange(4)
 MEASURED_VARIANCE = MethodChange(4)
 """Sites measure how their scores' variance varies with the modifiers. Curves, profiles, the test of variation
 and the transfer between sites allow for it."""
+ODD_TERMS = MethodChange(4)
+"""A profile's interval also reaches what a fit gives that does not shrink the modifiers' own terms."""

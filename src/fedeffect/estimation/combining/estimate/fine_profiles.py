@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedeffect.estimation.combining.estimate.intervals import around, with_bias
+from fedeffect.estimation.combining.estimate.intervals import shrunk_intervals
 from fedeffect.estimation.combining.estimate.pooled_fourier import (
     AT_A_JUMP,
     ROUGHNESS,
@@ -20,7 +20,7 @@ from fedeffect.estimation.combining.estimate.pooled_fourier import (
 )
 from fedeffect.estimation.combining.estimate.profiles import Profiles
 from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.estimation.combining.transfer.curve import fill_unknown, site_curve
+from fedeffect.estimation.combining.transfer.curve import fill_unknown
 from fedeffect.estimation.combining.transfer.population import SyntheticPopulation, matching
 from fedeffect.estimation.combining.transfer.spectrum import KernelPosterior, regress
 from fedeffect.estimation.messages.cohort.encoding import Codes
@@ -28,7 +28,7 @@ from fedeffect.estimation.messages.methods import MEASURED_VARIANCE
 from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH, ModifierFeatures
-from fedeffect.exact.maths import Z_95, Floats
+from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Mask
 from fedeffect.study.grammar import parse_condition
 
@@ -155,14 +155,16 @@ def _rougher(profiles: Profiles, psi: Floats) -> Floats | float:
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
         variances = _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted
-        return fit.sinusoids.intervals(profiles, psi, (values * fit.posterior.slope).sum(axis=1), variances)
+        gaps = (values * fit.posterior.slope).sum(axis=1)
+        return fit.sinusoids.intervals(profiles, profiles.fits(), psi, gaps, variances)
 
     return reading
 
 
 def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     """The site's own curve over the small basis, plus the detail that the basis cannot express."""
-    curve = replace(site_curve(profiles.network.borrowing, site, profiles.curves[0]), omitted=0.0)
+    fits = profiles.fits(site)
+    curve = replace(fits.shrunk, omitted=0.0)
     weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)
     explained = np.linalg.solve(
         weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
@@ -178,7 +180,9 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
         errors = np.sqrt(
             error**2 + _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
         )
-        half = with_bias(Z_95, errors, profiles.curves[0].at(psi)[2] + unshown)
-        return list(map(around, effect + (values * fit.posterior.slope).sum(axis=1), half))
+        effect += (values * fit.posterior.slope).sum(axis=1)
+        return shrunk_intervals(
+            effect, errors, profiles.curves[0].at(psi)[2] + unshown, *fits.unshrinking(psi)
+        )
 
     return reading

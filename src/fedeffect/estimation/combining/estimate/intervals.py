@@ -3,15 +3,19 @@
 import math
 from collections.abc import Sequence
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.messages.methods import POSSIBLE_FIGURES
 from fedeffect.estimation.messages.score.moments import Effect
-from fedeffect.exact.maths import Floats, exp, floats, t_quantile
+from fedeffect.exact.maths import Z_95, Floats, exp, floats, t_quantile
 
 UPPER_95 = 0.975
 _SECOND_TAIL = 0.6  # about 1.96 x (1.96 - 1.645): a large bias leaves a one-sided test
+_Z_UNSHRUNK = 1.8
+"""Between a one-sided test's and a two-sided one's, since a shrunk interval already guards the side towards
+which it shrinks. It follows Pratt (1961)."""
 
 
 def around(centre: float | Floats, reach: float | Floats) -> Interval:
@@ -49,6 +53,19 @@ def reaches(effects: Sequence[Effect], quantile: float = UPPER_95) -> Floats:
 
 def interval(effect: Effect, quantile: float = UPPER_95) -> Interval:
     return around(effect.estimate, reach(effect, quantile))
+
+
+def shrunk_intervals(
+    effect: Floats, error: Floats, allowance: Floats, shift: Floats, variance: Floats
+) -> list[Interval]:
+    """Intervals for shrunk effects, to which undoing the shrinkage adds `shift` and `variance`."""
+    half = with_bias(Z_95, error, allowance)
+    beyond = _Z_UNSHRUNK * np.sqrt(error * error + variance) - Z_95 * error
+    low, high = (
+        effect - half - np.maximum(beyond - shift, 0.0),
+        effect + half + np.maximum(beyond + shift, 0.0),
+    )
+    return list(map(Interval, effect.tolist(), low.tolist(), high.tolist()))
 
 
 def arm_interval(effect: Effect, arm: int) -> Interval:

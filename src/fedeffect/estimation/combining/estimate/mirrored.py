@@ -67,7 +67,7 @@ def _shape_evidence(network: Contributors, site: Flags, others: Curve | None) ->
     """The log likelihood ratio that a site's effect rises where the others' does, rather than falls."""
     if others is None or (own := pool(network, floats(site))) is None:
         return 0.0
-    scaling = replace(others.scaling, centre=np.r_[0.0, own.gram[0, 1:] / own.gram[0, 0]])
+    scaling = own.centred(others.scaling)
     slope, unit = others.slope, scaling.unit
     along = matvec(scaling.products(own.gram), slope)
     found, expected = dot(slope, scaling.sums(own.pull)) / unit, dot(slope, along)

@@ -15,7 +15,7 @@ from fedeffect.estimation.combining.estimate.pooled_fourier import (
     modifier_columns,
     relative_variance,
 )
-from fedeffect.estimation.combining.estimate.profiles import Profiles
+from fedeffect.estimation.combining.estimate.profiles import Fits, Profiles
 from fedeffect.estimation.combining.estimate.types import Interval, ModifierPoint
 from fedeffect.estimation.combining.estimate.unseen import are_seen
 from fedeffect.estimation.combining.transfer.curve import fill_unknown
@@ -78,7 +78,8 @@ def _curve(
     # The neighbouring cells count too, since the second difference is zero at a jump itself.
     bending = total(np.square(np.diff(gaps, 2, axis=0)), 0)
     omitted = AT_A_JUMP * bending + ROUGHNESS * ROUGHNESS * sinusoids.signal
-    return sinusoids.intervals(profiles, psi, gaps[2], noisier * variances[2] + omitted)
+    alone = Fits(profiles.curves[0], None)  # this fit's prior is its own, and no other modifier shrinks it
+    return sinusoids.intervals(profiles, alone, psi, gaps[2], noisier * variances[2] + omitted)
 
 
 def _regress(

@@ -7,8 +7,8 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
-from fedeffect.estimation.combining.estimate.profiles import Profiles, pool
+from fedeffect.estimation.combining.estimate.intervals import around, shrunk_intervals, spanning, with_bias
+from fedeffect.estimation.combining.estimate.profiles import Fits, Profiles, pool
 from fedeffect.estimation.combining.estimate.types import Interval
 from fedeffect.estimation.combining.transfer.curve import Curve, fill_unknown, pooled_curve
 from fedeffect.estimation.messages.methods import EVERYONES_CURVES
@@ -90,7 +90,9 @@ class PooledFourierSums:
             weights=used,
         )
 
-    def intervals(self, profiles: Profiles, psi: Floats, gaps: Floats, variances: Floats) -> list[Interval]:
+    def intervals(
+        self, profiles: Profiles, fits: Fits, psi: Floats, gaps: Floats, variances: Floats
+    ) -> list[Interval]:
         """Each profile's interval, from its fitted gap to the mean effect.
 
         The small basis gives that mean, and the allowance for bias. With discordant sites, the interval also
@@ -108,9 +110,10 @@ class PooledFourierSums:
             level = without - (theirs - curve.scaling.unit * curve.level)
             variances = variances + np.abs(their_error * their_error - own_error * own_error)
         allowance = allowance + profiles.unshown(psi)
-        effect, half = level + gaps, with_bias(Z_95, np.sqrt(error * error + variances), allowance)
-        first = map(profiles.network.for_all_patients, map(around, effect, half))
-        return list(map(spanning, first, map(around, effect + with_them - without, half)))
+        effect, errors = level + gaps, np.sqrt(error * error + variances)
+        first = shrunk_intervals(effect, errors, allowance, *fits.unshrinking(filled))
+        with_all = map(around, effect + with_them - without, with_bias(Z_95, errors, allowance))
+        return list(map(spanning, map(profiles.network.for_all_patients, first), with_all))
 
     def _small(self, profiles: Profiles) -> tuple[Curve, Floats] | None:
         """The curve over the small basis, and its Gram matrix, with the sites weighted as they are here."""

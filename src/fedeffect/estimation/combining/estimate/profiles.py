@@ -6,12 +6,13 @@ The constants are judgements. journal/profile-intervals.md has the coverage and 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.hidden_levels import hidden_bias, unshown_allowance
-from fedeffect.estimation.combining.estimate.intervals import around, spanning, with_bias
+from fedeffect.estimation.combining.estimate.intervals import around, shrunk_intervals, spanning, with_bias
 from fedeffect.estimation.combining.estimate.types import Heterogeneity, Interval
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.curve import (
@@ -27,6 +28,7 @@ from fedeffect.estimation.messages.methods import (
     EVERYONES_CURVES,
     LOCAL_BIAS,
     MEASURED_VARIANCE,
+    ODD_TERMS,
     OFF_BASIS,
     SEEN_POINTS,
 )
@@ -41,6 +43,20 @@ _UNSEEN = 1.6  # enlarges the largest grid's variance, for the variation that no
 
 
 @dataclass(frozen=True)
+class Fits:
+    """One ridge for all the named terms pulls an odd one towards the rest, so intervals reach both fits."""
+
+    shrunk: Curve
+    loose: Curve | None
+
+    def unshrinking(self, psi: Floats) -> tuple[Floats, Floats]:
+        """What the loose fit adds to each row's effect, and to its variance."""
+        effect, error, _ = self.shrunk.at(psi)
+        freed, wider, _ = (effect, error, None) if self.loose is None else self.loose.at(psi)
+        return freed - effect, np.maximum(wider * wider - error * error, 0.0)
+
+
+@dataclass(frozen=True)
 class Profiles:
     """The network's effect function. With discordant sites there are two: without them, then with."""
 
@@ -51,6 +67,8 @@ class Profiles:
     """Coefficients that give a very small network's point estimates."""
     population: Floats
     """The sum of psi psi' over the patients whose mix fills in what a profile does not specify."""
+    loose: Curve | None
+    """The first curve, with its named terms hardly shrunk."""
 
     @classmethod
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
@@ -72,28 +90,27 @@ class Profiles:
             network, headline.estimate, np.where(network.discordant, network.borrowing.implied, own)
         )
         curves = [pooled_curve(agreeing).through(mixes / mixes[0], level)]
+        loose = None
+        if ODD_TERMS.applies(network.request.method):
+            loose = pooled_curve(agreeing, loose=True).through(mixes / mixes[0], level)
         if network.discordant.any():
             level = _on_scale(network, network.everyone.estimate, own)
             curves.append(pooled_curve(everyone).through(mixes / mixes[0], level))
         arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
         regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
         population = everyone if EVERYONES_CURVES.applies(network.request.method) else agreeing
-        return cls(network, agreeing, tuple(curves), regression, population.gram)
+        return cls(network, agreeing, tuple(curves), regression, population.gram, loose)
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
         """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
         rows = fill_unknown(psi, self.population)
-        readings = [curve.at(rows) for curve in self.curves]
-        if site is not None:
-            effect, error, _ = site_curve(self.network.borrowing, site, self.curves[0]).at(rows)
-            readings = [(effect, error, readings[0][2])]
-        unshown = self.unshown(psi)
-        shown = [
-            list(map(around, effect, with_bias(Z_95, error, allowance + unshown)))
-            for effect, error, allowance in readings
-        ]
-        first = map(self.network.for_all_patients, shown[0]) if site is None else shown[0]
-        found = list(map(spanning, first, shown[-1]))
+        fits, unshown = self.fits(site), self.unshown(psi)
+        (effect, error, _), allowance = fits.shrunk.at(rows), self.curves[0].at(rows)[2]
+        found = shrunk_intervals(effect, error, allowance + unshown, *fits.unshrinking(rows))
+        if site is None:
+            effect, error, allowance = self.curves[-1].at(rows)
+            with_all = map(around, effect, with_bias(Z_95, error, allowance + unshown))
+            found = list(map(spanning, map(self.network.for_all_patients, found), with_all))
         if self.regression is not None:
             points = matvec(rows, self.regression)
             own = None if site is None else self.network.sums[site].basis
@@ -101,6 +118,15 @@ class Profiles:
                 points += self.network.borrowing.effect[site] - dot(own.mix, self.regression) / own.mix[0]
             found = list(map(_pointing, found, points.tolist()))
         return list(map(self.network.possible, found))
+
+    def fits(self, site: int | None = None) -> Fits:
+        """The network's first curve, or one site's."""
+        if site is None:
+            return Fits(self.curves[0], self.loose)
+        alone, method = np.arange(len(self.network.sums)) == site, self.network.request.method
+        own = pool(self.network, floats(alone)) if MEASURED_VARIANCE.applies(method) else None
+        of_site = partial(site_curve, self.network.borrowing, site, self.curves[0], own)
+        return Fits(of_site(), self.loose and of_site(loose=True))
 
     def unshown(self, psi: Floats) -> Floats:
         """Each row's allowance for the patients of a level that every site withholds."""

@@ -28,6 +28,7 @@ _RIDGE = 1e-4  # on standardised columns, for those that others determine
 _CHANCE = 2.0  # of a slope's squared standard errors, which are taken off its square
 _STEEPEST = 100.0  # the slope if one patient in 10,000 had all the variance
 _LEAST_LEVEL = 0.2  # a floor on a site's fitted mean variance, over the network's
+_PASSES = 4  # between the slopes and the sites' mean variances, each of which needs the other
 
 
 @dataclass(frozen=True)
@@ -79,14 +80,17 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
         found = np.clip(found, -_STEEPEST, _STEEPEST)
         return found * np.maximum(1 - _CHANCE * error / np.maximum(found * found, 1e-100), 0.0)
 
-    measured = slopes(np.array(squares))
-    unforeseen = slopes(np.array(squares) - np.array([_foreseen(basis) for basis in bases]))
+    # A site's squares are over its own mean variance, which is larger where more of its patients vary much.
+    mixes = np.array([scaling.columns(gram[0] / gram[0, 0])[columns.order] for gram in grams])
+    apart, levels = solve_lower(root, (mixes - matvec(mixes.T, weights)).T).T, np.ones(len(grams))
+    for _ in range(_PASSES):
+        measured = slopes(levels[:, None] * np.array(squares))
+        levels = np.maximum(1 + matvec(apart, measured), _LEAST_LEVEL)
+    unforeseen = slopes(levels[:, None] * (np.array(squares) - np.array([_foreseen(b) for b in bases])))
     points, shares = _made_up(request.basis, columns, groups)
     whole, excess = (_raised(points, shares, each) for each in (measured, unforeseen))
-    mixes = np.array([scaling.columns(gram[0] / gram[0, 0])[columns.order] for gram in grams])
-    levels = 1 + matvec(solve_lower(root, (mixes - matvec(mixes.T, weights)).T).T, measured)
     found = dict(sites)
-    for name, basis, gram, level in zip(sent, bases, grams, np.maximum(levels, _LEAST_LEVEL), strict=True):
+    for name, basis, gram, level in zip(sent, bases, grams, levels, strict=True):
         site, own = sites[name], columns.root(gram)
         back = columns.to_psi(gram[0] / gram[0, 0], own)
         added = matmul(matmul(back, excess * (site.everyone.variance / level)), back.T)

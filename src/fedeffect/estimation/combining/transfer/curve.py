@@ -57,6 +57,10 @@ class Pooled:
     follows_noise: bool = False
     """Whether a column's ridge is looser where the scores vary more, as in `_noisier`."""
 
+    def centred(self, scaling: Scaling) -> Scaling:
+        """The same scales, about these patients' means."""
+        return replace(scaling, centre=np.r_[0.0, self.gram[0, 1:] / self.gram[0, 0]])
+
 
 @dataclass(frozen=True)
 class Curve:
@@ -71,6 +75,8 @@ class Curve:
     omitted: float
     """The variance, over patients, of the part of the true effect that no slope can express."""
     bias: Floats
+    with_level: Floats | None = None
+    """The slopes' covariance with the level, where `covariance` lacks it. It only ever raises a variance."""
 
     def at(self, psi: Floats) -> tuple[Floats, Floats, Floats]:
         """Effects on the outcome's scale, their standard errors, and their allowances for bias."""
@@ -78,6 +84,8 @@ class Curve:
         effect = self.level + dot(rows, self.slope)
         rows[:, 0] = 1.0
         variance = dot(matmul(rows, self.covariance), rows) + self.omitted
+        if self.with_level is not None:
+            variance += np.maximum(2 * dot(rows, self.with_level), 0.0)
         return unit * effect, unit * np.sqrt(variance), unit * total(np.abs(matmul(rows, self.bias.T)))
 
     def through(self, mix: Floats, effect: float) -> "Curve":
@@ -85,11 +93,11 @@ class Curve:
         return replace(self, level=self.level + (effect - self.at(mix[None])[0][0]) / self.scaling.unit)
 
 
-def pooled_curve(sums: Pooled) -> Curve:
+def pooled_curve(sums: Pooled, *, loose: bool = False) -> Curve:
     """Ridge regression of the scores on the basis, averaged over both blocks' prior variances.
 
     Averaging matters for weak signals: the likeliest variance is then often zero, and would give
-    intervals that rule out any variation.
+    intervals that rule out any variation. If `loose`, the named terms are hardly shrunk.
     """
     rows = sums.gram[0, 0]
     scaling, gram, pull, noise = _standardise(sums)
@@ -97,7 +105,9 @@ def pooled_curve(sums: Pooled) -> Curve:
     # The ridge variances run from a twentieth of what these rows can detect to a whole score variance.
     ladder = exp(log(0.05 / rows) * (1 - np.arange(_GRID_POINTS) / (_GRID_POINTS - 1)))
     block = np.arange(1, columns) >= named
-    grid = np.where(block, ladder[None, :, None] / 4, ladder[:, None, None]).reshape(len(ladder) ** 2, -1)
+    of_named = ladder[-1:] if loose else ladder
+    grid = np.where(block, ladder[None, :, None] / 4, of_named[:, None, None])
+    grid = grid.reshape(len(of_named) * len(ladder), -1)
     if sums.follows_noise:
         grid = grid * np.maximum(diagonal(noise) / np.maximum(diagonal(gram), 1e-100), 1.0)[1:]
     lower = cholesky(gram[1:, 1:] + np.eye(columns - 1) / grid[:, None, :])
@@ -139,11 +149,14 @@ def _bordered(matrix: Floats, vector: Floats) -> Floats:
     return joint[None]
 
 
-def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
+def site_curve(
+    borrowing: Borrowing, site: int, network: Curve, sums: Pooled | None, *, loose: bool = False
+) -> Curve:
     """One site's curve.
 
     Its prior is the family's function without this site. The site's own sums update the slopes, and the curve
-    passes through the site's borrowed effect.
+    passes through the site's borrowed effect. `sums` are the site's own, if they are to show how the errors
+    of those two go together. If `loose`, the family's named terms are hardly shrunk.
     """
     evidence, model = borrowing.evidence, borrowing.model
     guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
@@ -151,6 +164,8 @@ def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
     looser = (
         _noisier(evidence.scaling, network.scaling) if MEASURED_VARIANCE.applies(evidence.method) else None
     )
+    if loose and looser is not None:
+        looser[: evidence.named] /= min(guess.ridge[0], 1.0)
     others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge, looser)
     mean, covariance = others.function(int(family))
     seen = model.forecast.misfit[:, site, family] / np.maximum(evidence.degrees[:, site], 1.0)
@@ -166,7 +181,19 @@ def site_curve(borrowing: Borrowing, site: int, network: Curve) -> Curve:
     covariance[0, 0] = borrowing.variance[site] / (unit * unit)
     ratio = network.scaling.unit / unit
     level, omitted = float(borrowing.effect[site] / unit), network.omitted * ratio * ratio
-    return Curve(evidence.scaling, evidence.mix[site], slope, covariance, level, omitted, network.bias[:0])
+    curve = Curve(evidence.scaling, evidence.mix[site], slope, covariance, level, omitted, network.bias[:0])
+    if sums is None:
+        return curve
+    with_level = matvec(posterior, matvec(form[:-1, :-1], _with_the_mean(sums, evidence.scaling)))
+    return replace(curve, with_level=np.append(0.0, with_level))
+
+
+def _with_the_mean(sums: Pooled, scaling: Scaling) -> Floats:
+    """The covariance of a site's unshrunk slopes with its mean score. Its noisiest patients drive both."""
+    own, rows = sums.centred(scaling), sums.gram[0, 0]
+    gram, noise = (own.products(each)[1:] / rows for each in (sums.gram, sums.noise))
+    slopes = solve(gram[:, 1:] + _BIAS_RIDGE * np.eye(len(gram)), noise[:, :1])[:, 0]
+    return np.asarray(slopes / (rows * own.unit * own.unit))
 
 
 def _noisier(effective: Scaling, plain: Scaling) -> Floats:
