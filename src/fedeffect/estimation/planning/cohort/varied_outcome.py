@@ -1,6 +1,7 @@
 """The convention by which a site can tell that one outcome for all its patients comes from a filler."""
 
 from collections.abc import Iterator
+from statistics import median_low
 
 from fedeffect.estimation.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.estimation.messages.cohort.fillers import Varied
@@ -12,7 +13,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, uses
 
 _OFTEN_CENSORED = 0.15
-"""Where some site censors under this share, another may truly see every event. A judgement."""
+"""Where half the sites censor under this share, another may truly see every event. A judgement."""
 
 
 def agree_varied(question: Question, registered: RegisteredSites, most_voters: int) -> Iterator[Varied]:
@@ -37,7 +38,7 @@ def agree_varied(question: Question, registered: RegisteredSites, most_voters: i
     flags = [site.description(columns[0]) for site in sites if len(columns) == 1]
     noes = [each.share("0") for each in flags if each and each.kind == Kind.FLAG and 0 < each.share("0") < 1]
     least_noes = float(coarse(min(noes), 4)) if noes and 2 * len(noes) >= len(sites) else None
-    if question.follow_up and least_noes and least_noes < _OFTEN_CENSORED:
+    if question.follow_up and least_noes and median_low(noes) < _OFTEN_CENSORED:
         least_noes = None
     if columns and (unusual or measured or least_noes):
         yield Varied(columns[0], unusual, measured, least_noes)

@@ -176,7 +176,7 @@ def _followed_up(
         ending[truth(plan.competing, table, *span).holds] = Ending.COMPETING
     ending[event.holds] = Ending.EVENT
     ending[(time > horizon) | ((time == horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
-    recorded = (time >= 0) & (event.known | (time > horizon))
+    recorded = time >= 0  # were those with a blank event dropped too, only early endings would be
     ending[~recorded] = Ending.CENSORED
     lived = np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan)
     selection = dataclasses.replace(selection, outcome=lived, ending=ending)

@@ -201,17 +201,27 @@ def _never_fails(test: Test, sign: bool, columns: Mapping[str, Values]) -> bool:
 
 
 def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int, limits: Limits) -> None:
-    """Refuses a time that is missing for those with no event, or an event flag that marks censoring."""
+    """Refuses a time that is missing for one kind of ending, or an event flag that marks censoring."""
     time, (event, known) = numbers(table, plan.time, 0, stop), truth(question.outcome, table, 0, stop)
     eventless, about = known & ~event, ("follow-up", question.outcome, plan, question.derived or {})
-    if plan.competing:
-        eventless &= ~truth(plan.competing, table, 0, stop).holds
+    competing = (
+        truth(plan.competing, table, 0, stop).holds & ~event if plan.competing else np.zeros_like(event)
+    )
+    eventless &= ~competing
     count = partial(patients_among, keys=table.keys(0, stop))
     if is_enough(count(time < 0), limits, "negative", about, least=count(time > 0)):
         raise NotEstimable(
             f"Column {plan.time!r} holds mostly negative times, as if its dates were subtracted the wrong "
             "way round. Check the site's extract, or the study's formula."
         )
+    for ending, had in ((event, "the event"), (competing, "the competing event")):
+        blank, rest, had_it = np.isnan(time), count(~ending), count(ending)
+        share = lowered(count(blank & ~ending), rest, limits, "untimed others", had, about) / max(rest, 1)
+        if is_enough(count(blank & ending), limits, "untimed", had, about, least=(share + 0.1) * had_it):
+            raise NotEstimable(
+                f"Column {plan.time!r} gives no time for patients who had {had}. For each of them it must "
+                "hold the time of that event."
+            )
     events, others = count(event), count(eventless)
     if not are_enough([events, others], limits, about).all():
         return
@@ -227,9 +237,12 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
     # Those who are followed to the common end of follow-up are the ones who had no event.
     latest = in_order(time)[-limits.min_cell - margins(1, limits, "end", about)[0] :]
     last = known & np.isin(time, latest[:1])
-    if is_enough(
-        ended := count(last), limits, "last", about, least=max(3 * limits.min_cell, stop / 200)
-    ) and (lowered(count(last & event), ended, limits, "at the end", about) > 0.98 * ended):
+    earlier = np.where(time < latest[:1].max(initial=0.0), time, -1.0)
+    # Times that taper off to a natural limit, as weeks of pregnancy do, have no such end.
+    least = max(3 * limits.min_cell, stop / 200, count(time == earlier.max(initial=-1.0)) / 2)
+    if is_enough(ended := count(last), limits, "last", about, least=least) and (
+        lowered(count(last & event), ended, limits, "at the end", about) > 0.98 * ended
+    ):
         raise NotEstimable(
             f"The outcome {question.outcome!r} holds for the patients who reach the end of follow-up, so it "
             "seems to mark censoring and not the event. Recode it in the site's mapping, or reverse the "

@@ -1,7 +1,7 @@
 """Refuses an outcome whose own value decides whether it is known.
 
 Where `b` is blank, `a OR b` is known only for the patients who had `a`. Such an outcome is not missing at
-random, and no weighting can mend that.
+random, and no weighting can mend that. Nor is one whose blanks may well mean that nothing happened.
 """
 
 from collections import Counter
@@ -14,16 +14,19 @@ from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import All, Condition, Mask, conjuncts
-from fedeffect.study.derived import behind, written_out
+from fedeffect.study.dates import TEMPORAL
+from fedeffect.study.derived import behind, sources, written_out
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
 from fedeffect.study.implication import cannot_fail
-from fedeffect.study.model import Question
-from fedeffect.study.roles import Role, conditions, formulas
+from fedeffect.study.model import FollowUp, Question
+from fedeffect.study.roles import Role, condition_of, conditions, formulas
 from fedeffect.study.table import Table, Values, is_blank, read_columns, spans
 
 _LOST_SHARE = 0.02
 """The share of one answer's patients that may be unknown for this cause. An effect is wrong by about that
 share of itself at most. It is a judgement."""
+_UNDATED_SHARE = 0.1
+"""With more of the cohort unknown for want of a date, it is likely the date of an event. A judgement."""
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
 
@@ -41,10 +44,66 @@ def check(question: Question, table: Table, limits: Limits) -> None:
             if column := _deciding(join, event, question, table, limits):
                 raise NotEstimable(
                     f"Where {column!r} is blank, the {role.replace('_', ' ')} is known for one answer and "
-                    "unknown for the other, which would bias it. If a blank means no, write that part as "
-                    f"({column} IS NOT NULL AND ...). If it means unknown, add {column} IS NOT NULL to the "
-                    "cohort."
+                    "unknown for the other, which would bias it. {_remedy(column)}"
                 )
+        if not isinstance(event, Condition):
+            continue
+        if role == "outcome" and question.follow_up:
+            _check_endings(event, question, question.follow_up, table, limits)
+        else:
+            _check_dates(role, event, question, table, limits)
+
+
+def _remedy(column: str) -> str:
+    return (
+        f"If a blank means no, write that part as ({column} IS NOT NULL AND ...). If it means unknown, add "
+        f"{column} IS NOT NULL to the cohort."
+    )
+
+
+def _check_dates(role: Role, event: Condition, question: Question, table: Table, limits: Limits) -> None:
+    """`died_on - admitted <= 30` is unknown for those who never died."""
+    dates = {name for name in sources(names(event), formulas(question)) if table.kinds.get(name) in TEMPORAL}
+    lost, rows = Counter[str](), 0
+    for keys, columns, cohort in _batches(question, table, {*dates, *names(event)}) if dates else ():
+        unknown = cohort & _is_unknown(event, columns)
+        lost.update({name: patients_among(unknown & is_blank(columns[name]), keys) for name in sorted(dates)})
+        rows += patients_among(cohort, keys)
+    about = "blank dates", spelt(event), question.cohort, question.derived or {}
+    for column, count in lost.most_common(1):
+        if is_enough(count, limits, *about, least=_UNDATED_SHARE * rows):
+            raise NotEstimable(
+                f"The {role.replace('_', ' ')} is unknown for the many patients whose {column!r} is blank, "
+                f"which may mean that it never happened. {_remedy(column)}"
+            )
+
+
+def _check_endings(
+    event: Condition, question: Question, plan: FollowUp, table: Table, limits: Limits
+) -> None:
+    """A blank event is taken for none. That is in doubt if the same column also records censoring."""
+    competing = plan.competing and condition_of(question, plan.competing)
+    wanted = {plan.time, *names(event), *(names(competing) if competing else ())}
+    ended, blank, noes, blanks = 0, 0, 0, Counter[str]()
+    for keys, columns, cohort in _batches(question, table, wanted):
+        if not isinstance(time := columns[plan.time], np.ndarray):  # which is refused elsewhere
+            return
+        holds, known = event.evaluate(columns)
+        early = cohort & (time >= 0) & (time <= plan.horizon)
+        rest = cohort & ~competing.evaluate(columns).holds if competing else cohort
+        ended += patients_among(early, keys)
+        blank += patients_among(marked := early & rest & ~known, keys)
+        noes += patients_among(rest & known & ~holds, keys)
+        blanks.update({name: np.count_nonzero(is_blank(columns[name]) & marked) for name in names(event)})
+    about = spelt(event), plan, question.cohort, question.derived or {}
+    if is_enough(blank, limits, "blank events", *about, least=_LOST_SHARE * ended) and is_enough(
+        noes, limits, "recorded noes", *about
+    ):
+        column = blanks.most_common(1)[0][0]
+        raise NotEstimable(
+            f"Where {column!r} is blank, follow-up ended before the horizon, with or without the event. "
+            + _remedy(column)
+        )
 
 
 def _deciding(join: All, event: Formula, question: Question, table: Table, limits: Limits) -> str | None:
