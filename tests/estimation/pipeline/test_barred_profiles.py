@@ -13,10 +13,10 @@ def barred_share(age):
     return 0.6 * expit(3 * (age - 1.6))
 
 
-def hospital(seed, rows=8000):
+def hospital(seed, rows=8000, share=barred_share):
     random = np.random.default_rng(seed)
     age = random.normal(size=rows)
-    bleed = 1.0 * (random.random(rows) < barred_share(age))
+    bleed = 1.0 * (random.random(rows) < share(age))
     treated = (random.random(rows) < expit(0.5 * age)) * (1 - bleed)
     return {"age": age, "bleed": bleed, "treated": treated, "died": 1.0 * (random.random(rows) < RISK)}
 
@@ -27,4 +27,13 @@ def test_the_allowance_is_where_the_barred_patients_are():
     for site in (None, "site_0"):
         young, old = (finished.predict(MemoryTable.of({"age": np.array([x])}), site)[0] for x in (-0.5, 2.2))
         assert covers(old, barred_share(2.2) * (IF_TREATED - RISK))
+        assert covers(young, 0.0) and young.high - young.low < 0.15
+
+
+def test_the_allowance_is_whole_just_past_a_step_into_barred_patients():
+    sites = {f"site_{at}": hospital(at, share=lambda age: 0.3 * (age > 1.55)) for at in range(4)}
+    finished = run(sites, covariates=["age", "bleed"], modifiers=["age"], **BINARY)
+    for site in (None, "site_0"):
+        young, old = (finished.predict(MemoryTable.of({"age": np.array([x])}), site)[0] for x in (-0.5, 1.7))
+        assert covers(old, 0.3 * (IF_TREATED - RISK))
         assert covers(young, 0.0) and young.high - young.low < 0.15

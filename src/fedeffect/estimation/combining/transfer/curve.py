@@ -77,6 +77,8 @@ class Curve:
     bias: Floats
     with_level: Floats | None = None
     """The slopes' covariance with the level, where `covariance` lacks it. It only ever raises a variance."""
+    at_a_step: Floats | None = None
+    """The slopes of the bound on unseen outcomes, whose rise above its mean counts again."""
 
     def at(self, psi: Floats) -> tuple[Floats, Floats, Floats]:
         """Effects on the outcome's scale, their standard errors, and their allowances for bias."""
@@ -86,7 +88,10 @@ class Curve:
         variance = dot(matmul(rows, self.covariance), rows) + self.omitted
         if self.with_level is not None:
             variance += np.maximum(2 * dot(rows, self.with_level), 0.0)
-        return unit * effect, unit * np.sqrt(variance), unit * total(np.abs(matmul(rows, self.bias.T)))
+        allowance = total(np.abs(matmul(rows, self.bias.T)))
+        if self.at_a_step is not None:
+            allowance += np.maximum(dot(rows, self.at_a_step), 0.0)
+        return unit * effect, unit * np.sqrt(variance), unit * allowance
 
     def through(self, mix: Floats, effect: float) -> "Curve":
         """The same slopes, shifted so that patients with this mean of psi have this mean effect."""
@@ -123,7 +128,9 @@ def pooled_curve(sums: Pooled, *, loose: bool = False) -> Curve:
     of_bias = bread if sums.shrinks_bias else inverse(gram + np.minimum(prior, _BIAS_RIDGE * rows))
     bias = matmul(scaling.sums(sums.bias), of_bias) / scaling.unit
     omitted = max(_omitted(gram, pull, named), sums.missed / (scaling.unit * scaling.unit))
-    return Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
+    curve = Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
+    # A bar on treatment is often a rule on a modifier, and a smooth fit has only half of a step at its edge.
+    return curve if sums.shrinks_bias else replace(curve, at_a_step=np.append(0.0, bias[0, 1:]))
 
 
 def _omitted(gram: Floats, pull: Floats, named: int) -> float:
