@@ -24,5 +24,5 @@ The script now misses in none of 8. The fourth row did not repeat the 88% of [an
 
 **Test.** `test_odd_levels.py::test_one_odd_level_among_many_alike_is_covered`
 
-**Cost.** Where the effect does not vary, levels and profiles are 1.2 to 1.5 times as wide, which is near a subgroup's width. It will be more with many modifiers in a small study, which we did not measure.
+**Cost.** Where the effect does not vary, levels and profiles are 1.2 to 1.5 times as wide, which is near a subgroup's width. In single draws with 25 modifiers, profiles were 2.2 times as wide at 750 rows, and 1.2 times at 6,000.
 An interval is no longer symmetric. The estimate itself is still shrunk, and so are products of modifiers.

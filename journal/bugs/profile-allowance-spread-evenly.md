@@ -19,7 +19,7 @@ Four sites of 8,000, where barred patients would have a risk of 0.9. Each cell h
 | | 2.2 | 0, 0.12 | 10, 0.24 |
 | 4% at any age | 2.2 | 10, 0.064 | 10, 0.061 |
 
-**What is left.** Just past a step in the barred share, the basis smooths the allowance as it does any jagged effect. It falls short there only if the unseen outcome is near its worst.
+**What is left.** Just past a step in the barred share, the basis smooths the allowance as it does any jagged effect. It falls short there only if the unseen outcome is near its worst. [Fixed since](allowance-halved-at-a-step.md).
 
 **Test.** `tests/estimation/pipeline/test_barred_profiles.py`
 
