@@ -217,7 +217,7 @@ async def test_a_new_machine_refuses_another_networks_backup_that_names_none(bac
 
 @pytest.mark.parametrize(
     ("restored", "is_withdrawn"),
-    [([], None), ([0], True), ([0, 1], True), ([0, 1, 2], True), ([0, 1, 2, 3], False), ([0, 3], False)],
+    [([], True), ([0], True), ([0, 1], True), ([0, 1, 2], True), ([0, 1, 2, 3], False), ([0, 3], False)],
 )
 async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
     authority, tmp_path, restored, is_withdrawn
@@ -243,7 +243,7 @@ async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
 
     await roster_after(history[:3])
     roster = await roster_after([history[at] for at in restored])
-    assert (roster.sites["north"].withdrawn if restored else None) == is_withdrawn
+    assert roster.sites["north"].withdrawn == is_withdrawn
     assert roster.keeps_out("north", None) == bool(is_withdrawn)
     assert (await roster_after([first])).sites["north"].withdrawn == (is_withdrawn is not False)
 

@@ -307,7 +307,9 @@ async def test_a_withdrawn_site_is_silent_and_keeps_no_rows_until_it_rejoins(sit
 
 async def test_a_stopped_site_can_withdraw(site):
     await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert [call.parts for call in site.script.sent("withdraw")] == [{"site": "county"}]
+    assert [call.parts for call in site.script.sent("withdraw")] == [
+        {"site": "county", "left_at": site.home.withdrawn_file.read_text().split()[-1]}
+    ]
     assert [entry.kind for entry in operator.release_log(site.home.path)] == ["withdrawal"]
 
 

@@ -4,9 +4,15 @@ import shutil
 
 import pytest
 
+from fedeffect.identity.addresses import Network as Addresses
+from fedeffect.identity.addresses import Replica
+from fedeffect.identity.authority import Authority
 from fedeffect.site import operator
+from fedeffect.site.access.last_word import LastWord
+from fedeffect.site.home import SiteHome
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually, fedeffect
+from tests.end_to_end.test_deploying import enrol, running
 
 
 @pytest.fixture
@@ -140,7 +146,9 @@ def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network,
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(network, tmp_path, restarts):
     image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
-    eventually(lambda: (home / "node.log").read_text().count('"registered"') == 2)
+    eventually(
+        lambda: '"registered"' in (home / "node.log").read_text()[(image / "node.log").stat().st_size :]
+    )
     (table := network.sites / "county.csv").rename(away := tmp_path / "away")
     if restarts:
         network.kill("county")
@@ -153,3 +161,74 @@ def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(ne
     away.rename(table)
     go_back_to(network, image)
     eventually(lambda: "early" in (home / "policy.toml").read_text())
+
+
+def state_of_county(network):
+    return next(site["state"] for site in network.json("status")["sites"] if site["site"] == "county")
+
+
+def test_a_rejoining_that_a_standby_never_spent_does_not_undo_a_later_withdrawal(network, tmp_path):
+    home, standby = network.home_of("county"), copy_of_home(network, tmp_path / "standby")
+    for command in (operator.withdraw, operator.rejoin):
+        for each in (home, standby):
+            command(each)
+    eventually(lambda: state_of_county(network) == "online")
+    operator.withdraw(home)
+    go_back_to(network, standby)
+    eventually(lambda: (home / "withdrawn").exists() or state_of_county(network) == "online")
+    assert state_of_county(network) == "withdrawn"
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+
+
+def test_a_standby_that_repeats_a_withdrawal_does_not_undo_a_rejoining(network, tmp_path):
+    home, standby = network.home_of("county"), copy_of_home(network, tmp_path / "standby")
+    operator.withdraw(home)
+    with running("site", standby):
+        eventually((told := standby / "record" / "withdrawal-network-told").exists)
+        operator.rejoin(home)
+        eventually(lambda: state_of_county(network) == "online" or (home / "withdrawn").exists())
+        for _ in range(2):
+            told.unlink()  # so it says it again
+            eventually(told.exists)
+        assert state_of_county(network) == "online"
+        assert operator.withdraw(standby)
+        eventually((home / "withdrawn").exists)
+
+
+def test_a_standby_with_a_secret_of_its_own_does_not_erase_the_kept_policy(network, tmp_path):
+    def starts_from(image):
+        before = (image / "node.log").read_text().count('"registered"')
+        go_back_to(network, image)
+        eventually(lambda: (home / "node.log").read_text().count('"registered"') > before)
+
+    home, image = network.home_of("county"), copy_of_home(network, tmp_path / "image")
+    strict, standby = (
+        shutil.copytree(image, tmp_path / "strict"),
+        shutil.copytree(image, tmp_path / "standby"),
+    )
+    (strict / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    for name in ("keys/pin-secret", "policy.seen"):
+        (standby / name).unlink()
+    for each in (strict, standby, image):
+        starts_from(each)
+    assert "early" in (home / "policy.toml").read_text()
+
+
+def test_a_home_can_read_the_kept_policy_from_the_moment_that_it_is_enrolled(tmp_path):
+    Authority.create(tmp_path / "authority", Addresses("test", (Replica("c1", "one.example"),)))
+    enrol(tmp_path, "site", "county")
+    home, image = (
+        SiteHome(tmp_path / "county"),
+        SiteHome(shutil.copytree(tmp_path / "county", tmp_path / "image")),
+    )
+    image.policy_file.write_text('[columns]\nany = ["*"]')
+    home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    assert LastWord(image).catch_up(LastWord(home).sealed(home.policy()))
+
+
+def test_a_machine_whose_clock_is_behind_rejoins_after_the_withdrawal_that_it_knows(tmp_path):
+    (home := SiteHome(tmp_path)).withdraw(left_at := 1 << 52)
+    home.rejoin()
+    home.withdraw()
+    assert left_at < home.rejoining()[1] < home.withdrawal()[1]

@@ -12,6 +12,7 @@ from fedeffect.console.wording import moment
 from fedeffect.identity.home import Grant, Home, read_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.site.access.policy import POLICY_TEMPLATE
+from fedeffect.site.home import SiteHome
 from fedeffect.wire.api import Role
 
 _NEXT = {
@@ -66,6 +67,7 @@ def accept(grant: Path, home: Path) -> None:
     credential = Home(home).accept(read_toml(grant, Grant))
     role, name = credential.identity.role, credential.identity.name
     if role == "site":
+        SiteHome(home).pin_secret()  # now, so that the earliest backup can read the policy that is kept later
         for file, template in (("policy.toml", POLICY_TEMPLATE), ("site.toml", _SITE_TEMPLATE)):
             if not (home / file).exists():
                 (home / file).write_text(template, encoding="utf-8")

@@ -121,26 +121,30 @@ class SiteHome(Home):
         write_toml(self.settings_file, SiteSettings(source))
         write_policy(self.policy_file, policy)
 
-    def withdraw(self) -> None:
+    def withdraw(self, left_at: int | None = None) -> None:
+        """`left_at` is given for a withdrawal that was made elsewhere, which this machine only follows."""
         for answer in (self.copies_gone_file, self.network_told_file):
             answer.unlink(missing_ok=True)
         note = f"This site has withdrawn. `fedeffect site rejoin` undoes that.\n{self.last_rejoin() or ''}"
-        write_file(self.withdrawn_file, note.encode())
+        write_file(self.withdrawn_file, f"{note}\n{self._stamp() if left_at is None else left_at}".encode())
 
-    def ended_rejoin(self) -> str | None:
-        """The rejoining that the withdrawal ended. `last_rejoin` may already be the next."""
-        with suppress(FileNotFoundError):
-            return self.withdrawn_file.read_text(errors="replace").partition("\n")[2][:32] or None
-        return None
+    def withdrawal(self) -> tuple[str | None, int]:
+        """The rejoining that it ended, as `last_rejoin` may already be the next, and its stamp."""
+        return _word(self.withdrawn_file, 1)
 
     def rejoin(self) -> None:
-        write_file(self.rejoin_file, secrets.token_hex(16).encode())
+        write_file(self.rejoin_file, f"{secrets.token_hex(16)}\n{self._stamp()}".encode())
         self.withdrawn_file.unlink(missing_ok=True)
 
+    def rejoining(self) -> tuple[str | None, int]:
+        """The name and the stamp of the last."""
+        return _word(self.rejoin_file, 0)
+
     def last_rejoin(self) -> str | None:
-        return (
-            self.rejoin_file.read_bytes()[:32].decode(errors="replace") if self.rejoin_file.exists() else None
-        )
+        return self.rejoining()[0]
+
+    def _stamp(self) -> int:
+        return max(time.time_ns() // 1000, self.withdrawal()[1] + 1, self.rejoining()[1] + 1)
 
     def pin_secret(self) -> bytes:
         """The secret for `release.site_secret`. It is kept with the keys, so that it outlives `data`."""
@@ -148,3 +152,11 @@ class SiteHome(Home):
         if not path.exists():
             write_file(path, secrets.token_bytes(32))
         return path.read_bytes()
+
+
+def _word(path: Path, skipped_lines: int) -> tuple[str | None, int]:
+    try:
+        name, stamp, *_ = *path.read_text(errors="replace").splitlines()[skipped_lines:], "", ""
+    except FileNotFoundError:
+        return None, 0
+    return name[:32] or None, int(stamp) if stamp.isdecimal() else 0

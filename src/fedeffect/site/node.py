@@ -218,14 +218,14 @@ class SiteNode:
     async def _register_if_new(self) -> None:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
             return
-        rejoin = self._home.last_rejoin()
-        if self._told == (offer := (replace(self._offer, rejoin=rejoin), self._policy)):
+        rejoin, at = self._home.rejoining()
+        if self._told == (offer := (replace(self._offer, rejoin=rejoin, rejoined_at=at), self._policy)):
             return
         try:
             may_be_behind = not isinstance(self._told, tuple) or self._told[1] != offer[1]
-            enquiry = api.Enquiry(policy_only=True, rejoin=rejoin)
-            if may_be_behind and (await self._enquire(enquiry)).withdrawn:
-                self._withdraw_again(rejoin)
+            enquiry = api.Enquiry(policy_only=True, rejoin=rejoin, rejoined_at=at)
+            if may_be_behind and (received := await self._enquire(enquiry)).withdrawn:
+                self._withdraw_again(rejoin, received.left_at)
                 return
             if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
                 return
@@ -234,7 +234,7 @@ class SiteNode:
         except (PolicyError, Recalled):
             return
         if registered.withdrawn:
-            self._withdraw_again(rejoin)
+            self._withdraw_again(rejoin, registered.left_at)
             return
         self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
@@ -244,9 +244,9 @@ class SiteNode:
             self._gate.release, poll, self._policy
         )
 
-    def _withdraw_again(self, spent_rejoin: str | None) -> None:
-        if spent_rejoin == self._home.last_rejoin():
-            self._home.withdraw()
+    def _withdraw_again(self, spent_rejoin: str | None, left_at: int) -> None:
+        if spent_rejoin == self._home.last_rejoin() and not self._home.withdrawn_file.exists():
+            self._home.withdraw(left_at)
 
     async def _declare(self) -> None:
         """Registers a table or a policy that has changed, before the first answer that rests on it."""
@@ -278,7 +278,7 @@ class SiteNode:
         self._is_behind.clear()
 
     async def _enquire(self, enquiry: api.Enquiry) -> api.Received:
-        received: api.Received = await self._tell(enquiry)
+        received: api.Received = await self._tell(replace(enquiry, key=self._last_word.key()))
         if await asyncio.to_thread(self._last_word.catch_up, received.policy):
             self._events.log("policy_restored", file=str(self._home.policy_file))
             self._must_tidy.set()
@@ -353,7 +353,7 @@ class SiteNode:
         if not self._home.copies_gone_file.exists():
             self._must_tidy.set()
         if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at or not told.exists():
-            await self._tell(Withdrawal(self._home.ended_rejoin()))
+            await self._tell(Withdrawal(*self._home.withdrawal()))
             told.touch()
             self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
         if self._told != Withdrawal():

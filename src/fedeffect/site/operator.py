@@ -105,7 +105,7 @@ def withdraw(home: Path) -> bool:
             drop_copies(site)
             async with Dialler(site) as dialler:
                 await Link(site, gate, dialler, Events()).send(
-                    gate.release(Withdrawal(site.ended_rejoin()), Policy())
+                    gate.release(Withdrawal(*site.withdrawal()), Policy())
                 )
 
     began = time.monotonic()

@@ -56,6 +56,9 @@ MARK_HEADER = "Fedeffect-Mark"
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]
+Stamp = Annotated[int, Meta(ge=0, le=1 << 53)]
+"""Orders a hospital's withdrawals and rejoinings: its clock in microseconds, or just after the last that its
+machine knew of, if that is later. It is 0 if unknown."""
 Seconds = Annotated[float, Meta(ge=0, le=1 << 40)]
 
 
@@ -91,16 +94,21 @@ class Column(Wire, frozen=True):
 
 
 class SealedPolicy(Wire, frozen=True):
-    """A site's policy, which only that site can read. The one with the highest `number` is kept for it."""
+    """A site's policy, which only that site can read.
+
+    `key` names the secret, of which each machine may have its own. The highest `number` is kept for each.
+    """
 
     number: Count
     content: bytes
+    key: Annotated[str, Meta(max_length=64)] = ""
 
 
 class Registration(Wire, frozen=True):
     """What a site declares on joining, and again whenever its table or policy changes.
 
-    A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before.
+    A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before,
+    and `rejoined_at` is no earlier than any of its withdrawals.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
@@ -112,6 +120,7 @@ class Registration(Wire, frozen=True):
     pairs: Any = None
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
+    rejoined_at: Stamp = 0
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
     policy: SealedPolicy | None = None
@@ -129,6 +138,7 @@ class Registered(Wire, frozen=True):
     """If `withdrawn`, the registration was discarded: the site withdrew, and has not chosen to rejoin."""
 
     withdrawn: bool = False
+    left_at: Stamp = 0
     entry: Entry = Entry()
 
 
@@ -217,12 +227,15 @@ class Enquiry(Wire, frozen=True):
 
     With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
     So is `policy`, by which a site that cannot read its table has a changed policy kept.
+    The reply has the latest policy that was sealed under `key`.
     """
 
     since: Name | None = None
     policy_only: bool = False
+    key: Annotated[str, Meta(max_length=64)] = ""
     policy: SealedPolicy | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
+    rejoined_at: Stamp = 0
 
 
 class ReceivedAnswer(Wire, frozen=True):
@@ -253,6 +266,7 @@ class Received(Wire, frozen=True):
     next: str | None = None
     policy: SealedPolicy | None = None
     withdrawn: bool = False
+    left_at: Stamp = 0
 
 
 class Extract(Wire, frozen=True):
@@ -556,7 +570,7 @@ REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with
                Refusal, Receipt, ("pin", "table", "extract_date"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
                  "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
-                 "operator, until it next registers.", query=("rejoin",))
+                 "operator, until it next registers.", query=("rejoin", "left_at"))
 
 SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
                "Queue a study. The same key with another study gets 409.", Submission, Status)
@@ -611,6 +625,7 @@ QUERY: dict[str, tuple[Any, str]] = {
         Annotated[str, Meta(max_length=64)],
         "The site's last `rejoin`, which can then bring it back no more.",
     ),
+    "left_at": (Stamp, "When the hospital withdrew. A repeat does not undo a later rejoining."),
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),

@@ -21,6 +21,8 @@ from fedeffect.ledger import Ledger, View
 
 log = logging.getLogger(__name__)
 
+_UNKNOWN = SiteMembership(rows=0, extract_date=None, columns=msgspec.Raw(b"[]"))
+
 
 class _Withdrawal(msgspec.Struct, frozen=True):
     number: int
@@ -30,9 +32,12 @@ class _Withdrawal(msgspec.Struct, frozen=True):
     digest: str = ""
     rank: int = 0
     """That of the era in which this home learned of it."""
+    left_at: int = 0
 
     def is_lost_from(self, history: list[tuple[str, bytes]], rank: int) -> bool:
         """`history` has the site's records, in a ledger whose last era has this rank."""
+        if not history:  # the site joined later. A removal would end as soon as it registered
+            return not self.by_operator
         if _digest(*history[-1]) in self.follows:
             return True
         if rank > self.rank or any(_digest(*record) == self.digest for record in history):
@@ -63,10 +68,12 @@ class KeptWithdrawals:
         """Writes again those that a restored ledger has lost."""
         rank = last_rank(view := await ledger.view_of(records.SITES, MARKS))
         for site, kept in self._kept.items():
-            if (history := view.scan(f"{records.SITES}{site}/")) and kept.is_lost_from(history, rank):
-                key, value = history[-1]
+            history = view.scan(f"{records.SITES}{site}/")
+            if kept.is_lost_from(history, rank):
+                key, value = history[-1] if history else (records.site_key(site, 0), records.encode(_UNKNOWN))
                 member = msgspec.json.decode(value, type=SiteMembership)
-                member = replace(member, withdrawn=True, by_operator=kept.by_operator, rejoin=kept.rejoin)
+                member = replace(member, rejoin=kept.rejoin, left_at=kept.left_at)
+                member = replace(member, withdrawn=True, by_operator=kept.by_operator)
                 await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
                 log.warning("withdrawn again", extra={"site": site})
 
@@ -79,12 +86,12 @@ class KeptWithdrawals:
             }
             for site in roster.withdrawn:
                 if site not in kept or kept[site].number != roster.entry(site).number:
-                    kept |= self._latest(ledger_cache.view, site)
+                    kept |= self._latest(ledger_cache.view, site, roster.left_at(site))
             if kept != self._kept:
                 await asyncio.to_thread(self._write, msgspec.json.encode(kept, order="deterministic"))
                 self._kept = kept
 
-    def _latest(self, view: View, site: str) -> dict[str, _Withdrawal]:
+    def _latest(self, view: View, site: str, left_at: int) -> dict[str, _Withdrawal]:
         """Nothing, if the view does not have the site's withdrawal yet."""
         history = view.scan(f"{records.SITES}{site}/")
         if not history or not (last := msgspec.json.decode(history[-1][1], type=SiteMembership)).withdrawn:
@@ -94,7 +101,11 @@ class KeptWithdrawals:
         if before := self._kept.get(site):  # a later restore may be of the history that the last one left
             follows, rank = follows | (before.follows - {digest}), max(rank, before.rank)
         number = _number(history[-1][0])
-        return {site: _Withdrawal(number, last.rejoin, last.by_operator, follows, digest, rank)}
+        return {
+            site: _Withdrawal(
+                number, last.rejoin, last.by_operator, follows, digest, rank, max(left_at, last.left_at)
+            )
+        }
 
     def _write(self, content: bytes) -> None:
         self._path.parent.mkdir(exist_ok=True)

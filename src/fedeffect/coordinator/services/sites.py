@@ -32,8 +32,9 @@ log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
 CLOSED = api.Receipt(outcome="closed")
-CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next two are judgements
+CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next three are judgements
 FENCES_AT_ONCE = 8
+SECRETS_KEPT = 4
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
 would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
@@ -65,7 +66,7 @@ class SiteService:
             rejoin=registration.rejoin,
             most_rows=registration.most_rows,
             table=registration.table,
-            policy=registration.policy,
+            policies=(registration.policy,) if registration.policy else (),
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
@@ -75,24 +76,33 @@ class SiteService:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
 
         def registered() -> SiteMembership:
-            if roster.keeps_out(site, member.rejoin):
+            if roster.keeps_out(site, member.rejoin, registration.rejoined_at):
                 return roster.sites[site]
-            return self._with_latest(site, member, member.policy)
+            return self._with_latest(site, member, registration.policy)
 
         await self._record(site, registered)
-        return api.Registered(withdrawn=site in roster.withdrawn, entry=roster.entry(site))
+        return api.Registered(
+            withdrawn=site in roster.withdrawn, left_at=roster.left_at(site), entry=roster.entry(site)
+        )
 
-    async def withdraw(self, site: str, rejoin: str | None = None, *, by_operator: bool = False) -> None:
+    async def withdraw(
+        self, site: str, rejoin: str | None = None, left_at: int = 0, *, by_operator: bool = False
+    ) -> None:
         await self._ledger_cache.sync()
         if site not in (roster := self._ledger_cache.roster).sites:
             raise Denied(404, f"No site named {site!r} has registered.")
 
         def withdrawn() -> SiteMembership:
-            is_operators = by_operator and not roster.keeps_out(site, None)
             member = roster.sites[site]
-            return replace(member, withdrawn=True, by_operator=is_operators, rejoin=rejoin or member.rejoin)
+            if left_at in roster.leavings[site]:  # a repeat, from a machine that may have missed a rejoining
+                return member
+            is_operators = by_operator and not roster.keeps_out(site, None)
+            member = replace(member, rejoin=rejoin or member.rejoin, left_at=left_at or member.left_at)
+            return replace(member, withdrawn=True, by_operator=is_operators)
 
         await self._record(site, withdrawn)
+        if site not in roster.withdrawn:
+            return
         self.work_changed.wake(site)
         await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
 
@@ -165,12 +175,14 @@ class SiteService:
         with self._components.presence.attending(site, now()):
             if enquiry.policy_only:
                 await self._ledger_cache.sync()
-                if enquiry.policy and site in self._ledger_cache.roster.sites:
+                roster = self._ledger_cache.roster
+                if enquiry.policy and site in roster.sites:
                     await self._keep_policy(site, enquiry.policy)
-                is_out = self._ledger_cache.roster.keeps_out(site, enquiry.rejoin)
-                return api.Received(policy=self._sealed_policy(site), withdrawn=is_out)
-            received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
-            return replace(received, policy=self._sealed_policy(site))
+                is_out = roster.keeps_out(site, enquiry.rejoin, enquiry.rejoined_at)
+                received = api.Received(withdrawn=is_out, left_at=roster.left_at(site))
+            else:
+                received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
+            return replace(received, policy=self._policies(site).get(enquiry.key))
 
     async def _keep_policy(self, site: str, policy: api.SealedPolicy) -> None:
         def with_policy() -> SiteMembership:
@@ -184,12 +196,15 @@ class SiteService:
     def _with_latest(
         self, site: str, member: SiteMembership, policy: api.SealedPolicy | None
     ) -> SiteMembership:
-        policies = filter(None, (policy, self._sealed_policy(site)))
-        return replace(member, policy=max(policies, key=lambda each: each.number, default=None))
+        policies = self._policies(site)
+        if policy:
+            held = policies.pop(policy.key, policy)
+            policies[policy.key] = max(policy, held, key=lambda each: each.number)
+        return replace(member, policies=(*policies.values(),)[-SECRETS_KEPT:])
 
-    def _sealed_policy(self, site: str) -> api.SealedPolicy | None:
+    def _policies(self, site: str) -> dict[str, api.SealedPolicy]:
         member = self._ledger_cache.roster.sites.get(site)
-        return member.policy if member else None
+        return {each.key: each for each in member.policies} if member else {}
 
     async def request(self, site: str, round: RoundKey) -> str:
         """The file that holds an open round's request."""

@@ -51,6 +51,7 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
 
     A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
+    `policies` has the latest sealed under each of the site's secrets, the last used last.
     """
 
     rows: int
@@ -61,9 +62,10 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     withdrawn: bool = False
     by_operator: bool = False
     rejoin: str | None = None
+    left_at: int = 0
     most_rows: int | None = None
     table: str | None = None
-    policy: SealedPolicy | None = None
+    policies: tuple[SealedPolicy, ...] = ()
 
 
 class Submitted(StoredRecord, frozen=True, kw_only=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
@@ -132,6 +133,8 @@ class Roster:
         self._numbers: dict[str, int] = {}
         self._entries: dict[str, Entry] = {}
         self._rejoins: set[tuple[str, str | None]] = set()
+        self.leavings: defaultdict[str, set[int]] = defaultdict(set)
+        """The stamps of each site's own withdrawals."""
         self._columns: OfferedColumns | None = None
         self._standing: dict[str, RegisteredSite] = {}
         self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
@@ -149,6 +152,8 @@ class Roster:
         _, site, number = key.split("/")
         member = msgspec.json.decode(value, type=SiteMembership)
         self._rejoins.add((site, member.rejoin))
+        if member.left_at:
+            self.leavings[site].add(member.left_at)
         self._tables[site, member.table] = max(key, self._tables.get((site, member.table), key))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
@@ -164,11 +169,15 @@ class Roster:
             self._registered.clear()
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
 
-    def keeps_out(self, site: str, rejoin: str | None) -> bool:
-        """Whether the site stays withdrawn. Only a new `rejoin` ends that, as an old disk repeats
-        old ones."""
+    def keeps_out(self, site: str, rejoin: str | None, rejoined_at: int = 0) -> bool:
+        """Whether the site stays withdrawn. Only a new `rejoin` ends that, as an old disk repeats old ones,
+        and only a later one, as a standby may have kept one unspent."""
         has_left = site in self.withdrawn and not self.sites[site].by_operator
-        return has_left and (rejoin is None or (site, rejoin) in self._rejoins)
+        is_spent = rejoin is None or (site, rejoin) in self._rejoins
+        return has_left and (is_spent or rejoined_at < self.left_at(site))
+
+    def left_at(self, site: str) -> int:
+        return max(self.leavings.get(site, ()), default=0)
 
     def entry(self, site: str) -> Entry:
         return self._entries.get(site, Entry())

@@ -152,7 +152,10 @@ class Handlers:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
-        await self._sites.withdraw(site, call.query("rejoin"), by_operator=call.caller.role == "operator")
+        if call.caller.role == "operator":
+            await self._sites.withdraw(site, call.query("rejoin"), by_operator=True)
+        else:
+            await self._sites.withdraw(site, call.query("rejoin"), call.query("left_at", 0))
         await self._record.save()
 
     async def _submit(self, call: Call) -> web.Response:

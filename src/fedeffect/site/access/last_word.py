@@ -51,7 +51,12 @@ class LastWord:
         self._home, self._file, self._lock = home, home.path / "policy.seen", threading.Lock()
         self._seen = _Seen(SealedPolicy(number=0, content=b""), None)
         with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            self._seen = msgspec.msgpack.decode(self._file.read_bytes(), type=_Seen)
+            seen = msgspec.msgpack.decode(self._file.read_bytes(), type=_Seen)
+            self._seen = seen if seen.sealed.key == self.key() else self._seen
+
+    def key(self) -> str:
+        """Names the secret. The network keeps a policy for each, as a standby may have one of its own."""
+        return hmac.digest(self._home.pin_secret(), b"policy's key", "sha256")[:8].hex()
 
     def catch_up(self, latest: SealedPolicy | None) -> bool:
         """Takes in what the network holds. Returns whether the policy file had to be made stricter."""
@@ -92,7 +97,7 @@ class LastWord:
     def _open(self, sealed: SealedPolicy) -> _Word | None:
         try:
             text = zlib.decompress(self._cipher().decrypt(sealed.content, [b"%d" % sealed.number]))
-        except InvalidTag:  # it is from a machine with another secret
+        except InvalidTag:  # it is not this machine's
             return None
         return msgspec.msgpack.decode(text, type=_Word)  # JSON has no infinity
 
@@ -102,7 +107,8 @@ class LastWord:
             lineage = *last.lineage, _Replaced(self._seen.sealed.number, _digest(last.policy), time.time())
         packed = zlib.compress(msgspec.msgpack.encode(_Word(_as_word(policy), lineage[-_LINEAGE:])))
         padded = packed + bytes(-len(packed) % _PADDED_TO)
-        return SealedPolicy(number=number, content=self._cipher().encrypt(padded, [b"%d" % number]))
+        content = self._cipher().encrypt(padded, [b"%d" % number])
+        return SealedPolicy(number=number, content=content, key=self.key())
 
     def _cipher(self) -> AESSIV:
         return AESSIV(hmac.digest(self._home.pin_secret(), b"policy", "sha512"))

@@ -82,6 +82,7 @@ class ProposedRefusal:
 class Withdrawal:
     rejoin: str | None = None
     """The last choice to rejoin, which this ends even if the network never heard of it."""
+    left_at: int = 0
 
 
 @dataclass(frozen=True)
@@ -208,8 +209,9 @@ class Gate:
             case api.Enquiry():
                 note = "asked what the network holds from this site"
                 return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
-            case Withdrawal(rejoin=rejoin):
-                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network", query={"rejoin": rejoin})
+            case Withdrawal(rejoin=rejoin, left_at=left_at):
+                query = {"rejoin": rejoin, "left_at": str(left_at)}
+                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network", query=query)
 
 
 def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
