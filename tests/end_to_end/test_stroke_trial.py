@@ -59,9 +59,8 @@ def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path)
 
     effect = result["effect"]
     assert abs(effect["estimate"] - DIFFERENCE) < STANDARD_ERROR
-    # One draw of the noise in seven raises the allowance for bias, so the width is judged on five.
     widths = [each["effect"]["high"] - each["effect"]["low"] for each in (result, *later[len(RELATED) :])]
-    assert statistics.median(widths) < 1.3 * 2 * 1.96 * STANDARD_ERROR
+    assert max(widths[0], statistics.median(widths)) < 1.3 * 2 * 1.96 * STANDARD_ERROR
     assert {site["site"] for site in result["sites"]} == countries.keys()
     untreated = {country: sum(p["RXHEP"] == "N" for p in patients) for country, patients in countries.items()}
     arms = {country: min(n, len(countries[country]) - n) for country, n in untreated.items()}

@@ -95,3 +95,10 @@ def test_swapped_letters_in_a_list_are_a_slip_and_another_stage_is_not(listed, i
 
 def test_a_lost_space_is_a_slip_and_other_signs_are_not():
     assert misspells("stageiii", "stage iii") and not misspells("er-/pr+", "er+/pr-")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a value too rare to register")
+def test_a_member_of_a_list_that_is_like_no_known_value_is_refused():
+    catalog = CATALOG | {"payer": [Offer("text", ("medicare", "private", "self-pay"), complete=True)]}
+    with pytest.raises(StudyError):
+        check_columns(parse_study(STUDY | {"cohort": "payer IN ('private', 'mdcr')"}).question(), catalog)

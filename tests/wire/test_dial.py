@@ -81,7 +81,8 @@ async def test_a_call_fails_over_and_the_next_call_goes_straight_there(dial, fir
     assert [path.name for path in tmp_path.glob("*out*")] == ["out"]
 
 
-async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call(dial):
+@pytest.mark.parametrize("is_dated", [False, True], ids=["a list of 0.3.0", "a dated list"])
+async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call(dial, is_dated):
     calls = []
 
     async def impostor(request):
@@ -89,7 +90,11 @@ async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call
         return web.Response(body=b"forged")
 
     dialler = await dial(impostor, patience_s=0.3)
-    dialler._network = Network("test", (Replica("its successor", "127.0.0.1"),), revision=1)
+    successor = Replica("its successor", "127.0.0.1")
+    if is_dated:  # it has the key /signed, so the time of its file plays no part
+        dialler._network, dialler._listed_at = dialler._network.revised([successor], (), 1).left_with(()), 0
+    else:
+        dialler._network = Network("test", (successor,), revision=1)
     with pytest.raises(Unreachable, match="c0 is not one of the coordinators"):
         await dialler.fetch(api.BUNDLE, study="s")
     assert not calls

@@ -13,12 +13,38 @@ from tests.estimation.pipeline.wards import covers, run
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_rare_drug_with_an_indication_has_no_effect(seed):
-    sites = network(seed, lambda c: 4 * c["indicated"], (50_000,) * 4, -6, -3.5, indicated=0.01)
-    estimate = studied(sites).estimate
+@pytest.mark.parametrize(
+    "log_odds",
+    [
+        lambda x: -6.5 + 5 * (x[6] > 0) * (x[6] < 1),
+        lambda x: -7 + 1.5 * x[0],
+        lambda x: 8 - 2 * x[0] + x[1],
+    ],
+    ids=["flag", "number", "seldom withheld"],
+)
+def test_a_rare_arm_with_a_strong_predictor_gets_its_true_chances(log_odds, seed):
+    site, random = make_site(100_000, seed), np.random.default_rng(seed)
+    chance = expit(log_odds(site.all_rows.codes / 512))
+    treated = random.random(site.rows) < chance
+    site = site.changed(treated=treated, labels=np.array([treated, site.all_rows.labels[1]]))
+    fitted = predictions(share(problem(features=1), {"only": site}), site).means["treatment"]
+    divergence = chance * np.log(chance / fitted) + (1 - chance) * np.log((1 - chance) / (1 - fitted))
+    assert divergence.sum() < 60  # chance alone gives about one for each of the dozen terms
+
+
+@pytest.mark.parametrize(
+    ("seed", "rows", "changes", "widest"),
+    [
+        *((seed, 50_000, {}, 0.15) for seed in range(3)),
+        *((seed, 60_000, {"features": 4}, 0.12) for seed in range(2)),
+    ],
+)
+def test_a_rare_drug_with_an_indication_has_no_effect(seed, rows, changes, widest):
+    sites = network(seed, lambda c: 4 * c["indicated"], (rows,) * 4, -6, -3.5, indicated=0.01)
+    estimate = studied(sites, **changes).estimate
     assert [site.status for site in estimate.sites] == ["included"] * 4
     for found in (estimate.effect, estimate.estimands.treated):
-        assert abs(found.estimate) < 0.9 * (found.high - found.low) < 0.15
+        assert abs(found.estimate) < 0.9 * (found.high - found.low) < widest
 
 
 def test_a_fit_that_has_not_converged_is_withheld_and_scores_nobody(monkeypatch):

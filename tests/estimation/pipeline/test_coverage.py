@@ -47,3 +47,6 @@ def test_coverage_and_width(law, outcome_type, widest):
         errors[seed], reaches[seed] = effect.estimate - truth, reach(effect)
     assert np.mean(np.abs(errors) < reaches) >= 0.91  # two Monte Carlo errors under 95%
     assert np.median(reaches) < widest * 1.96 * np.sqrt(sampling.var() + noise.mean())
+    assert noise.mean() < 1.6 * np.mean(
+        (errors - sampling) ** 2
+    )  # or overstated noise would excuse any width

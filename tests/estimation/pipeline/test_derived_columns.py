@@ -156,16 +156,19 @@ def test_an_outcome_written_for_one_patient_looks_the_same_whatever_their_secret
         "covariates": ["bmi"],
     }
 
-    def width(secret):
+    def draws(secret):
         raw, _ = columns(0)
         raw |= {"n": raw["patient_id"], "secret": np.where(raw["patient_id"] == 17, secret, raw["age"] % 2)}
         tables = {"s": MemoryTable.of(raw)}
         effects = [
-            run_study(parse_study(study | {"seed": seed}), tables).estimate.effect for seed in range(16)
+            run_study(parse_study(study | {"seed": seed}), tables).estimate.effect for seed in range(32)
         ]
-        return np.mean([each.high - each.low for each in effects])  # the width has noise of its own
+        return np.array([(each.high - each.low, each.estimate) for each in effects]).T
 
-    assert width(1) == pytest.approx(width(0), rel=0.2)
+    without, found = draws(0), draws(1)
+    assert found[0].mean() == pytest.approx(without[0].mean(), rel=0.2)  # the width has noise of its own
+    assert np.abs(np.log(found.std(1) / without.std(1))).max() < np.log(2.2)
+    assert abs(found[1].mean() - without[1].mean()) < 1.5 * without[1].std()
 
 
 def test_a_site_that_lacks_a_source_lacks_only_what_is_derived_from_it():

@@ -32,9 +32,10 @@ def with_groups(**groups):
     return sites, {name: name for name in groups}
 
 
-def released(**groups):
+def released(options=None, **groups):
     sites, subgroups = with_groups(**groups)
-    return {name for name, effect in sums_of(run(sites, subgroups=subgroups)).subgroups.items() if effect}
+    sums = sums_of(run(sites, options, subgroups=subgroups))
+    return {name for name, effect in sums.subgroups.items() if effect}
 
 
 @pytest.mark.parametrize(
@@ -51,9 +52,21 @@ def test_a_subgroup_is_withheld_only_if_an_arm_has_few_patients_in_it_or_outside
     assert released(**groups) == expected
 
 
+def test_without_noise_eleven_in_each_arm_are_enough_in_a_subgroup_or_outside():
+    assert released(EXACT, a=range(22), b=range(100, 121)) == {"a"}
+    assert released(EXACT, a=range(1978), b=[*range(0, 1980, 2), *range(1, 1800, 2)]) == {"a"}
+
+
+def test_a_subgroup_that_leaves_out_three_patients_has_just_the_cohorts_sums():
+    sites, subgroups = with_groups(a=range(3, 2000))
+    sums = sums_of(run(sites, EXACT, subgroups=subgroups))
+    assert (sums.subgroups["a"].rows, sums.subgroups["a"].estimate) == (2000, sums.everyone.estimate)
+
+
 def test_the_survey_reads_on_until_every_count_is_large_enough(monkeypatch):
     monkeypatch.setattr(survey, "_ROWS", 50)
     assert released(a=range(42), b=range(100, 121), c=range(1000)) == {"a", "c"}
+    assert released(EXACT, a=range(22), b=range(100, 121), c=range(1000)) == {"a", "c"}
 
 
 def levelled(finished, site="site_0"):

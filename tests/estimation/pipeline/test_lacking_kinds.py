@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL
 from tests.estimation.pipeline.test_lacking import set_aside
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run
+from tests.estimation.pipeline.wards import BINARY, EXACT, covers, entry, run
 
 LABS = ["albumin", "lactate", "inr", "troponin", "bnp", "hba1c"]
 
@@ -119,6 +119,9 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
             {} if lacks else {"cancer": cancer}
         )
         truths.append(expit(odds - 0.1) - expit(odds))
+    exact = run(sites, EXACT, **BINARY, covariates=["age", "cancer"], features=None).estimate
+    assert covers(entry(exact, "s3").own, truths[3].mean())
+    assert covers(exact.effect, np.concatenate(truths).mean())
     kept = 0
     for seed in range(6):  # the bias is near that at which a site is set aside, so the noise decides
         estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None, seed=seed).estimate
@@ -126,6 +129,7 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
         kept += (is_kept := site.own is not None)
         assert covers(site.own, truths[3].mean()) if is_kept else "cancer" in site.reason
         assert covers(estimate.effect, np.concatenate(truths[: 3 + is_kept]).mean())
+        assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
     assert kept >= 3
 
 

@@ -53,11 +53,12 @@ def test_sites_with_one_arm_no_patients_or_three_treated_are_listed_with_their_r
     assert estimate.whole_network.low < estimate.effect.low
 
 
-def test_a_site_with_twenty_one_patients_in_each_arm_contributes_and_one_with_ten_does_not():
-    sites = wards(800, 42, 42)
-    sites["site_1"]["treated"][:] = np.arange(42) < 21
-    sites["site_2"]["treated"][:] = np.arange(42) < 10
-    estimate = run(sites, modifiers=["age"], subgroups={"old": "age >= 70"}).estimate
+@pytest.mark.parametrize(("enough", "options"), [(21, None), (11, EXACT)], ids=["noisy", "exact"])
+def test_a_site_with_enough_patients_in_each_arm_contributes_and_one_with_ten_does_not(enough, options):
+    sites = wards(800, 2 * enough, 2 * enough)
+    sites["site_1"]["treated"][:] = np.arange(2 * enough) < enough
+    sites["site_2"]["treated"][:] = np.arange(2 * enough) < 10
+    estimate = run(sites, options, modifiers=["age"], subgroups={"old": "age >= 70"}).estimate
     assert [site.status for site in estimate.sites] == ["included", "included", "not_estimable"]
     assert estimate.subgroups["old"].omitted == ("site_1",)
     assert estimate.sites[0].summary_bytes == estimate.sites[1].summary_bytes

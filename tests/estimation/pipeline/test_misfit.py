@@ -51,6 +51,12 @@ def test_intervals_own_up_to_an_interaction_that_no_site_could_find():
     assert np.mean([each.effect.low < 0 < each.effect.high for each in estimates]) > 0.8
 
 
+def test_a_default_study_of_the_same_sites_finds_it_and_covers():
+    estimates = [run(network(seed, 0.8, 0.8), **STUDY | {"features": None}).estimate for seed in range(12)]
+    assert np.mean([abs(each.effect.estimate) < 1.96 * each.standard_error for each in estimates]) > 0.6
+    assert np.mean([each.effect.low < 0 < each.effect.high for each in estimates]) > 0.8
+
+
 def test_method_3_says_that_a_small_study_may_miss_bias_and_warns_if_its_finding_hangs_on_that():
     def said(effect, treats):
         sites = wards(1500, 1000, 800)

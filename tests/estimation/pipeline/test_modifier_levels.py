@@ -142,6 +142,10 @@ def test_a_level_that_every_site_hides_is_allowed_for_in_the_other(usual):
     assert covers(predicted(finished, kind=[usual], age=[0])[0], 0)
     exact = by_kind(sites, options=EXACT, modifiers=["kind", "age"])  # a draw of noise can widen any curve
     assert min(each.high - each.low for each in curve(exact, "age").values()) < 0.35
+    noisy = [finished, *(by_kind(sites, modifiers=["kind", "age"], seed=seed) for seed in range(1, 5))]
+    assert (
+        np.median([min(each.high - each.low for each in curve(one, "age").values()) for one in noisy]) < 0.45
+    )
 
 
 def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():

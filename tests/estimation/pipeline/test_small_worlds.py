@@ -110,6 +110,8 @@ def test_separation_in_both_models_gives_the_right_effect_for_every_population(s
     exact = run(sites, EXACT, **STUDY).estimate.estimands.overlap  # a draw of the noise can double the width
     assert exact.high - exact.low < 11 / np.sqrt(estimate.rows)
     assert overlap.high - overlap.low < 3 * (exact.high - exact.low)
+    again = [run(sites, **STUDY, seed=seed).estimate.estimands.overlap for seed in (1, 2)]
+    assert np.median([each.high - each.low for each in (overlap, *again)]) < 12 / np.sqrt(estimate.rows)
 
 
 @pytest.mark.parametrize(("rule", "arm"), [(rule, at % 2) for at, rule in enumerate(RULES)])
@@ -126,6 +128,8 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
     again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in range(1, 5))
     overlaps = [each.estimands.overlap for each in (estimate, *again)]
     assert np.median([each.high - each.low for each in overlaps]) < 0.05  # a draw of the noise can double one
+    exact = run(sites, EXACT, **STUDY, subgroups={"old": "age >= 60"}).estimate.estimands.overlap
+    assert exact.high - exact.low < 0.045
     assert all(miss(each, -0.04) < 3 for each in overlaps)
     assert any("widened" in warning for warning in estimate.warnings)
 

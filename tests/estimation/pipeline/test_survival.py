@@ -99,6 +99,14 @@ def test_a_landmark_keeps_those_who_died_before_treatment_out_of_the_controls():
     assert estimate.survival.curve[0].time == pytest.approx(21.6)
 
 
+def test_a_site_with_ten_of_an_arm_followed_to_the_horizon_is_left_out():
+    sites = network(6000, 2000, 2000)
+    columns = sites["site_2"]
+    short = (columns["time"] > 89) & (np.arange(2000) > 60)
+    columns["time"][short], columns["readmitted"][short], columns["died"][short] = 89, 0, 0
+    assert "horizon" in entry(run(sites, **SURVIVAL).estimate, "site_2").reason
+
+
 def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
     sites = network(6000, 2000, 2000)
     sites["site_0"]["time"][::5] = np.nan

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.cohort.conventions import Codes
+from fedeffect.estimation.messages.cohort.conventions import Codes, Majority
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import Header
 from fedeffect.estimation.site.profile.sample import PatientSample
@@ -15,6 +15,7 @@ from fedeffect.exact.message import Message
 from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline import wards
 from tests.estimation.test_close_calls import refuses
 from tests.site.access.test_budget import answered, in_turn, with_pregnancy
 from tests.site.harness import question
@@ -73,3 +74,26 @@ def test_one_patient_does_not_decide_whether_a_site_has_other_codes():
         return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
 
     assert chance(0) - chance(1) < 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole column's exact counts decide it")
+def test_one_patient_does_not_decide_whether_a_flag_is_reversed():
+    def chance(survivors):
+        table = MemoryTable.of({"died": 1.0 * (np.arange(1000) >= survivors)})
+        asked = question(), [Majority("died", "0", 0.9)], PatientSample.of_table(table)
+        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
+
+    assert chance(249) - chance(250) < 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise is scaled to hide one patient")
+def test_a_formula_cannot_make_ten_patients_stand_out():
+    def found(secret):
+        columns = wards.ward(500, 0) | {"n": np.arange(500.0)}
+        columns["hiv"] = np.where(columns["n"] < 10, secret, columns["n"] % 2)
+        columns["treated"][:10] = 1
+        study = {"outcome": "x", "derived": {"x": "1e6 * (n < 10) * hiv"}}
+        return [wards.run({"s": columns}, **study, seed=seed).estimate.effect.estimate for seed in range(8)]
+
+    without = found(0)
+    assert abs(np.mean(found(1)) - np.mean(without)) <= 2 * np.std(without)

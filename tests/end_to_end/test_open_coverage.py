@@ -1,0 +1,19 @@
+"""A coverage rule that the true counts meet, and the noisy ones do not."""
+
+import pyarrow as pa
+import pyarrow.csv
+import pytest
+
+from tests.end_to_end.hospitals import table
+from tests.end_to_end.network import fedeffect
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal counts up to ten more patients")
+def test_a_study_publishes_if_its_sites_truly_hold_just_over_the_share_needed(tmp_path, study):
+    (sites := tmp_path / "sites").mkdir()
+    rows = table("st_marys")
+    pyarrow.csv.write_csv(rows.slice(0, 410), sites / "large.csv")
+    for at in range(4):
+        one_arm = rows.slice(500 + 25 * at, 25).drop(["early"]).append_column("early", pa.array([0] * 25))
+        pyarrow.csv.write_csv(one_arm, sites / f"small_{at}.csv")
+    fedeffect("run", study, "--sites", sites)

@@ -1,0 +1,55 @@
+"""What noise and the allowance for bias cost, by limits that 0.3.0 was held to."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from benchmarks.accuracy import real
+from fedeffect.estimation.messages.protocol import Limits
+from tests.estimation.pipeline import test_misfit as misfit
+from tests.estimation.pipeline import test_small_worlds as small
+from tests.estimation.pipeline.test_open_biases import known
+from tests.estimation.pipeline.wards import entry, joined, run, wards
+from tests.machine import PUBLIC_DATA, needs_public_data
+
+
+def width(interval):
+    return interval.high - interval.low
+
+
+@known("the estimate is not moved by the bias that is expected, so the interval must hold all of it")
+def test_a_small_study_with_harsh_confounding_is_within_half_again_of_the_oracles_width():
+    def ratio(seed):
+        rows = joined(sites := misfit.network(seed, 0.8, 0.8))
+        chance = expit(0.3 * (rows["a"] + rows["b"]) + 0.8 * np.tanh(2 * rows["a"] * rows["b"]))
+        oracle = 3.92 * np.sqrt(np.mean(1 / (chance * (1 - chance))) / len(chance))
+        return width(run(sites, **misfit.STUDY | {"features": None}).estimate.effect) / oracle
+
+    assert np.median([ratio(seed) for seed in range(5)]) < 1.5
+
+
+@needs_public_data
+@known("flexible models find less harm than the published linear ones, and allow for more bias")
+@pytest.mark.parametrize(("name", "widest"), [("rhc", 1.3), ("rhc-proxies", np.inf)])
+def test_a_default_study_of_catheterisation_is_near_the_published_figure(name, widest):
+    reference = real.REFERENCES[name]
+    found = real.estimate_of(reference, PUBLIC_DATA, Limits(mu=np.inf)).effect
+    assert found.estimate == pytest.approx(reference.effect, abs=reference.standard_error)
+    assert width(found) < widest * 3.92 * reference.standard_error
+
+
+@known("a draw of the noise can look like bias, and is then allowed for")
+def test_no_draw_of_the_noise_widens_an_interval_by_a_quarter():
+    sites = small.network((5000,) * 3, small.barring("band", 0), 1)
+    for seed in range(20):
+        found = run(sites, **small.STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate
+        assert width(found.estimands.overlap) < 0.045
+
+
+@known("the threshold has noise of 0 to 10, so that no patient decides it")
+def test_sites_with_eleven_patients_in_each_arm_contribute():
+    sites = wards(800, 22, 22, 22)
+    for name in [*sites][1:]:
+        sites[name]["treated"][:] = np.arange(22) < 11
+    estimate = run(sites).estimate
+    assert {entry(estimate, name).status for name in sites} == {"included"}

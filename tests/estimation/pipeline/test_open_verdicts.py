@@ -1,0 +1,67 @@
+"""Sites that are wrongly kept or left out, and results that depend on which sites were up."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.estimation.pipeline import test_unplanned_sites as unplanned
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.test_open_biases import known
+from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
+
+OTHER_UNITS = known("its patients seem to lie far out, where the effect could be another")
+
+
+@pytest.mark.parametrize("scale", [1, pytest.param(88.4, marks=OTHER_UNITS)])
+def test_a_shifted_arm_is_not_excused_by_a_strong_modifier(scale):
+    sites = {}
+    for at in range(6):
+        random = np.random.default_rng([5, at])
+        lab, treated = random.lognormal(0, 0.35, 4000), 1.0 * (random.random(4000) < 0.5)
+        days = treated * (0.5 + 1.5 * np.log(lab) + 0.8 * (at == 0)) + random.normal(size=4000)
+        sites[f"site_{at}"] = {"lab": lab * (1 if at else scale), "treated": treated, "days": days}
+    estimate = run(sites, covariates=["lab"], modifiers=["lab"]).estimate
+    assert entry(estimate, "site_0").status == "discordant" or covers(estimate.effect, 0.5)
+
+
+@known("a small site cannot show that it lacks the bias that a flag of zeros would bring")
+def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
+    for seed in range(20):
+        random, rows, sites = np.random.default_rng(seed), 2000, {}
+        for at in range(6):
+            age = random.normal(65, 12, rows).round()
+            old, transplant = (age - 65) / 12, 1.0 * (random.random(rows) < 0.15 * (at < 3))
+            treated = 1.0 * (random.random(rows) < expit(0.5 * old + 1.5 * transplant))
+            died = 1.0 * (random.random(rows) < expit(0.7 * old + 1.4 * transplant - 0.5 * treated - 1.5))
+            sites[f"s{at}"] = {"treated": treated, "died": died, "age": age, "transplant": transplant}
+        assert not refused(run(sites, **BINARY, covariates=["age", "transplant"]).estimate)
+
+
+@known("the late site is judged by a model of two sites that oppose each other, and is refused instead")
+def test_a_reversed_site_that_planned_with_one_other_is_refused_once_a_third_answers():
+    sites = unplanned.early(2) | {"reversed": unplanned.site(8000, 9)}
+    for name, columns in sites.items():
+        columns["died"] = ((columns["days"] > 1) ^ (name == "reversed")) * 1.0
+    assert [*refused(run(sites, {"late": ["site_1"]}, covariates=["a", "b"], **BINARY).estimate)] == [
+        "reversed"
+    ]
+
+
+@known("few rows, or a coin, show no prescribing that could run against the others'")
+@pytest.mark.parametrize(("rows", "is_a_trial"), [(150, False), (3000, True)], ids=["small", "a trial"])
+def test_a_site_with_swapped_arms_is_left_out(rows, is_a_trial):
+    for seed in range(6):
+        sites, random = wards(*[rows] * 3, seed=seed), np.random.default_rng(seed)
+        for own in sites.values() if is_a_trial else ():
+            own["treated"] = 1.0 * (random.random(rows) < 0.5)
+            own["days"] = random.normal(3 * own["risk"] + 2 * own["treated"], 2)
+        sites["site_1"]["treated"] = 1 - sites["site_1"]["treated"]
+        estimate = run(sites).estimate
+        assert entry(estimate, "site_1").status != "included" or covers(estimate.effect, 2), estimate.effect
+
+
+@known("the rounds that fit the models go on without a site that is down")
+def test_the_estimate_is_the_same_whichever_sites_were_up_for_planning():
+    sites = wards(1500, 1500, 1500)
+    late, prompt = (run(sites, options).estimate for options in ({"late": ["site_2"]}, None))
+    assert late.effect == prompt.effect
