@@ -116,3 +116,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
+| [changed-tests](changed-tests.md) | Which tests were weakened between 0.3.0 and 0.4.0? |

@@ -7,4 +7,4 @@ Recorded in 0.3.0 by the project's own benchmarks and its outside check. We judg
 - **Sites four times slower than their peers are waited for past `wait_s`.** The manual promises to wait for a site that computes at a normal pace. A task is overdue at three times its peers', or nine until half have answered, and then has some seconds of grace.
 - **One study of a simulated week waited 882 s beyond its rule.** The logs of that run are gone, so it stays untraced. The manual allows it for a site that is busy with other studies.
 
-None has a test.
+The first two have expected failures, in `test_open_verdicts.py` and `tests/coordinator/test_open_limits.py`.
