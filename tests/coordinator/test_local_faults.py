@@ -1,6 +1,7 @@
 """One coordinator's fault, or one analyst's study, ends no study and stops no other. Times are virtual."""
 
 import asyncio
+import errno
 
 import msgspec
 import pytest
@@ -10,8 +11,10 @@ from fedeffect.coordinator.cluster import gossip
 from fedeffect.coordinator.compute.interface import WorkersKeepDying
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.state.roster import Roster
-from fedeffect.ledger import Unavailable
+from fedeffect.ledger import LedgerError, Unavailable
+from fedeffect.ledger.folder import locked
 from fedeffect.ledger.membership import Membership
+from fedeffect.ledger.shortages import is_memory_shortage
 from fedeffect.wire import api
 from tests.coordinator.toy import ToyCompute
 
@@ -163,3 +166,22 @@ async def test_a_coordinator_whose_follower_runs_out_of_memory_starts_afresh(mon
     monkeypatch.setattr(node, "_run", run)
     await node._until_signalled(None, None, None)
     assert len(runs) == 2
+
+
+async def test_a_coordinator_that_cannot_start_afresh_for_want_of_threads_tries_again(monkeypatch):
+    errors = [ValueError("a bug"), OSError(errno.EAGAIN, "out of threads"), MemoryError()]
+
+    async def run(*_):
+        raise errors.pop()
+
+    monkeypatch.setattr(node, "_run", run)
+    monkeypatch.setattr(node, "RETRY_S", 0)
+    with pytest.raises(ValueError, match="a bug"):
+        await node._until_signalled(None, None, None)
+    assert not errors
+
+
+def test_a_folder_that_another_coordinator_holds_is_no_shortage(tmp_path):
+    with locked(tmp_path), pytest.raises(LedgerError) as caught, locked(tmp_path):
+        pass
+    assert not is_memory_shortage(caught.value)

@@ -35,7 +35,7 @@ from fedeffect.disk import is_disposable
 from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
 from fedeffect.identity.home import Home
-from fedeffect.ledger.shortages import RETRY_S
+from fedeffect.ledger.shortages import RETRY_S, is_memory_shortage
 from fedeffect.logs import log_as_json
 from fedeffect.threads import Threads, bound_starts
 from fedeffect.wire.draining import draining_runner
@@ -83,10 +83,13 @@ async def _until_signalled(home: Home, me: Replica, settings: Settings) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     while not stop.is_set():
         try:
-            await _run(home, me, settings, stop)
-        except* ledger.HistoryChanged:
-            log.error("it had served a history that the network does not share; starting afresh")
-        except* MemoryError:
+            try:
+                await _run(home, me, settings, stop)
+            except* ledger.HistoryChanged:
+                log.error("it had served a history that the network does not share; starting afresh")
+        except Exception as error:
+            if not is_memory_shortage(error):
+                raise
             log.error("the machine is short of memory; starting afresh")
             await asyncio.sleep(RETRY_S)
     log.info("stopped")

@@ -8,7 +8,7 @@ import hashlib
 import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterable, AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -27,6 +27,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
 from fedeffect.ledger.tasks import Tasks, for_each, pages
+from fedeffect.wire.acceptor import Acceptor
 from fedeffect.wire.draining import draining_runner
 
 T = TypeVar("T")
@@ -212,18 +213,16 @@ async def listen(
     app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
     runner = draining_runner(app, 0.1)
     await runner.setup()
-    try:
-        host, context = (
-            config.listen_host or own.host,
-            tls_context(config.credentials, ssl.Purpose.CLIENT_AUTH),
-        )
+    assert runner.server is not None
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        host = config.listen_host or own.host
+        acceptor = Acceptor(runner.server, tls_context(config.credentials, ssl.Purpose.CLIENT_AUTH))
         try:
-            await web.TCPSite(runner, host, own.port, ssl_context=context).start()
+            await stack.enter_async_context(acceptor.listening(host, own.port))
         except OSError as error:
             raise LedgerError(f"the ledger cannot listen on {host}:{own.port}: {error.strerror}") from error
         yield
-    finally:
-        await runner.cleanup()
 
 
 @contextmanager

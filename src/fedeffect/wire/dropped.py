@@ -14,7 +14,7 @@ def overlook_dropped_connections() -> None:
 
 
 def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    if "SSL" in context["message"]:
+    if "SSL" in context.get("message", ""):
         log.debug("connection dropped", extra={"cause": repr(context.get("exception"))})
     else:
         loop.default_exception_handler(context)
