@@ -91,3 +91,23 @@ def test_a_slow_study_says_which_sites_it_waits_for_and_why(simulated):
         (metric,) = delays.SlowStudies(net.driver_of(study).run.coordinator.components).collect()
         labels = {"study": study, "round": "1", "step": "profile", "site": "a", "why": "offline"}
         assert (metric.samples[0].labels, len(metric.samples)) == (labels, 3)
+
+
+def test_a_poll_tells_the_last_study_to_end_and_a_removal_that_came_while_it_was_held(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        await net.analyst.until(first := await net.analyst.submit("first"))
+        (site := net.sites["a"]).stop()
+        await asyncio.sleep(5)
+        work = await site.work()
+        held = asyncio.create_task(site.work(api.Poll(cursor=work.cursor, protocol=api.PROTOCOL)))
+        await asyncio.sleep(0.1)
+        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        assert (await held).just_removed
+        again = await site.work(api.Poll(cursor=work.cursor, protocol=api.PROTOCOL))
+        assert again.removed and not again.just_removed
+        net.sites["b"].stop()
+        await net.analyst.submit("second")
+        await asyncio.sleep(1)
+        assert (await site.work()).last_ended == first

@@ -74,6 +74,9 @@ class Script:
     calls: list = field(default_factory=list)
     registered: bool = False
     removed: bool = False
+    told: dict = field(default_factory=dict)
+    """Any other fields of the answer to a poll."""
+    received: api.Received = field(default_factory=api.Received)
     entry: api.Entry = field(default_factory=api.Entry)
     next_entry: api.Entry | None = None
     """Is told in place of `entry`, once."""
@@ -157,14 +160,14 @@ class Script:
         tasks = tuple(self.tasks)
         told = {"registered": self.registered, "protocol": self.protocol, "removed": self.removed}
         told["entry"], self.next_entry = self.next_entry or self.entry, None
-        return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told))
+        return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told | self.told))
 
     async def _register(self, _):
         self.registered = True
         return _reply(api.Registered(entry=self.entry))
 
     async def _enquire(self, _):
-        return _reply(api.Received())
+        return _reply(self.received)
 
     async def _done(self, _):
         return _reply(api.Done())

@@ -5,8 +5,10 @@ import errno
 import shutil
 import sqlite3
 import stat
+import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
@@ -18,6 +20,7 @@ from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks
 from fedeffect.site.node import SiteNode
 from fedeffect.site.tables.snapshots import Snapshots
+from fedeffect.wire import api
 from tests.site.harness import Hospital, question, until
 
 ALLOW_ALL = '[columns]\nany = ["*"]\n'
@@ -306,3 +309,40 @@ async def test_a_running_site_asks_for_the_latest_policy_before_it_registers_its
     site.home.policy_file.write_text(ALLOW_ALL + 'never = ["ward"]')
     await until(lambda: site.script.sent("register"))
     assert site.script.sent("enquire", "register")[0].route == "enquire"
+
+
+@pytest.mark.parametrize("learns", ["at a restart", "that it ended", "that it finished"])
+async def test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate(site, learns):
+    """This copy answered only its first round, as a standby or a backup from that moment has."""
+    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
+    site.start()
+    await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
+    study = api.AnsweredStudy(
+        study="first",
+        analyst="ann",
+        definition=msgspec.to_builtins(aimed),
+        submitted=time.time(),
+        answer="estimate",
+    )
+    site.script.received = api.Received(studies=(study,))
+    if learns == "at a restart":
+        site.kill()
+        site.start()
+    elif learns == "that it ended":
+        site.script.told = {"last_ended": "first"}
+    else:
+        site.script.finished.add("first")
+    polls = len(site.script.sent("poll"))
+    await until(lambda: len(site.script.sent("poll")) > polls + 5)
+    site.script.post("second", first_step(question(outcome="died AND n = 17", seed=1)))
+    await until(lambda: operator.held_studies(site.home.path) or not site.script.tasks)
+    assert operator.held_studies(site.home.path)
+
+
+async def test_a_site_asks_nothing_about_a_study_whose_estimate_it_gave(site):
+    site.start()
+    await site.script.run("s", question())
+    site.script.calls.clear()
+    site.script.told, site.script.finished = {"last_ended": "s"}, {"s"}
+    await until(lambda: len(site.script.sent("poll")) > 5)
+    assert not site.script.sent("enquire")

@@ -79,3 +79,11 @@ async def test_a_removal_holds_for_a_site_that_started_without_its_table(site):
     away.rename(site.home.path / "table.parquet")
     await until(lambda: b'"table"' not in site.script.sent("poll")[-1].body)
     assert await heard(site) == before
+
+
+async def test_a_removal_holds_when_it_comes_during_the_first_poll_after_an_outage(site):
+    site.start("import fedeffect.site.node as node; node.BREAK_S = 1")
+    before = await heard(site)
+    site.script.silent |= {0, 1}
+    await asyncio.sleep(2)
+    assert await heard(site, **removal(6), told={"just_removed": True}, silent=set()) == before

@@ -297,9 +297,9 @@ class SiteNode:
         if was_away := self._heard_at > heard_before + BREAK_S:
             self._catch_up.contact_broke()
         self._note_removal(work, was_away)
-        if not (ahead or self._catch_up.done.is_set()):
-            self._is_behind.set()
         self._catch_up.heard(work)
+        if self._catch_up.is_due and not ahead:
+            self._is_behind.set()
         self._scheduler.update(() if ahead else work.tasks, asked_at)
         self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
@@ -314,7 +314,7 @@ class SiteNode:
         """A site that was taken for gone comes back. So does one whose return a restore has undone."""
         if work.entry.number and not work.removed:
             self._removed_at = None
-        elif work.removed and not was_away and work.entry.number - 1 == self._seen:
+        elif work.just_removed or (work.removed and not was_away and work.entry.number - 1 == self._seen):
             self._removed_at = (self._home.last_rejoin(),)
             self._events.log("trouble", doing="polling", cause=REMOVED)
         self._seen = None if was_away else work.entry.number  # the answer may be from before the break

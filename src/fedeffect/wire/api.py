@@ -206,8 +206,10 @@ class Work(Wire, frozen=True):
     `registered` is false if the network has no registration for the site, which should then send one.
     So should a site whose `entry` is not the one that it was given, as after the network is restored.
     `removed` says that an operator took it out. A node that was in contact then waits to be restarted.
+    `just_removed` says that this happened while the poll was held.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
+    `last_ended` is the newest study that is not pending. A standby may have answered it in the site's place.
     `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
     """
 
@@ -216,9 +218,11 @@ class Work(Wire, frozen=True):
     finished: tuple[str, ...] = ()
     registered: bool = True
     removed: bool = False
+    just_removed: bool = False
     entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None
+    last_ended: str | None = None
     requests: dict[str, bytes] = {}
 
 

@@ -151,7 +151,7 @@ class SiteService:
             await self._components.site_throttle()
             known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
             work = self._work(site, poll)
-        return work
+        return replace(work, just_removed=True) if known and work.removed and not known.removed else work
 
     def _hold_s(self, work: api.Work) -> float:
         """The last few sites that rounds wait for are heard more often, to tell stragglers among them."""
@@ -299,6 +299,7 @@ class SiteService:
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
+            last_ended=receipts.last_ended(ledger_cache),
         )
 
     async def _open_round(self, site: str, round: RoundKey) -> ActiveStudy | None:

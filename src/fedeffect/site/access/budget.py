@@ -39,6 +39,8 @@ _POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
 """Judgements: the budgets that all analysts have together, the other analysts' latest entries that count,
 which bounds the time, and the share of a budget by which a study may raise an exposure that is past that."""
 
+_REFUSED = " refused"
+
 
 class _Entry(NamedTuple):
     key: str
@@ -95,9 +97,25 @@ class Budget:
     def charge_refusal(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
         self._enter(analyst, {key: _of_a_refusal(question, policy)})
 
-    def note_answered(self, study: str) -> None:
-        """If a power cut undoes this, the study is only charged again."""
-        self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", study, durable=False)
+    def note_answered(self, study: str, *, is_refusal: bool) -> None:
+        """Call it for the answer that is charged, and not for the rounds that plan it. If a power cut undoes
+        this, the study is only charged again."""
+        name = study + _REFUSED * is_refusal
+        self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", name, durable=False)
+
+    def has_seen(self, study: str) -> bool:
+        return bool(self._database.value("SELECT 1 FROM accounted WHERE study = ?", study))
+
+    def uncharged(self, studies: Iterable[api.AnsweredStudy]) -> list[api.AnsweredStudy]:
+        """The recent ones whose answer this record has not seen."""
+        since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until") or 0)
+        return [
+            each
+            for each in studies
+            if each.submitted > since
+            and not self.has_seen(each.study)
+            and not (each.answer == "refusal" and self.has_seen(each.study + _REFUSED))
+        ]
 
     def note_upgrade(self, last_sent: float) -> None:
         """A record from before `accounted` had seen every study up to the last message that it sent."""
@@ -106,16 +124,13 @@ class Budget:
 
     def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
         """Charges each recent study that this record has not seen, at the most that it could have cost."""
-        since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until") or 0)
-        for each in studies:
-            is_seen = self._database.value("SELECT 1 FROM accounted WHERE study = ?", each.study)
-            if not is_seen and each.submitted > since:
-                question = msgspec.convert(each.definition, Study).question()
-                entry: tuple[Asked, float] = question, _most(question, policy, each.answer == "dry_run")
-                if each.answer == "refusal":
-                    entry = _of_a_refusal(question, policy)
-                key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
-                self._enter(each.analyst, {key: entry}, each.submitted)
+        for each in self.uncharged(studies):
+            question = msgspec.convert(each.definition, Study).question()
+            entry: tuple[Asked, float] = question, _most(question, policy, each.answer == "dry_run")
+            if each.answer == "refusal":
+                entry = _of_a_refusal(question, policy)
+            key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
+            self._enter(each.analyst, {key: entry}, each.submitted)
 
     def _enter(
         self, analyst: str, entries: Mapping[str, tuple[Asked, float]], at: float | None = None

@@ -21,7 +21,7 @@ from fedeffect.estimation.disclosure.decisions import margins
 from fedeffect.estimation.disclosure.draft import Draft
 from fedeffect.estimation.disclosure.protect import protect
 from fedeffect.estimation.messages.protocol import BadSummary, Limits
-from fedeffect.estimation.messages.request import question_of
+from fedeffect.estimation.messages.request import header_of, question_of
 from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.site.access.approvals import Approvals
@@ -127,8 +127,10 @@ class Gate:
         with self._writing:
             self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s)
             self._witness.note(self.log.head)
-        if envelope.task:
-            self._budget.note_answered(envelope.task.study)
+        if isinstance(outgoing, ProposedRefusal):
+            self._budget.note_answered(outgoing.task.study, is_refusal=True)
+        elif isinstance(outgoing, ProposedSummary) and _is_charged(outgoing.request):
+            self._budget.note_answered(outgoing.task.study, is_refusal=False)
         return envelope
 
     def still_allows(self, envelope: Envelope, policy: Policy) -> bool:
@@ -212,6 +214,11 @@ class Gate:
             case Withdrawal(rejoin=rejoin, left_at=left_at):
                 query = {"rejoin": rejoin, "left_at": str(left_at)}
                 return Envelope("withdrawal", api.WITHDRAW, b"", "left the network", query=query)
+
+
+def _is_charged(request: Message) -> bool:
+    """Whether it asks for what the budget counts: an estimate or a dry run."""
+    return (header := header_of(request)).step == "score" or header.dry_run
 
 
 def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
