@@ -141,3 +141,69 @@ def test_a_frame_may_have_any_type_of_number_and_any_other_columns():
     for ages in (pd.Categorical([50, 70]), [Decimal(50), Decimal(70)]):
         frame = pd.DataFrame({"Age": ages, "patient_id": ["a", None], "notes": [[1], "x"]}, index=[7, 7])
         assert with_effects(bundle, frame, None).estimate.tolist() == expected
+
+
+def with_source(values, formula, **study):
+    """A study whose modifier `m` is derived from `source`, which has these values."""
+    sites = wards(ROWS, ROWS)
+    for at, columns in enumerate(sites.values()):
+        columns["source"] = np.random.default_rng([6, at]).choice(values, ROWS)
+    study = {"covariates": ["age", "m"], "modifiers": ["m"], "derived": {"m": formula}} | study
+    done = run(sites, features=None, **study)
+    return Bundle("", 1, "", done.estimate, done.request, done.summaries)
+
+
+SMOKING = np.array(["current", "never", "former"], object)
+DATES = np.r_[np.datetime64("2020-01-01") + np.arange(500), [np.datetime64("NaT")] * 500]
+LABS = np.r_[np.linspace(1, 9, 500), [np.nan] * 500]
+CODES = np.array([f"{letter}50.{n}" for letter in "IJK" for n in range(60)] + [None] * 90, object)
+
+
+@pytest.mark.parametrize(
+    ("values", "formula", "sound", "unseen"),
+    [
+        (SMOKING, "source = 'current'", ["Current", "never", "former"], ["yes", 1]),
+        (SMOKING, "source IN ('current', 'pipe') OR source LIKE 'cig%'", ["pipe", "cigar"], ["yes"]),
+        (DATES, "source IS NOT NULL", ["2020-02-01", ""], ["None", "-"]),
+        (DATES, "source IS NOT NULL", ["2031-01-01"], []),
+        (DATES, "source IS NOT NULL", [""], [0]),
+        (LABS, "source IS NULL", [2, "", 900], ["None"]),
+        (LABS[:500], "source > 5", [1, 9], [-999, 440]),
+        (np.exp(np.random.default_rng(0).normal(2, 1, 999)), "source > 9", [0.2, 600], [-1, 9999]),
+        ([0.0, 0.0, 0.0, 1.0, 2.0, 3.0], "source > 0", [0, 9], [99]),
+        ([0.0, 1.0], "source = 1", [0, 1], [2]),
+        ([1.0, 2.0], "source = 2", [1, 2], [0]),
+        (CODES[:180], "source LIKE 'I50%'", ["I50.99", "Z99.1"], []),
+        (CODES, "source IS NOT NULL", ["Z99.1", ""], ["None", "-"]),
+    ],
+)
+def test_a_derived_modifier_needs_a_source_that_patients_had(tmp_path, values, formula, sound, unseen):
+    lines = [f"60,{value}" for value in (*sound, *unseen)]
+    found = predict(tmp_path, with_source(values, formula), "age,source", *lines)
+    assert [*map(bool, found)] == [True] * len(sound) + [False] * len(unseen)
+
+
+@pytest.mark.parametrize("subgroup", ["m", "source IS NOT NULL"])
+def test_a_word_for_no_date_does_not_put_a_profile_in_a_subgroup(subgroup):
+    study = {"covariates": ["age"], "modifiers": ["age"], "subgroups": {"had": subgroup}}
+    study |= {} if subgroup == "m" else {"derived": {}}
+    bundle = with_source(DATES, "source IS NOT NULL", **study)
+    table = pa.table({"age": [60] * 3, "source": ["2020-02-01", None, "None"]})
+    dated, blank, worded = profiles.answers(bundle, table, None)
+    assert dated.estimate != blank.estimate and "'source'" in worded
+
+
+def test_a_source_is_not_judged_if_the_profile_gives_the_modifier_itself(tmp_path):
+    bundle = with_source(SMOKING, "source = 'current'")
+    assert predict(tmp_path, bundle, "m,source", "1,yes") == predict(tmp_path, bundle, "source", "current")
+
+
+def test_a_header_may_name_columns_after_their_values(tmp_path):
+    sites = wards(ROWS, ROWS)
+    for columns in sites.values():
+        columns["smoker"] = np.where(columns["payer"] == "a", "smoker", "non-smoker")
+        columns["diabetic"] = np.where(columns["diabetes"], "diabetic", "non-diabetic")
+    done = run(sites, covariates=["smoker", "diabetic"], modifiers=["smoker", "diabetic"])
+    bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries)
+    found = predict(tmp_path, bundle, "smoker,diabetic", "smoker,non-diabetic", "non-smoker,diabetic")
+    assert [*map(bool, found)] == [True, True]

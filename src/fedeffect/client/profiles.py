@@ -18,8 +18,9 @@ from fedeffect.sources.readers import is_number
 from fedeffect.sources.source import Source
 from fedeffect.study.codes import are_spelt_numbers, is_numeral
 from fedeffect.study.computing import WithDerived
+from fedeffect.study.derived import behind
 from fedeffect.study.memory import MemoryTable
-from fedeffect.study.roles import every_test, formulas, operands, reads
+from fedeffect.study.roles import every_test, formulas, named, operands, reads
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Table, fold
 
@@ -33,7 +34,7 @@ def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
     Codes that were text in the study stay text, though a short file may hold only those that are numerals.
     """
     request = ScoreRequest.read(bundle.request)
-    source = MappedSource(Source(path=str(path)), coded := _coded(request))
+    source = MappedSource(Source(path=str(path)), coded := _coded(request), needed(bundle))
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column in sorted(source.problems.keys() & needed(bundle)):
         raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
@@ -94,13 +95,22 @@ def causes(found: Sequence[Interval | str]) -> list[str]:
 
 
 def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | str]:
-    given, wanted = zip(profiles.column_names, profiles.columns, strict=True), needed(bundle)
+    given = zip(profiles.column_names, profiles.columns, strict=True)
+    wanted = _used(bundle, {*map(fold, profiles.column_names)})
     columns = {name: _cells(column) for name, column in given if fold(name) in wanted}
     table = MemoryTable.of(columns | {_POSITION: np.arange(profiles.num_rows)})
     intervals = effects_or_causes(
         bundle.request, bundle.summaries, _completed(bundle, table), site, bundle.estimate.method
     )
     return [intervals[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
+
+
+def _used(bundle: Bundle, given: set[str]) -> set[str]:
+    """The `needed` columns, less those that only feed derived ones which the profiles give themselves."""
+    question = question_of(bundle.request)
+    derived = {name: each for name, each in formulas(question).items() if name not in given}
+    direct = (name for role, name in named(question) if role in ("modifier", "subgroup"))
+    return {each for name in direct for each in behind(name, derived)}
 
 
 def _completed(bundle: Bundle, profiles: Table) -> Table:

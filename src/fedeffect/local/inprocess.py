@@ -25,7 +25,7 @@ from fedeffect.site.access.policy import Release
 from fedeffect.site.release.gate import broken_limit
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question, Study
-from fedeffect.study.roles import operands, uses
+from fedeffect.study.roles import operands, profile_sources, uses
 from fedeffect.study.table import Table
 
 Mapper = Callable[..., Iterable[Any]]
@@ -106,7 +106,8 @@ def standing_of(table: Table, question: Question, limits: Limits, workspace: Wor
     read = {
         name for role, name in uses(question) if role == "outcome" and question.outcome_type != "continuous"
     }
-    read |= {name for _, name in operands(question) if table.kinds.get(name) in TEMPORAL}
+    may_be_dated = (*(name for _, name in operands(question)), *profile_sources(question))
+    read |= {name for name in may_be_dated if table.kinds.get(name) in TEMPORAL}
     tallied = standing_profile(table, (read | bounding_columns(question)) & {*table.kinds}, limits, workspace)
     described = descriptions(table, {column for _, column in uses(question)}, limits)
     return RegisteredSite(table.rows - table.rows % limits.min_cell, table.kinds, described.get, tallied.get)

@@ -5,7 +5,7 @@ import csv
 import io
 import itertools
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -27,12 +27,12 @@ _latest_options: deque[Any] = deque(maxlen=1)
 """Keeps the row handler alive. If Arrow's own thread frees it while Python is exiting, the process aborts."""
 
 
-def read_cells(path: Path, source: Source, keep_blank_rows: bool) -> Iterator[Any]:
+def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Collection[str]) -> Iterator[Any]:
     csv.field_size_limit(_LONGEST_CELL)
     check_tail(path, _MOST_ZEROS)
     lines = list(itertools.islice(_lines(path, source), headers.SAMPLE_ROWS + (source.skip_lines or 0)))
     separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
-    skipped, header = _find_header(path, lines, separator, source)
+    skipped, header = _find_header(path, lines, separator, source, expected)
     ragged: list[Any] = []
 
     def on_ragged_row(row: Any) -> str:
@@ -122,7 +122,9 @@ def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:
     return max(widths.items(), key=lambda entry: entry[::-1], default=(0, 0))
 
 
-def _find_header(path: Path, lines: list[str], separator: str, source: Source) -> tuple[int, list[str]]:
+def _find_header(
+    path: Path, lines: list[str], separator: str, source: Source, expected: Collection[str]
+) -> tuple[int, list[str]]:
     """The line on which the header ends, and the header: the first row that names most of the columns."""
     start, is_placed = source.skip_lines or 0, source.skip_lines is not None
     rows = list(csv.reader(lines[start:], delimiter=separator))
@@ -132,7 +134,7 @@ def _find_header(path: Path, lines: list[str], separator: str, source: Source) -
         names = [fold(cell) for cell in row if cell.strip()]
         if names and (is_placed or 2 * len(names) > width):
             is_named = source.columns and {*names} >= {*map(fold, source.columns.values())}
-            if not is_named and headers.is_a_row(row, rows[at + 1 :]):
+            if not (is_named or {*names} & {*expected}) and headers.is_a_row(row, rows[at + 1 :]):
                 break
             return start + reader.line_num, row
     raise TableError(

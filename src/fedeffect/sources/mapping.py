@@ -38,9 +38,12 @@ MappedColumns = Mapping[str, Iterator[Any]]
 
 
 class MappedSource:
-    def __init__(self, source: Source, coded: Collection[str] = ()) -> None:
-        """The `coded` columns are read as if they were under `text`, but need not be there."""
-        self._source, self._coded = source, set(coded)
+    def __init__(self, source: Source, coded: Collection[str] = (), expected: Collection[str] = ()) -> None:
+        """The `coded` columns are read as if they were under `text`, but need not be there.
+
+        A text file's first row is its header if it has one of the `expected` names, whatever lies below.
+        """
+        self._source, self._coded, self._expected = source, set(coded), expected
         blanks = ["", *map(fold, source.missing)]
         self._blanks = pa.array(blanks)
         self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
@@ -76,7 +79,8 @@ class MappedSource:
     def _parts(self, keep_blank_rows: bool) -> Iterator[MappedColumns]:
         positions: Mapping[str, int] = {}
         header, self._tallies = None, {}
-        for part in read_parts(self._source, keep_blank_rows, partial(setattr, self, "signature")):
+        sign = partial(setattr, self, "signature")
+        for part in read_parts(self._source, keep_blank_rows, sign, self._expected):
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
                 if earlier and (differing := earlier.keys() ^ positions.keys()):

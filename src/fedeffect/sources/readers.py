@@ -46,7 +46,9 @@ class RowRange(Protocol):
         """One column, in consecutive pieces. Each of several threads may read one."""
 
 
-def read_parts(source: Source, keep_blank_rows: bool, sign: Callable[[object], None]) -> Iterator[RowRange]:
+def read_parts(
+    source: Source, keep_blank_rows: bool, sign: Callable[[object], None], expected: Collection[str]
+) -> Iterator[RowRange]:
     """The source's rows, in at least one part, so that an empty table still has its columns.
 
     A query calls `sign` with the signature of the rows that it gave.
@@ -59,7 +61,7 @@ def read_parts(source: Source, keep_blank_rows: bool, sign: Callable[[object], N
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return _named(iter([_ParquetFile(path, {})]), source)
     if path.name.lower().endswith(TEXT_SUFFIXES):
-        return _gathered(delimited.read_cells(path, source, keep_blank_rows), typed=False)
+        return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
         return _gathered(statistical.read_batches(path, source))
     raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")

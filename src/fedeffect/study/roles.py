@@ -106,6 +106,12 @@ def uses(question: Question) -> list[tuple[Role, str]]:
     return [(role, column) for role, column in reads(question) if column not in derived]
 
 
+def profile_sources(question: Question) -> list[str]:
+    """The table's columns from which derived modifiers and subgroups are worked out."""
+    read = {column for role, column in uses(question) if role in ("modifier", "subgroup")}
+    return sorted(read - {*question.modifiers})
+
+
 def without_unused(study: Q) -> Q:
     """Drops the derived columns that the study does not read, so that they cannot change its digest."""
     read = {column for _, column in reads(study)}

@@ -6,6 +6,8 @@ import pytest
 
 from fedeffect.estimation.disclosure.draft import PartSize
 from fedeffect.estimation.disclosure.protect import protect
+from fedeffect.estimation.messages.cohort.conventions import Codes, Prefix
+from fedeffect.estimation.messages.cohort.description import Description, Kind
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.estimation.site import answers
@@ -87,6 +89,15 @@ def test_a_column_is_checked_in_its_role(gate, answer):
 def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, released):
     refusal = ProposedRefusal(TASK, None, "not_estimable", reason, question(covariates=("x37",)))
     assert (gate.release(refusal, open_policy()).note == reason) == released
+
+
+def test_a_refusal_under_like_gives_its_cause_and_no_code(gate):
+    usual = Codes("dx", {"i50.9": 0.3}, ("i50.9", "j18.7"), 1.0, text=True)
+    own = Description(Kind.TEXT, 1000, levels={"icd:i50.9": 300, "icd:j18.7": 700})
+    reason = Prefix("dx", ("i50*",), usual).fault(own)
+    refusal = ProposedRefusal(TASK, None, "not_estimable", reason, question(outcome="dx LIKE 'I50%'"))
+    said = gate.release(refusal, open_policy()).note
+    assert "'dx' is coded differently" in said and "Recode" in said and "i50" not in said
 
 
 @pytest.mark.parametrize(("rows", "told"), [(0, 0), (11, 11), (12, 22), (21, 22), (1000, 1001)])

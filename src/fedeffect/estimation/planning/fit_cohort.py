@@ -142,6 +142,7 @@ def _scored(step: Step, own: _Own) -> Step:
         question=question,
         conventions=own.header.conventions,
         subgroup_columns=own.header.subgroup_columns,
+        source_columns=own.header.source_columns,
         encoding=encoding,
         # The bias and the ablations are gauged on the models' own scale, so sites refit for another horizon.
         fit_encoding=header.encoding if question.fit_horizon is UNSET else None,

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.conventions import Convention, site_mark
-from fedeffect.estimation.messages.cohort.encoding import Category, Number
+from fedeffect.estimation.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.estimation.messages.cohort.profile_summary import read_profile
 from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.estimation.messages.nuisance.regressions import problem
@@ -29,7 +29,7 @@ from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.roles import formulas
+from fedeffect.study.roles import formulas, profile_sources
 
 
 class _Standing(msgspec.Struct, frozen=True):
@@ -40,6 +40,7 @@ class _Standing(msgspec.Struct, frozen=True):
     unheard: tuple[Unheard, ...]
     conversions: tuple[Conversion, ...]
     subgroup_columns: tuple[Number | Category, ...] = ()
+    source_columns: tuple[SourceColumn, ...] = ()
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -50,7 +51,8 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
-    standing = _Standing(conventions, columns, unheard, converted, _subgroup_columns(question, chosen))
+    in_subgroups, sources = _subgroup_columns(question, chosen), map(chosen.source, profile_sources(question))
+    standing = _Standing(conventions, columns, unheard, converted, in_subgroups, tuple(filter(None, sources)))
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -106,7 +108,9 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     )
     unplanned = {*header.unplanned, *(site_mark(each.site) for each in standing.unheard)}
     header = replace(header, unplanned=tuple(sorted(unplanned)))
-    header = replace(header, subgroup_columns=standing.subgroup_columns)
+    header = replace(
+        header, subgroup_columns=standing.subgroup_columns, source_columns=standing.source_columns
+    )
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return header, sizes

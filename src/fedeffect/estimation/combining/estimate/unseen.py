@@ -8,17 +8,19 @@ import numpy as np
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.transfer.evidence import choose_scaling, median
 from fedeffect.estimation.messages.cohort.description import NORMAL_SCORES
-from fedeffect.estimation.messages.cohort.encoding import Category, Number
+from fedeffect.estimation.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.estimation.messages.methods import SEEN_POINTS
 from fedeffect.estimation.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import ScoreRequest, header_of
 from fedeffect.exact.maths import Floats, normal_quantile, total
-from fedeffect.study.conditions import Mask, conjuncts
+from fedeffect.study.codes import as_number
+from fedeffect.study.conditions import Mask, Test, conjuncts
+from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import Formulas
 from fedeffect.study.formulas import names
 from fedeffect.study.grammar import parse_condition
-from fedeffect.study.roles import condition_of, every_test, formulas
+from fedeffect.study.roles import condition_of, every_test, formulas, operands
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
@@ -26,6 +28,10 @@ _MOST_NAMED = 12
 _NOISE_ROWS = 60
 """A level that nobody has can seem to have up to so many rows at a site, from the noise on its mix."""
 _ALIKE = frozenset(("1", "y", "yes", "t", "true")), frozenset(("0", "n", "no", "f", "false"))
+_FOR_BLANK = frozenset(("none", "nil", "nat", "<na>", "missing", "-", "--", "?", "0"))
+_TAIL = 8
+"""A skewed source may lie so many times beyond its known range, since sites hide their extremes. A judgement:
+codes for unknown and most other units lie further."""
 
 Findings = Iterator[tuple[Mask, str]]
 
@@ -37,6 +43,7 @@ def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) ->
     for rows, cause in (
         *_values(request, profiles, margin),
         *_spellings(request, profiles),
+        *_sources(request, profiles, margin),
         *_cohort(request, profiles),
         *_terms(request, psi, gram),
         *(_references(network, psi) if SEEN_POINTS.applies(request.method) else ()),
@@ -120,6 +127,73 @@ def _spellings(request: ScoreRequest, profiles: Table) -> Findings:
                 others = [at for at, level in enumerate(values.levels) if level in unknown]
                 cause = f"Column {name!r} must be spelt as the study spells it, such as {spelt[0]!r}."
                 yield np.isin(values.codes, others), cause
+
+
+def _sources(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
+    """The profiles whose modifier or subgroup would be worked out from a value unlike any patient's.
+
+    A blank is left to the formula. A date may be any date, since new patients come after the study.
+    """
+    question, roles = request.question, ("modifier", "subgroup")
+    computed = {name for role, name in operands(question) if role in roles}
+    for source in header_of(request.message).source_columns:
+        if profiles.kinds.get(name := source.values.name) not in ("number", "text"):
+            continue
+        values = profiles.read(name, 0, profiles.rows)
+        tests = [test for role, test in every_test(question) if role in roles and test.column == name]
+        is_value_read = name in computed or any(test.operator != "blank" for test in tests)
+        judged = ~(is_blank(values) | _asked_for(tests, profiles))
+        for rows, cause in _unlike(source, values, margin if is_value_read else None):
+            yield rows & judged, cause
+
+
+def _asked_for(tests: list[Test], profiles: Table) -> Mask:
+    """The profiles with a value that the study itself names, however rare it is."""
+    found = np.zeros(profiles.rows, bool)
+    for test in tests:
+        if test.operator in ("=", "in", "like"):
+            found |= test.evaluate(read_columns(profiles, [test.column], 0, profiles.rows)).holds
+    return found
+
+
+def _unlike(source: SourceColumn, values: Values, margin: int | None) -> Findings:
+    """With no `margin`, a number may have any size."""
+    column, name = source.values, source.values.name
+    if source.is_open:
+        words = _FOR_BLANK.difference(column.levels if isinstance(column, Category) else ())
+        if isinstance(values, Labels):
+            rows = np.isin(values.codes, [at for at, level in enumerate(values.levels) if level in words])
+            yield rows, f"Column {name!r} has a word that seems to mean a blank. Leave the cell empty."
+    elif isinstance(column, Category):
+        yield _other_levels(column, values, [*range(len(column.levels))])
+    elif source.temporal:
+        rows = np.ones(len(values), bool)
+        if isinstance(values, Labels):
+            rows = np.array([*(not _is_moment(each, source.temporal) for each in values.levels), False])
+            rows = rows[values.codes]
+        yield rows, f"Column {name!r} must be empty, or written as {TEMPORAL[source.temporal].form}."
+    else:
+        if isinstance(values, Labels):
+            values = np.array([*map(as_number, values.levels), np.nan])[values.codes]
+            yield np.isnan(values), f"Column {name!r} must be empty, or a number."
+        if margin is not None:
+            rows, cause = _out_of_range(column, values, margin)
+            low, high = column.bounds
+            in_tail = ((values > high) & (values < _TAIL * high)) | ((values < low) & (values > low / _TAIL))
+            yield rows & ~(in_tail & _has_tails(column)), cause
+
+
+def _has_tails(column: Number) -> bool:
+    """Whether it is a skewed measurement or a count, and not a symmetric one or codes such as 1 and 2."""
+    return len(column.knots) > 2 and (column.continuous or column.bounds[0] == 0)
+
+
+def _is_moment(text: str, kind: str) -> bool:
+    try:
+        TEMPORAL[kind].parse(text)
+    except ValueError:
+        return False
+    return True
 
 
 def _cohort(request: ScoreRequest, profiles: Table) -> Findings:

@@ -113,7 +113,8 @@ class Codes(Struct, frozen=True, tag=True):
     text: bool
     instead: tuple[str, ...] = ()  # words that the condition lists too, and those sites do not use
 
-    def fault(self, own: Description) -> str | None:
+    def fault(self, own: Description, called: str = "") -> str | None:
+        """`called` stands for a needed value that the analyst did not write, which no refusal may quote."""
         if (own.kind == Kind.TEXT) != self.text or not own.levels:
             return None
         if self.text:  # its column may have lost the ".0" that theirs have, or kept it
@@ -126,7 +127,7 @@ class Codes(Struct, frozen=True, tag=True):
         lacking = [value for value, usual in self.needed.items() if self._replaced(own, value, usual, known)]
         if not lacking:
             return None
-        what = repr(lacking[0]) if self.text else "one of the codes that other sites use"
+        what = called or (repr(lacking[0]) if self.text else "one of the codes that other sites use")
         return (
             f"Column {self.column!r} is coded differently here: it seldom or never has {what}, but has "
             "values that other sites do not use. Recode it in the site's mapping"
@@ -160,7 +161,7 @@ class Prefix(Struct, frozen=True, tag=True):
 
     def fault(self, own: Description) -> str | None:
         matched = any(fnmatchcase(level, pattern) for level in own.levels for pattern in self.patterns)
-        return None if matched else self.codes.fault(own)
+        return None if matched else self.codes.fault(own, "a code that the study's LIKE matches")
 
 
 class Majority(Struct, frozen=True, tag=True):

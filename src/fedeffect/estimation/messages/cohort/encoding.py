@@ -5,6 +5,7 @@ against mistaking an unusual hospital for one.
 """
 
 from bisect import bisect_left
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -141,6 +142,15 @@ class Category(Struct, frozen=True, tag=True):
         table = np.zeros(1 << (other + 1).bit_length(), np.int16)
         table[: other + 2] = *range(other), other * self.other, (other + self.other) * self.blanks
         return look_up(table, self.positions(values))
+
+
+class SourceColumn(Struct, frozen=True, omit_defaults=True):
+    """What the whole tables hold in a column from which a modifier or a subgroup is worked out."""
+
+    values: Number | Category
+    is_open: bool = False
+    """Whether many patients have a word that `values` does not name, as among diagnoses."""
+    temporal: Literal["date", "time"] | None = None
 
 
 class Outcome(Struct, frozen=True):

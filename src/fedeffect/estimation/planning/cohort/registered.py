@@ -12,7 +12,7 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.estimation.messages.cohort.description import Description, Kind
-from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Number
+from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Category, Number, SourceColumn
 from fedeffect.estimation.messages.cohort.fillers import Recorded
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile
 from fedeffect.estimation.planning.cohort import consensus
@@ -100,6 +100,17 @@ class RegisteredSites:
         if (column, measured) not in self._agreed:
             self._agreed[column, measured] = self._agree(column, measured)
         return self._agreed[column, measured]
+
+    def source(self, column: str) -> SourceColumn | None:
+        """None if no site has described its values."""
+        if not self.sites or not (agreed := self.agreed(column)):
+            return None
+        if isinstance(values := agreed.column, Category):
+            return SourceColumn(values, agreed.is_crowded) if values.levels else None
+        kinds = {name: site.kind for name, site in self.descriptions(column).items()}
+        numeric = (self.sites[name].profile(column) for name in kinds if kinds[name] == Kind.NUMBER)
+        temporal = largest.tally.temporal if (largest := next(numeric, None)) else None
+        return SourceColumn(values, Kind.TEXT in kinds.values(), temporal) if values.typical else None
 
     def _is_broad(self, question: Question) -> bool:
         """Whether the cohort is enough like the whole tables to use their encoding.
