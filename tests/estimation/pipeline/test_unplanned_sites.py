@@ -112,3 +112,14 @@ def test_swapped_arms_at_a_late_third_site_are_refused_under_a_steep_policy(leve
         own["days"] = own["a"] + EFFECT * treated + random.normal(0, 1, len(treated))
         own["treated"] = 1.0 * (treated ^ (name == "late"))
     assert entry(run(sites, {"late": ["late"]}, **COVARIATES).estimate, "late").status == "not_estimable"
+
+
+def test_a_site_that_the_wider_study_could_not_use_is_unplanned_in_a_variant():
+    sites = {f"site_{at}": site(3000, at) for at in range(4)}
+    for name, columns in sites.items():
+        columns["time"] = np.minimum(np.exp(4 - columns["days"] / 2), 45 if name == "site_3" else 365)
+        columns["event"] = 1.0 * ~np.isin(columns["time"], (45, 365))
+    study = COVARIATES | {"outcome": "event", "outcome_type": "survival", "fit_cohort": ""}
+    finished = run(sites, follow_up={"time": "time", "horizon": 30}, fit_horizon=90, **study)
+    assert entry(finished.estimate, "site_3").status == "included"
+    assert header_of(finished.request).unplanned == (site_mark("site_3"),)

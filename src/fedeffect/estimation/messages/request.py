@@ -45,8 +45,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     by_two: bool = False
     """Only two sites shaped those models. Neither can outvote the other, but together they can a third."""
     unplanned: tuple[str, ...] = ()
-    """The `site_mark` of each site that an earlier round asked in vain, so that the models may know
-    nothing of what confounds there."""
+    """The `site_mark` of each site that Profile lacked or a later round asked in vain, so that the models may
+    know nothing of what confounds there."""
     features: int = 0
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()

@@ -41,6 +41,7 @@ class _Standing(msgspec.Struct, frozen=True):
     conversions: tuple[Conversion, ...]
     subgroup_columns: tuple[Number | Category, ...] = ()
     source_columns: tuple[SourceColumn, ...] = ()
+    sites: tuple[str, ...] = ()
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -53,6 +54,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
     in_subgroups, sources = _subgroup_columns(question, chosen), map(chosen.source, profile_sources(question))
     standing = _Standing(conventions, columns, unheard, converted, in_subgroups, tuple(filter(None, sources)))
+    standing = replace(standing, sites=tuple(sorted(chosen.sites)))
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -106,7 +108,9 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )
-    unplanned = {*header.unplanned, *(site_mark(each.site) for each in standing.unheard)}
+    # A site that cannot serve this study may yet serve a variant that takes its models.
+    unplanned = {*header.unplanned, *(site_mark(site) for site in standing.sites if site not in summaries)}
+    unplanned |= {site_mark(each.site) for each in standing.unheard}
     header = replace(header, unplanned=tuple(sorted(unplanned)))
     header = replace(
         header, subgroup_columns=standing.subgroup_columns, source_columns=standing.source_columns
