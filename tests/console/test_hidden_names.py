@@ -82,3 +82,18 @@ def test_a_sentence_does_not_keep_the_order_of_the_names_either():
         result, sites=tuple(replace(each, rows=1000 * at) for at, each in enumerate(result.sites, 1))
     )
     assert "leaves out Site 1, Site 2, Site 3." in report(result)
+
+
+def test_a_name_that_is_run_together_with_a_word_is_hidden():
+    sites = ["county", "mgh", "general"]
+    listed = series(
+        member("nocounty", changes=("sites.exclude: county",)),
+        member("died, nomgh", changes=("outcome: died", "sites.exclude: mgh")),
+        member("strict", changes=("sites.exclude: general",)),
+    )
+    result = estimate(sites, warnings=("It is generally so in 'countyonly'.",))
+    studies = {name: (Shown(shown(result, title=f"Countywide: {name}")), STUDY) for name in ("died, nomgh",)}
+    body = pages.series_report(listed, studies, sites).partition("<body>")[2]
+    assert not re.search("county|mgh", body, re.IGNORECASE) and "strict" in body and "died, (hidden" in body
+    html = report(result, title="Countywide")
+    assert "county" not in html.lower() and "It is generally so" in html

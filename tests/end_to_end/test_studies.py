@@ -1,10 +1,14 @@
 """An analyst's commands against a running network."""
 
+import json
 import signal
 
 import pyarrow.parquet
 import pytest
 
+from fedeffect.client import Client
+from fedeffect.wire import api
+from fedeffect.wire.endpoint import Rejected
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import write_study
 from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
@@ -128,3 +132,21 @@ def test_readers_fail_over_until_the_majority_is_gone(sites, study, tmp_path, fa
         assert network.json("submit", study, "--wait")["digest"] == result["digest"]
         network.signal("coordinator-2", fault)
         assert network.json("show", result["study"], expect=3).keys() == {"error"}
+
+
+def test_a_call_that_could_be_misread_queues_nothing(network):
+    study = json.dumps(hospitals.STUDY)
+    plain = f'{{"key": "k", "study": {study}}}'
+    with Client(network.home) as client:
+        for route, body, query, named in (
+            (api.SUBMIT, plain, {"dry_run": "true"}, "'dry_run'"),
+            (api.SUBMIT, f'{{"dry_run": true, {plain[1:-1]}, "dry_run": false}}', {}, "'dry_run' twice"),
+            (api.SUBMIT, plain.replace('"title"', '"outcome": "early", "title"'), {}, "'outcome' twice"),
+            (api.LIST, "", {"ownr": "ada"}, "Did you mean 'owner'"),
+            (api.LIST, "", {"state": ["failed", "pending"]}, "'state' twice"),
+        ):
+            with pytest.raises(Rejected, match=named):
+                client.call(route, body.encode() or None, query)
+        assert not client.call(api.LIST, query={"limit": 5}).studies
+        client.call(api.PING, query={"_": 1})
+        assert client.call(api.SUBMIT, plain.encode()).study

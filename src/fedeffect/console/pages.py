@@ -106,7 +106,8 @@ def series_report(
         for name, (shown, study) in studies.items()
     ]
     if hidden is not None:
-        pseudonyms = Pseudonyms(*(shown.estimate for shown, _ in studies.values()), others=hidden)
+        estimates = (shown.estimate for shown, _ in studies.values())
+        pseudonyms = Pseudonyms(*estimates, others=hidden, members=series.members)
         series, parts = pseudonyms.apply(series), [*map(pseudonyms.apply, parts)]
     written = [
         (name, status.study, study, methods(study, estimate, publication, status.missed_planning))

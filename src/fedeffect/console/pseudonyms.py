@@ -10,6 +10,7 @@ import msgspec
 
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
 from fedeffect.estimation.combining.estimate.types import Estimate, Omission
+from fedeffect.wire.api import Member
 
 T = TypeVar("T")
 
@@ -21,7 +22,8 @@ _CODE_FIELDS |= {"series"}
 _NUMBER_FIELDS = {"in_full", "factors"}
 _SITE_LISTS = ("sites", "coverage")  # how a series' changes begin if they list sites
 _LONG_NUMBER = 5  # digits; by judgement, a name with so many is no count, year or threshold
-_COMPOUND = re.compile(r"\w+_\w+")
+_SELDOM_A_PART = 5  # letters; by judgement, a name with so many seldom begins or ends a word by chance
+_COMPOUND, _WORD = re.compile(r"\w+_\w+"), re.compile(r"\w+")
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 _ALIASES = re.compile(r"(Site|other site) \d+(, (Site|other site) \d+)+")
 
@@ -36,8 +38,10 @@ class Pseudonyms:
     Every text is searched unless its field is known to hold a code, so a new field is hidden by default.
     """
 
-    def __init__(self, *estimates: Estimate, others: Iterable[str] = ()) -> None:
-        """`others` are sites that the estimates may not list."""
+    def __init__(
+        self, *estimates: Estimate, others: Iterable[str] = (), members: Iterable[Member] = ()
+    ) -> None:
+        """`others` are sites that the estimates may not list, and `members` are those of a series."""
         sites = {site.site: site for estimate in reversed(estimates) for site in estimate.sites}
         by_size = sorted(sites.values(), key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
@@ -46,13 +50,18 @@ class Pseudonyms:
         shuffled = random.SystemRandom().sample(sorted(rest), len(rest))
         self._aliases |= {name: f"other site {number}" for number, name in enumerate(shuffled, start=1)}
         # An estimate's sentences quote each name. Unquoted, "7" or "a" is likelier a count or an article.
-        self._spellings = Spellings(
-            [
-                name
-                for name in self._aliases
-                if len(letters(name)) >= (_LONG_NUMBER if letters(name).isdigit() else 2)
-            ]
-        )
+        sought = [
+            name
+            for name in self._aliases
+            if len(letters(name)) >= (_LONG_NUMBER if letters(name).isdigit() else 2)
+        ]
+        self._spellings = Spellings(sought)
+        short = [letters(name) for name in sought if not is_distinctive(name)]
+        self._parts = tuple(name for name in short if len(name) >= _SELDOM_A_PART)
+        # A variant that chooses sites is shown beside their numbers, so no name is in its own by chance.
+        choosing = (each.name for each in members if any(c.startswith(_SITE_LISTS) for c in each.changes))
+        words = _WORD.findall(" ".join(choosing))
+        self._telling = {word for word in words if any(name in letters(word) for name in short)}
         names = "|".join(map(re.escape, sorted(self._aliases, key=len, reverse=True)))
         self._quoted = re.compile(f"'({names})'")
         self._listed = re.compile(rf"(?:^|(?<=[,.:] )|(?<=requires ))({names})(?=[,:;]|\.(?!\d)| and \d|$)")
@@ -102,6 +111,16 @@ class Pseudonyms:
         word, found = match[0], [*self._spellings.find(match[0])]
         if all(is_distinctive(name) or stop - start == len(word) for start, stop, name in found):
             return word
+        return self._hidden(word)
+
+    def _run_together(self, match: re.Match[str]) -> str:
+        """Hides a word such as "nocounty", in which nothing marks where the name begins."""
+        word, parts = match[0], [*map(letters, match[0].split("_"))]
+        holds = any(part.startswith(self._parts) or part.endswith(self._parts) for part in parts)
+        is_missed = (holds or word in self._telling) and not any(self._spellings.find(word))
+        return self._hidden(word) if is_missed else word
+
+    def _hidden(self, word: str) -> str:
         return self._hidden_words.setdefault(word, f"(hidden {len(self._hidden_words) + 1})")
 
     def _bare(self, text: str, is_sentence: bool) -> str:
@@ -118,4 +137,6 @@ class Pseudonyms:
             if not is_sentence or is_theirs or is_distinctive(name) or text[start:stop] == name:
                 exact = self._aliases.get(text[start:stop])
                 text = text[:start] + (exact or self._aliases[name]) + text[stop:]
-        return text
+        if is_sentence:
+            return _QUOTATION.sub(lambda quoted: _WORD.sub(self._run_together, quoted[0]), text)
+        return _WORD.sub(self._run_together, text)

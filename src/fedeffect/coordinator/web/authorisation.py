@@ -110,7 +110,9 @@ class Authoriser:
         self._require_standing(held)
         if route not in _UNMARKED:
             await self._marks.check(request.headers.get(api.MARK_HEADER))
-        reply = await handler(Call(request, held.identity, held.serial, held.generation, held.issuer))
+        call = Call(request, held.identity, held.serial, held.generation, held.issuer)
+        call.check_query(route)
+        reply = await handler(call)
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if route not in _UNMARKED and (mark := self._marks.latest()):

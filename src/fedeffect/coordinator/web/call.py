@@ -1,8 +1,11 @@
 """One call from a known caller, and the forms that its answer can take."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+import json
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,6 +14,7 @@ from aiohttp import web
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.identity.pki import Identity
+from fedeffect.study.spelling import unknown
 from fedeffect.wire import api
 
 T = TypeVar("T")
@@ -45,6 +49,18 @@ class Call:
     def takes_gzip(self) -> bool:
         return "gzip" in self.request.headers.get("Accept-Encoding", "")
 
+    def check_query(self, route: api.Route) -> None:
+        """A person's slip must not be ignored. Nodes may send more than a neighbouring release knows."""
+        if self._is_from_a_person and route in api.ROUTES and "coordinator" not in route.roles:
+            for name in self.request.query.keys() - {*route.query}:
+                place = " This call takes its settings in the body." if route.body else ""
+                raise Denied(400, unknown("query parameter", name, route.query) + place)
+            _check_once("query", self.request.query.items())
+
+    @property
+    def _is_from_a_person(self) -> bool:
+        return self.caller.role not in ("site", "coordinator")
+
     def query(self, name: str, default: Any = None) -> Any:
         text = self.request.query.get(name)
         return default if text is None else _convert(name, text, api.QUERY[name][0])
@@ -69,7 +85,10 @@ class Call:
             if len(content) > api.MAX_JSON_BYTES:
                 raise Denied(413, f"The body is larger than the limit of {api.MAX_JSON_BYTES >> 20} MiB.")
         try:
-            return msgspec.json.decode(content, type=kind)
+            decoded = msgspec.json.decode(content, type=kind)
+            if self._is_from_a_person:  # msgspec keeps the last of two equal keys
+                json.loads(content, object_pairs_hook=partial(_check_once, "body"), parse_int=str)
+            return decoded
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise Denied(400, f"The body is not a valid {kind.__name__}: {error}.") from error
 
@@ -94,6 +113,12 @@ def content(pieces: Sequence[bytes | memoryview], headers: Mapping[str, str]) ->
                 await asyncio.sleep(0)
 
     return web.Response(body=slices(), headers={**headers, "Content-Length": str(size)})
+
+
+def _check_once(part: str, pairs: Iterable[tuple[str, object]]) -> None:
+    for name, count in Counter(name for name, _ in pairs).items():
+        if count > 1:
+            raise Denied(400, f"The {part} gives {name[:80]!r} twice.")
 
 
 def _convert(name: str, text: str, kind: Any) -> Any:
