@@ -193,6 +193,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | Entry | Bug |
 |---|---|
 | [accepted-answer-is-replaced](accepted-answer-is-replaced.md) | An accepted answer could be replaced after a power cut |
+| [allowance-halved-at-a-step](allowance-halved-at-a-step.md) | `predict` missed just past a step into patients whom nobody treats |
 | [analysts-pool-their-results](analysts-pool-their-results.md) | The budget missed analysts who pooled their results |
 | [approval-cannot-be-taken-back](approval-cannot-be-taken-back.md) | An approval could not be taken back |
 | [approval-misses-late-flag](approval-misses-late-flag.md) | An approval could cover passing a budget that the hospital was not shown |
@@ -200,6 +201,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [away-site-turns-off-reversal-check](away-site-turns-off-reversal-check.md) | A site's absence turned off the check for a reversed outcome |
 | [backup-to-a-mount-point](backup-to-a-mount-point.md) | A backup to the top of a disk was made on another disk, and then failed |
 | [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
+| [blank-date-taken-for-a-missing-outcome](blank-date-taken-for-a-missing-outcome.md) | `readmitted_on - discharged <= 30` weighted for those who never came back |
+| [blank-event-censored-at-zero](blank-event-censored-at-zero.md) | A blank survival event was censored at time zero, so the risks were half as high again |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
@@ -219,6 +222,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
+| [dated-check-folder-deleted](dated-check-folder-deleted.md) | A hospital's own `data/check-20240131` was deleted |
 | [dates-among-fillers](dates-among-fillers.md) | A mostly blank date column was read as text |
 | [dates-as-digits](dates-as-digits.md) | Dates held as 20240131 were subtracted as numbers |
 | [days-ordered-as-letters](days-ordered-as-letters.md) | `>= 'day3'` dropped day14 |
@@ -251,8 +255,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [forked-worker-outlives-its-test](forked-worker-outlives-its-test.md) | A test of the workers failed now and then |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
+| [fresh-start-exits-short-of-threads](fresh-start-exits-short-of-threads.md) | A coordinator that started afresh for want of memory then exited |
 | [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
+| [header-above-many-levels-refused](header-above-many-levels-refused.md) | A true header with `race` and `payer` was taken for a patient's row |
 | [headerless-after-a-restart](headerless-after-a-restart.md) | A headerless table with UUIDs was published at the next restart |
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
@@ -279,6 +285,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
 | [leak-check-reads-one-patient](leak-check-reads-one-patient.md) | The checks for a leaked outcome and for other units turned on one patient |
 | [level-that-every-site-hides](level-that-every-site-hides.md) | A level that every site withholds counted in the reference level, with no allowance |
+| [like-refusal-without-cause](like-refusal-without-cause.md) | A refusal under `LIKE` named no column or cause |
 | [linear-fit-misled-by-its-curvature](linear-fit-misled-by-its-curvature.md) | A plain study of a cost or a lab failed with "did not converge" |
 | [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
 | [log-of-one-study-hides-a-gap](log-of-one-study-hides-a-gap.md) | `site log --study` did not say that the log had lost lines |
@@ -290,7 +297,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
-| [mirror-allowance-left](mirror-allowance-left.md) | What four fixes cost in width, and one misses: still open |
+| [mirror-allowance-left](mirror-allowance-left.md) | What four fixes cost in width: partly open |
+| [mirror-widens-subgroups](mirror-widens-subgroups.md) | A sound site that looked mirrored made subgroups five times as wide |
 | [mirrored-site-passes](mirrored-site-passes.md) | A site with the opposite effect by miscoding went into the headline |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
@@ -301,20 +309,26 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
+| [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
 | [no-censoring-taken-for-a-filler](no-censoring-taken-for-a-filler.md) | A survival study refused a site that had no censoring |
 | [nobody-has-the-flag](nobody-has-the-flag.md) | Sites at which truly nobody has a flag were set aside by chance |
 | [nodes-exit-when-short-of-threads](nodes-exit-when-short-of-threads.md) | A site or a coordinator exited when its machine was short of threads or files |
-| [noisy-level-shrunk-away](noisy-level-shrunk-away.md) | A noisy level's large effect was shrunk away: partly fixed |
+| [noisy-level-shrunk-away](noisy-level-shrunk-away.md) | A noisy level's large effect was shrunk away |
+| [noisy-patients-at-one-site](noisy-patients-at-one-site.md) | Intervals were too narrow for noisy patients who are mostly at one site |
+| [odd-level-pulled-in](odd-level-pulled-in.md) | One odd level among many alike was pulled towards them |
 | [old-authority-copy-and-reused-name](old-authority-copy-and-reused-name.md) | An old copy of the authority signed certificates that a coordinator could not use |
 | [old-disk-brings-old-policy](old-disk-brings-old-policy.md) | A site's old disk brought back its old policy |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
 | [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
 | [older-site-excused-for-fewer-events](older-site-excused-for-fewer-events.md) | Older patients excused a site that missed most events |
+| [one-long-follow-up-excuses-a-filler](one-long-follow-up-excuses-a-filler.md) | A survival event of all 1s passed if any one site seldom censored |
+| [ones-at-half-the-sites](ones-at-half-the-sites.md) | An outcome of all 1s passed at one site of two |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
+| [ordinary-quotient-far-wider](ordinary-quotient-far-wider.md) | An outcome with a sum, root or absolute value in a quotient was 7 to 48 times too wide |
 | [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
 | [outcome-flag-of-ones](outcome-flag-of-ones.md) | A `survived` that was 1 for everyone passed |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
@@ -322,11 +336,14 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
 | [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
+| [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
 | [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
 | [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
+| [predict-derived-source-unchecked](predict-derived-source-unchecked.md) | `predict` worked out a derived modifier from a value that no patient had |
 | [predict-for-excluded-children](predict-for-excluded-children.md) | `predict` gave an effect for children whom the cohort left out |
+| [predict-header-like-its-values](predict-header-like-its-values.md) | `predict` refused a file whose columns are named after their values |
 | [predict-refuses-own-levels](predict-refuses-own-levels.md) | `predict` refused the study's own levels, and columns that it does not use |
 | [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
 | [predict-true-false](predict-true-false.md) | `predict` read True as not '1' |
@@ -337,8 +354,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
+| [punctuation-slip-in-list](punctuation-slip-in-list.md) | A list's member with other punctuation or word order dropped its patients |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
+| [rare-sign-taken-for-a-slip](rare-sign-taken-for-a-slip.md) | A rare `ER-/PR+` or `AB negative` in a list was refused as a misspelling |
 | [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
 | [rare-word-makes-a-header](rare-word-makes-a-header.md) | A first patient's rare word made their row a header |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
@@ -367,6 +386,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
 | [reversed-outcome-shows-in-its-rate](reversed-outcome-shows-in-its-rate.md) | A reversed outcome that nothing predicts passed, though its rate showed it |
+| [reversed-site-in-the-arms](reversed-site-in-the-arms.md) | A site that may be reversed still counted as it was in the arms' risks |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
 | [revoked-pending-key-loops](revoked-pending-key-loops.md) | A member who was revoked before accepting a grant could not enrol again |
 | [rule-among-dozens-of-covariates](rule-among-dozens-of-covariates.md) | A rule at tiny sites was missed among dozens of covariates |
@@ -375,6 +395,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [scale-moves-single-precision](scale-moves-single-precision.md) | `scale` moved 32-bit values off their thresholds |
 | [search-fits-noisy-patients](search-fits-noisy-patients.md) | The search for terms fitted the noise in costly patients |
 | [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width |
+| [second-plan-drops-a-sound-site](second-plan-drops-a-sound-site.md) | A variant's second plan dropped a site that only the main study could not use |
 | [second-plan-forgets-a-fault](second-plan-forgets-a-fault.md) | A fault that a second plan found midway was forgotten |
 | [seconds-have-no-noise](seconds-have-no-noise.md) | The seconds that a site reported had no noise |
 | [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
@@ -399,6 +420,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [squares-show-an-extreme-patient](squares-show-an-extreme-patient.md) | The new sums of squares showed an extreme patient's rare flag |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
+| [stop-lost-while-tidying](stop-lost-while-tidying.md) | A site could ignore SIGTERM that came just as it was told to tidy |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
 | [stripped-codes-beside-a-dash](stripped-codes-beside-a-dash.md) | One dash hid a column's lost zeros |
 | [stripped-codes-beside-v-codes](stripped-codes-beside-v-codes.md) | Codes that had lost their zeros were missed if the column also had a V code |
@@ -414,6 +436,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [text-flag-or-blank-counts-as-empty](text-flag-or-blank-counts-as-empty.md) | A site whose flag was Y or blank counted as having no patients |
 | [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
 | [text-times-ordered-as-letters](text-times-ordered-as-letters.md) | Times of day held as text were compared letter by letter |
+| [time-blank-for-deaths](time-blank-for-deaths.md) | A time that was blank for every death passed |
 | [tiny-change-is-not-adjusted](tiny-change-is-not-adjusted.md) | A covariate that was tiny on the network's scale was not adjusted for |
 | [titres-set-aside](titres-set-aside.md) | Titres were set aside as dates |
 | [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
@@ -424,9 +447,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
 | [upgrade-charges-twice](upgrade-charges-twice.md) | An upgrade charged recent studies to the budget a second time |
 | [upgrade-dates-old-rows-as-new](upgrade-dates-old-rows-as-new.md) | A study that an upgrade restarted gave old rows a new date |
+| [variant-ignores-a-site-the-main-study-lacks](variant-ignores-a-site-the-main-study-lacks.md) | A site that only a variant could use kept its own confounding |
 | [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
 | [variant-redefines-a-column-above](variant-redefines-a-column-above.md) | A variant could still replace another outcome, from one column higher |
 | [variant-redefines-another-outcome](variant-redefines-another-outcome.md) | A variant overwrote another outcome's definition |
+| [variant-takes-models-of-an-old-extract](variant-takes-models-of-an-old-extract.md) | A variant was scored with models made on a site's previous extract |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
 | [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
