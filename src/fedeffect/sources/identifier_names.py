@@ -3,11 +3,15 @@
 import re
 
 _PERSON = "patient|pat|pt|person|subject|subj|participant|member|beneficiary|bene|individual"
+_PATIENT = "patient|patienten|patiënt|paciente|paziente|pacjenta?|pat|subject|participant"
+_NUMBER = "id|nr|nummer|num[eé]ro|code|codigo|código|codice"
+_MASKED = "hashed|hash|pseudonym|pseudo|anon|deid|masked|encrypted"
 _USUAL = (
     "personid|usubjid|uniquepid|empi|mpi|enrolid|desysortkey",
     "(patient|pat)?mrn(id)?|medicalrecord(number|num|no)|nhs(number|no)|hospitalnumber",
     f"(unique)?({_PERSON})(id|uid|uuid|identifier|key|durablekey|number|num|nbr|no)|id({_PERSON})",
-    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id",
+    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id"
+    f"|({_PATIENT})({_NUMBER})|({_NUMBER})({_PATIENT})|chart(number|no)|personnummer|l[oö]pnr",
 )
 """Names without their spaces and punctuation, the surest first. The last may mean something else."""
 
@@ -15,6 +19,12 @@ _USUAL = (
 def rank(name: str) -> int | None:
     """How surely a folded name means a patient's identifier, from 0, or None if it does not."""
     bare = re.sub(r"[ _.#-]", "", name)
+    if (found := _rank(bare)) is not None:
+        return found
+    return None if _rank(re.sub(f"^({_MASKED})|({_MASKED})$", "", bare)) is None else len(_USUAL) - 1
+
+
+def _rank(bare: str) -> int | None:
     return next((at for at, names in enumerate(_USUAL) if re.fullmatch(names, bare)), None)
 
 

@@ -95,6 +95,24 @@ def test_round_identifiers_as_r_writes_them_are_sound(tmp_path):
     assert patients(table_of(tmp_path, {"patient_id": [f"{row // 100 + 1}e+05" for row in ROWS]})) == 3
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("hashed_mrn", "patient_id_hash", "Patient Code", "anon_id", "deid_person_id", "chart_no"),
+        *("Patientennummer", "PatNr", "id_paciente", "numéro_patient", "codice_paziente", "LopNr"),
+    ],
+)
+def test_a_masked_or_foreign_name_serves_where_rows_repeat_it(tmp_path, name):
+    assert patients(table_of(tmp_path, {name: PEOPLE})) == 100
+    few = table_of(tmp_path, {name: ROWS % 5})
+    assert patients(few) == 300 and name.lower() in few.kinds
+
+
+@pytest.mark.parametrize("name", ["patient_age", "num_patients", "pt", "icd_code", "doctor_id_hash", "hash"])
+def test_a_name_that_is_only_like_an_identifiers_is_a_column(tmp_path, name):
+    assert patients(table_of(tmp_path, {name: PEOPLE})) == 300
+
+
 @pytest.mark.xfail(strict=True, reason="Nothing tells an identifier of unknown name from a ward or a doctor")
 def test_rows_that_repeat_an_identifier_of_unknown_name_are_one_patients(tmp_path):
     assert patients(table_of(tmp_path, {"fallnummer": PEOPLE})) == 100
