@@ -8,5 +8,4 @@ Left open by the fix for [extract-date-stale-after-new-path](extract-date-stale-
 - **Test.** `test_a_stated_extract_date_does_not_follow_the_path_to_other_rows`
 - **Cost.** Such a source's files are read once more when a snapshot is built.
 - **What no fix can tell.** A snapshot of 0.3.0 has no such hash. Rows of the same number that are replaced during that upgrade keep the stated date.
-- **What it broke, and is still open.** A later tester saved the same rows with another compression and changed the mapping too (`reexport_replaces_stated_date`). They then take the file's date, where 0.3.0 keeps the stated one.
-  Comparing columns cannot tell that from new rows, since a mapping changes columns too. We kept the fix: an old date on new rows misleads for every later extract. `test_a_stated_extract_date_outlasts_saving_the_rows_again_with_a_new_mapping` is an expected failure.
+- **What it broke.** See [extract-date-lost-by-saving-again](extract-date-lost-by-saving-again.md).

@@ -7,4 +7,4 @@ Found by a model tester of the fixes to restores and membership. Script: `remove
 - **Fix.** That part is undone. A date counts only for a name that the list has, and for the undated lists of 0.3.0.
 - **Test.** `test_a_dated_list_refuses_a_removed_coordinator_whenever_it_was_signed`
 - **Cost.** A name that is added again with an old copy of the authority is refused by a node until it has the new list.
-- **Still open,** from a reviewer's reading. If the name is in use again, or the list is still 0.3.0's, the removed machine's renewal from an old copy looks just like the new machine's. The operator must sign no request from a removed machine. One expected failure in `test_old_grants.py` shows it.
+- **What it left.** See [renewal-passes-for-newcomer](renewal-passes-for-newcomer.md).
