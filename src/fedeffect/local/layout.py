@@ -141,8 +141,11 @@ def _enrol(authority: Authority, folder: Path, identity: Identity) -> None:
         and (identity.role != "coordinator" or member.credential().generation >= joined)
         and member.credential().expires > time.time() + RENEW_WITHIN_S
     )
-    if not is_current:
-        authority.enrol(folder, identity)
+    if (
+        not is_current
+        and authority.enrol(folder, identity).network().revision == authority.network().revision
+    ):
+        write_toml(folder / "network.toml", authority.network())  # a grant would leave last time's ports
 
 
 def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
