@@ -103,3 +103,7 @@ MEASURED_VARIANCE = MethodChange(4)
 and the transfer between sites allow for it."""
 ODD_TERMS = MethodChange(4)
 """A profile's interval also reaches what a fit gives that does not shrink the modifiers' own terms."""
+SITES_OWN_MIX = MethodChange(4)
+"""A subgroup that a profile at one site leaves open is filled in from that site's patients."""
+WHOLE_LEVELS = MethodChange(4)
+"""The mean effect in a level has little variance for what the basis omits, which averages out in it."""

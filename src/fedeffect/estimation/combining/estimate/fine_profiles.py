@@ -24,7 +24,7 @@ from fedeffect.estimation.combining.transfer.curve import fill_unknown
 from fedeffect.estimation.combining.transfer.population import SyntheticPopulation, matching
 from fedeffect.estimation.combining.transfer.spectrum import KernelPosterior, regress
 from fedeffect.estimation.messages.cohort.encoding import Codes
-from fedeffect.estimation.messages.methods import MEASURED_VARIANCE
+from fedeffect.estimation.messages.methods import MEASURED_VARIANCE, SITES_OWN_MIX
 from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH, ModifierFeatures
@@ -174,8 +174,11 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
 
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
+        is_open, own = np.isnan(psi), fill_unknown(psi, profiles.population_at(site))
         psi[:, subgroups] = np.nan  # the detail holds their steps
         unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
+        if SITES_OWN_MIX.applies(profiles.network.request.method):
+            psi = np.where(is_open, own, psi)
         (effect, error, _), values = curve.at(psi), values - _by_row(psi[:, columns], explained)
         errors = np.sqrt(
             error**2 + _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike

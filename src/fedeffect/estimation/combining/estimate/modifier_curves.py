@@ -19,7 +19,8 @@ from fedeffect.estimation.combining.estimate.profiles import Fits, Profiles
 from fedeffect.estimation.combining.estimate.types import Interval, ModifierPoint
 from fedeffect.estimation.combining.estimate.unseen import are_seen
 from fedeffect.estimation.combining.transfer.curve import fill_unknown
-from fedeffect.estimation.messages.methods import FOURIER_CURVES, SEEN_POINTS
+from fedeffect.estimation.messages.cohort.encoding import Category
+from fedeffect.estimation.messages.methods import FOURIER_CURVES, SEEN_POINTS, WHOLE_LEVELS
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH
 from fedeffect.exact import linalg
@@ -40,7 +41,11 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
         axes = {features.axes[axis].source: axis for axis in alone}
     for name in request.question.modifiers:
         values, psi = request.basis.grid(name, request.method)
-        source, effects = request.question.covariates.index(name), profiles.at(psi)
+        source = request.question.covariates.index(name)
+        is_whole = WHOLE_LEVELS.applies(request.method) and isinstance(
+            request.encoding.columns[source], Category
+        )
+        effects = (profiles.on_basis() if is_whole else profiles).at(psi)
         if sinusoids and source in axes:
             codes = request.encoding.columns[source].encode(np.array(values))
             finer = _curve(profiles, sinusoids, axes[source], codes / CODE_UNIT, psi)

@@ -31,6 +31,7 @@ from fedeffect.estimation.messages.methods import (
     ODD_TERMS,
     OFF_BASIS,
     SEEN_POINTS,
+    SITES_OWN_MIX,
 )
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
 from fedeffect.exact.linalg import dot, matvec
@@ -40,6 +41,7 @@ _LEAST_Z, _CHANCE = 1.5, 0.25
 """A grid's variance off the basis starts to count at this z score, or at the one that keeps the chance of a
 false alarm in any grid to the second. It counts in full from one standard error more."""
 _UNSEEN = 1.6  # enlarges the largest grid's variance, for the variation that no one grid can show
+_LENT_PATIENTS = 200.0  # the network's part in how a site's columns go together
 
 
 @dataclass(frozen=True)
@@ -103,7 +105,7 @@ class Profiles:
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
         """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
-        rows = fill_unknown(psi, self.population)
+        rows = fill_unknown(psi, self.population_at(site))
         fits, unshown = self.fits(site), self.unshown(psi)
         (effect, error, _), allowance = fits.shrunk.at(rows), self.curves[0].at(rows)[2]
         found = shrunk_intervals(effect, error, allowance + unshown, *fits.unshrinking(rows))
@@ -118,6 +120,20 @@ class Profiles:
                 points += self.network.borrowing.effect[site] - dot(own.mix, self.regression) / own.mix[0]
             found = list(map(_pointing, found, points.tolist()))
         return list(map(self.network.possible, found))
+
+    def on_basis(self) -> "Profiles":
+        """For means over all who have a flag of the basis."""
+        curves = tuple(replace(curve, averages_out=True) for curve in self.curves)
+        return replace(self, curves=curves, loose=self.loose and replace(self.loose, averages_out=True))
+
+    def population_at(self, site: int | None) -> Floats:
+        """As `population`, with one site's means. With few patients, columns vary as in the network."""
+        basis = None if site is None else self.network.sums[site].basis
+        if basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
+            return self.population
+        usual, mean = self.population / self.population[0, 0], basis.mix / basis.mix[0]
+        lent = _LENT_PATIENTS * (usual - usual[0][:, None] * usual[0] + mean[:, None] * mean)
+        return lent if basis.gram is None else lent + basis.gram
 
     def fits(self, site: int | None = None) -> Fits:
         """The network's first curve, or one site's."""

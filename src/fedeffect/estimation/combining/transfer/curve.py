@@ -79,13 +79,17 @@ class Curve:
     """The slopes' covariance with the level, where `covariance` lacks it. It only ever raises a variance."""
     at_a_step: Floats | None = None
     """The slopes of the bound on unseen outcomes, whose rise above its mean counts again."""
+    averages_out: bool = False
+    """Whether rows are whole levels, in which `omitted` sums to nothing but for patients whom sites hide. It
+    then at most doubles a variance."""
 
     def at(self, psi: Floats) -> tuple[Floats, Floats, Floats]:
         """Effects on the outcome's scale, their standard errors, and their allowances for bias."""
         rows, unit = self.scaling.columns(psi) - self.mix, self.scaling.unit
         effect = self.level + dot(rows, self.slope)
         rows[:, 0] = 1.0
-        variance = dot(matmul(rows, self.covariance), rows) + self.omitted
+        variance = dot(matmul(rows, self.covariance), rows)
+        variance += np.minimum(variance, self.omitted) if self.averages_out else self.omitted
         if self.with_level is not None:
             variance += np.maximum(2 * dot(rows, self.with_level), 0.0)
         allowance = total(np.abs(matmul(rows, self.bias.T)))

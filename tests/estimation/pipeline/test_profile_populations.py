@@ -1,0 +1,31 @@
+"""A profile averages over what it leaves open, among the right patients and with no needless doubt."""
+
+import numpy as np
+import pytest
+
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, is_near, network
+
+
+@pytest.mark.parametrize("rows", [600, 20_000])
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+def test_a_profile_at_a_site_is_for_that_sites_share_of_a_subgroup(modifiers, rows):
+    def flags(random, rows, at):
+        kind, chance = 1.0 * (random.random(rows) < 0.5), random.random(rows)
+        return {"kind": kind, "ill": 1.0 * (chance < (0.15 if at else 0.6 + 0.2 * kind))}
+
+    sites = network([rows] + [20_000] * 3, flags, lambda c: 2 * c["ill"] + (c["age"] > 1))
+    finished = by_kind(sites, modifiers=modifiers, subgroups={"ill": "ill = 1", "old": "age > 1"})
+    for kind in (0, 1):
+        profile = MemoryTable.of({"kind": np.full(1, kind, float), "age": np.zeros(1)})
+        assert is_near(finished.predict(profile, "site_0")[0], 1.2 + 0.4 * kind, 1.0)
+
+
+def test_a_level_is_about_as_wide_as_the_same_subgroup_however_jagged_another_modifier_is():
+    def flag(random, rows, at):
+        return {"kind": 1.0 * (random.random(rows) < 0.4)}
+
+    sites = network([5000] * 4, flag, lambda c: c["kind"] + np.sin(4 * c["age"]))
+    finished = by_kind(sites, modifiers=["kind", "age"], subgroups={"same": "kind = 1"})
+    same = finished.estimate.subgroups["same"]
+    assert is_near(curve(finished)["1"], 1, 1.5 * (same.high - same.low))
