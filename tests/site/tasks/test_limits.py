@@ -2,6 +2,7 @@
 
 import re
 import socket
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 from fedeffect import checkpoints
 from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.nuisance.likelihood import Gram
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.events import Events
@@ -165,3 +167,15 @@ def test_a_long_condition_can_be_stopped_within_a_block_on_any_thread(tmp_path):
 def test_a_metrics_port_that_is_in_use_is_named():
     with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(HomeError, match="metrics_port"):
         Events().serve_metrics(taken.getsockname()[1])
+
+
+@pytest.mark.parametrize(("room_mb", "fits"), [(7, False), (9, True)])
+def test_a_matrix_is_claimed_when_it_is_first_written_since_other_arrays_may_have_taken_its_room(
+    tmp_path, room_mb, fits
+):
+    gram, part = Gram(1024), (np.ones((1024, 64), np.int8), np.ones(64))
+    with (
+        checkpoints.watched(lambda: None, lambda: room_mb << 20),
+        nullcontext() if fits else pytest.raises(checkpoints.OverLimit),
+    ):
+        gram.add_all([part], Workspace(tmp_path))

@@ -144,6 +144,8 @@ class Likelihood:
             for gram, (index, weight_of) in zip(grams, wanted, strict=True):
                 parts = [(features[index], weight_of(errors.weight)) for _, features, errors in held]
                 gram.add_all(parts, self.matrix_workspace)
+                parts.clear()
+            held.clear()  # or two sets would be held while the next is made
         return grams
 
     @property
@@ -200,8 +202,11 @@ class Gram:
 
     def add_all(self, parts: Sequence[tuple[Features, Floats]], workspace: Workspace) -> None:
         """The same sums, on the workspace's threads."""
+        is_first = not self._top
         parts = list(dropwhile(lambda part: not self._is_scaled(part[1]), parts))
         threads = min(workspace.threads, len(parts))
+        if is_first and parts:  # the sums take no memory until now, and a block is weighed and then packed
+            checkpoints.claim((self._sums[0].nbytes + 3 * parts[0][0].nbytes) * threads)
         self._sums += [np.zeros_like(self._sums[0]) for _ in range(len(self._sums), threads)]
 
         def add_share(thread: int) -> None:
