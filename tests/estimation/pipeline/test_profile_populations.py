@@ -5,6 +5,7 @@ import pytest
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, is_near, network
+from tests.estimation.pipeline.wards import run
 
 
 @pytest.mark.parametrize("rows", [600, 20_000])
@@ -29,3 +30,10 @@ def test_a_level_is_about_as_wide_as_the_same_subgroup_however_jagged_another_mo
     finished = by_kind(sites, modifiers=["kind", "age"], subgroups={"same": "kind = 1"})
     same = finished.estimate.subgroups["same"]
     assert is_near(curve(finished)["1"], 1, 1.5 * (same.high - same.low))
+
+
+def test_a_curve_has_the_step_of_a_subgroup_that_its_modifier_decides():
+    sites = network([2000] * 4, lambda random, rows, at: {}, lambda c: 2.0 * (c["age"] > 0.7))
+    finished = run(sites, covariates=["age"], modifiers=["age"], subgroups={"old": "age > 0.7"})
+    for age, effect in curve(finished, "age").items():
+        assert abs(effect.estimate - 2 * (age > 0.7)) < 0.25 and is_near(effect, 2 * (age > 0.7), 1.0)

@@ -107,3 +107,5 @@ SITES_OWN_MIX = MethodChange(4)
 """A subgroup that a profile at one site leaves open is filled in from that site's patients."""
 WHOLE_LEVELS = MethodChange(4)
 """The mean effect in a level has little variance for what the basis omits, which averages out in it."""
+DECLARED_STEPS = MethodChange(4)
+"""A number's curve has the step of each subgroup that the number alone decides."""

@@ -20,11 +20,13 @@ from fedeffect.estimation.combining.estimate.types import Interval, ModifierPoin
 from fedeffect.estimation.combining.estimate.unseen import are_seen
 from fedeffect.estimation.combining.transfer.curve import fill_unknown
 from fedeffect.estimation.messages.cohort.encoding import Category
-from fedeffect.estimation.messages.methods import FOURIER_CURVES, SEEN_POINTS, WHOLE_LEVELS
+from fedeffect.estimation.messages.methods import DECLARED_STEPS, FOURIER_CURVES, SEEN_POINTS, WHOLE_LEVELS
 from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.modifier_features import REACH
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, cos, exp, log, total
+from fedeffect.study.grammar import parse_condition
 
 _LOG_SIZES, _DECAYS = np.arange(-16.0, 1.0, 2.0), np.array([1.0, 2.0, 4.0])
 """The grid of prior spectra that are averaged over, wide by judgement. At frequency w, a coefficient's
@@ -45,7 +47,9 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
         is_whole = WHOLE_LEVELS.applies(request.method) and isinstance(
             request.encoding.columns[source], Category
         )
-        effects = (profiles.on_basis() if is_whole else profiles).at(psi)
+        effects = (profiles.on_basis() if is_whole else profiles).at(
+            _with_steps(request, source, values, psi)
+        )
         if sinusoids and source in axes:
             codes = request.encoding.columns[source].encode(np.array(values))
             finer = _curve(profiles, sinusoids, axes[source], codes / CODE_UNIT, psi)
@@ -55,6 +59,17 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
         if SEEN_POINTS.applies(request.method):
             found[name] = tuple(compress(found[name], are_seen(profiles.network, psi, profiles.sums.gram)))
     return found
+
+
+def _with_steps(request: ScoreRequest, source: int, values: tuple[float | str, ...], psi: Floats) -> Floats:
+    """`psi`, with the flag of each subgroup that this number alone decides."""
+    column, psi = request.encoding.columns[source], psi.copy()
+    if DECLARED_STEPS.applies(request.method) and not isinstance(column, Category):
+        for name, text in request.question.subgroups.items():
+            if set((condition := parse_condition(text)).columns()) == {column.name}:
+                inside = condition.evaluate({column.name: np.array(values, float)}).holds
+                psi[:, request.basis.subgroup_column(name)] = inside
+    return psi
 
 
 def _curve(
