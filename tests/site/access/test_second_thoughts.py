@@ -29,6 +29,7 @@ async def test_the_log_of_one_study_says_that_lines_were_lost(tmp_path):
         site.home.log_file.write_bytes(site.home.log_file.read_bytes().splitlines(keepends=True)[0])
         site.start()
         await until(lambda: b'"gap"' in site.home.log_file.read_bytes())
+        await until(lambda: site.events.count('"started"') == 2)  # the database notes the gap after the log
         site.kill()
         assert (
             "not complete" in CliRunner().invoke(log, ["--home", str(site.home.path), "--study", "s"]).output
