@@ -52,3 +52,5 @@ The old form of most of the estimator's changed tests was run on the new code. A
 
 `test_embedded`, `test_node`, `test_faults`, `test_release`, `test_pairs`, `test_rough_fit`, `test_main_effects`, `test_profiles`, the flipped bits of a manifest, and the simulator's scenarios and mutants.
 `test_noise` exempts only three new entries that name columns. The other changes follow a signature, a message or a harness.
+
+`test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks[band-0]` then failed when a new field in the request redrew its noise. Over 24 draws the median width is 0.043, and 71% are under the limit of 0.05, so a median of five fails about one time in seven. It now takes the median of 15, under the same limit.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.estimation.pipeline.test_constant_outcomes import refusals
+from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import run, wards
 
 ROWS = 3000
@@ -23,14 +24,40 @@ def followed(count=2):
     return sites
 
 
-def test_a_blank_code_ends_follow_up_at_its_own_time():
-    study = SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
-    blank, filled = (
-        run(followed(), outcome=f"{each} = 'i50'", **study).estimate for each in ("dx", "filled")
-    )
+def test_a_competing_event_counts_where_the_events_code_is_blank():
+    sites, study = followed(), SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
+    for site in sites.values():
+        site["dx"] = np.where(site["other"] == 1, None, site["filled"])
+    blank, filled = (run(sites, outcome=f"{each} = 'i50'", **study).estimate for each in ("dx", "filled"))
     assert blank.arms.control.outcome.estimate == pytest.approx(
         filled.arms.control.outcome.estimate, abs=0.01
     )
+
+
+@pytest.mark.parametrize("competing", ["other", "dx <> 'i50'"])
+def test_a_code_that_may_be_blank_for_the_censored_or_at_random_is_ambiguous(competing):
+    sites, study = followed(3), SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": competing}}
+    for name in ("site_1", "site_2"):
+        sites[name]["dx"] = sites[name]["filled"]
+    assert list(refusals(sites, outcome="dx = 'i50'", **study)) == ["site_0"]
+    assert not refusals(sites, outcome="dx IS NOT NULL AND dx = 'i50'", **study)
+
+
+def test_blanks_of_patients_whom_the_study_leaves_out_do_not_count():
+    sites = followed()
+    for site in sites.values():
+        site["event"][site["time"] <= 30], site["started"] = np.nan, np.zeros(ROWS)
+        site["left"] = 1.0 - (site["other"] == 1) * (np.arange(ROWS) % 3 == 0)
+        site["time"][site["left"] == 0] = np.nan
+    plan = FOLLOW_UP | {"competing": "other", "landmark": 30, "treatment_time": "started"}
+    assert not refusals(sites, outcome="event", cohort="left = 1", **SURVIVAL | {"follow_up": plan})
+
+
+def test_a_composite_outcomes_refusal_gives_both_remedies():
+    sites = wards(ROWS, ROWS)
+    sites["site_0"]["sprain"][::2] = np.nan
+    reason = refusals(sites, outcome="died OR sprain", outcome_type="binary")["site_0"]
+    assert "(sprain IS NOT NULL AND ...)" in reason and "add sprain IS NOT NULL to the cohort" in reason
 
 
 @pytest.mark.parametrize(("every", "is_refused"), [(10, True), (200, False)])
@@ -59,15 +86,24 @@ def test_an_outcome_that_is_unknown_for_want_of_a_date_is_ambiguous(share, is_re
     assert not refusals(sites, outcome="back IS NOT NULL AND back - left <= 30", outcome_type="binary")
 
 
+def test_a_reversed_event_is_found_though_follow_up_ends_on_either_of_two_days():
+    sites, random = wards(ROWS, ROWS), np.random.default_rng(0)
+    for site in sites.values():
+        ends, dies = 365 + (random.random(ROWS) < 0.25), np.ceil(random.exponential(900, ROWS))
+        site["time"], site["event"] = np.minimum(ends, dies), 1.0 * (dies > ends)
+    refused = run(sites, outcome="event", **SURVIVAL).non_contributors
+    assert len(refused) == 2 and all("seems to mark censoring" in each.reason for each in refused)
+
+
+@known("it is just what a reversed event looks like where follow-up has a ragged end")
 def test_times_that_taper_off_to_a_limit_are_not_taken_for_a_reversed_event():
     sites, random = wards(ROWS, ROWS), np.random.default_rng(0)
     for site in sites.values():
         born = np.clip(np.rint(random.normal(39, 1.5, ROWS)) - (random.random(ROWS) < 0.15) * 8, 24, 42)
         lost = np.where(random.random(ROWS) < 0.06, random.integers(20, 39, ROWS), 99)
         site["week"], site["born"] = np.minimum(born, lost), 1.0 * (born <= lost)
-    assert not refusals(
-        sites, outcome="born", outcome_type="survival", follow_up={"time": "week", "horizon": 36}
-    )
+    plan = {"time": "week", "horizon": 36}
+    assert not run(sites, outcome="born", outcome_type="survival", follow_up=plan).non_contributors
 
 
 def test_one_site_that_seldom_censors_does_not_excuse_an_event_of_all_ones():

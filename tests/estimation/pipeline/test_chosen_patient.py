@@ -113,6 +113,18 @@ def test_the_size_of_the_noise_does_not_show_one_patient(changes):
     assert abs(found.mean() - without.mean()) < 0.35
 
 
+def test_a_second_patient_whose_value_is_known_does_not_let_a_divisor_aim():
+    def error(secret):
+        site = hospitals(secret)["site_0"]
+        site["hiv"][699] = 1
+        study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort="n >= 699")
+        return np.log(
+            [run({"site_0": site}, seed=seed, **study).estimate.standard_error for seed in range(6)]
+        )
+
+    assert abs(error(1).mean() - error(0).mean()) < 0.35
+
+
 @pytest.mark.parametrize("change", [{"mu": 0.25}, {"min_cell": 20}, {"rows_per_entry": 5}])
 def test_another_limit_draws_other_noise(change):
     first, second = (Noise(limits, b"sums").normal(500) for limits in (Limits(), Limits(**change)))

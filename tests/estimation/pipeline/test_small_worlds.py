@@ -125,12 +125,12 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
         < estimate.subgroups["old"].high
     )
     assert miss(estimate.estimands.overlap, -0.04) < 3
-    again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in range(1, 5))
+    again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in range(1, 15))
     overlaps = [each.estimands.overlap for each in (estimate, *again)]
     assert np.median([each.high - each.low for each in overlaps]) < 0.05  # a draw of the noise can double one
     exact = run(sites, EXACT, **STUDY, subgroups={"old": "age >= 60"}).estimate.estimands.overlap
     assert exact.high - exact.low < 0.045
-    assert all(miss(each, -0.04) < 3 for each in overlaps)
+    assert all(miss(each, -0.04) < 3 for each in overlaps[:5])
     assert any("widened" in warning for warning in estimate.warnings)
 
 

@@ -19,6 +19,7 @@ from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
+_MOST_MAGNIFIED = 4  # by the smallest divisor, beside the smallest that enough patients have; a judgement
 
 Reach = Literal["ends", "either side", "bulk"]
 """How far a measured range goes: to the lowest and highest values; as far as the further of them on either
@@ -84,11 +85,14 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
         parts = [bounds(*each, is_likely, is_inner) for each in zip(formula.operands, operands, strict=True)]
         if operator == "/":
             above, below = formula.operands
+            inverse = Operation("/", (1.0, below))
             if parts[1].low > 0 or parts[1].high < 0:
                 if _is_bare(above, derived) and _follows_bare(below, derived):
-                    return taken(formula, computed, is_likely)
+                    # Its constants could bring the divisor near zero for a chosen few.
+                    usual = np.abs(taken(inverse, typed(inverse, kind_of), is_likely, "bulk")).max()
+                    if usual * np.abs(parts[1]).min() * _MOST_MAGNIFIED >= 1:
+                        return taken(formula, computed, is_likely)
             elif is_likely:
-                inverse = Operation("/", (1.0, below))
                 reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
                 operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), True, reach)
         if operator == "sqrt":

@@ -214,10 +214,12 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
             f"Column {plan.time!r} holds mostly negative times, as if its dates were subtracted the wrong "
             "way round. Check the site's extract, or the study's formula."
         )
+    cohort = truth(question.cohort, table, 0, stop).holds if question.cohort else np.ones_like(event)
     for ending, had in ((event, "the event"), (competing, "the competing event")):
-        blank, rest, had_it = np.isnan(time), count(~ending), count(ending)
-        share = lowered(count(blank & ~ending), rest, limits, "untimed others", had, about) / max(rest, 1)
-        if is_enough(count(blank & ending), limits, "untimed", had, about, least=(share + 0.1) * had_it):
+        blank, key = cohort & np.isnan(time), (had, question.cohort, about)
+        rest, had_it = count(cohort & ~ending), count(cohort & ending)
+        share = lowered(count(blank & ~ending), rest, limits, "untimed others", key) / max(rest, 1)
+        if is_enough(count(blank & ending), limits, "untimed", key, least=(share + 0.1) * had_it):
             raise NotEstimable(
                 f"Column {plan.time!r} gives no time for patients who had {had}. For each of them it must "
                 "hold the time of that event."
@@ -237,9 +239,7 @@ def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int
     # Those who are followed to the common end of follow-up are the ones who had no event.
     latest = in_order(time)[-limits.min_cell - margins(1, limits, "end", about)[0] :]
     last = known & np.isin(time, latest[:1])
-    earlier = np.where(time < latest[:1].max(initial=0.0), time, -1.0)
-    # Times that taper off to a natural limit, as weeks of pregnancy do, have no such end.
-    least = max(3 * limits.min_cell, stop / 200, count(time == earlier.max(initial=-1.0)) / 2)
+    least = max(3 * limits.min_cell, stop / 200)
     if is_enough(ended := count(last), limits, "last", about, least=least) and (
         lowered(count(last & event), ended, limits, "at the end", about) > 0.98 * ended
     ):

@@ -44,7 +44,7 @@ def check(question: Question, table: Table, limits: Limits) -> None:
             if column := _deciding(join, event, question, table, limits):
                 raise NotEstimable(
                     f"Where {column!r} is blank, the {role.replace('_', ' ')} is known for one answer and "
-                    "unknown for the other, which would bias it. {_remedy(column)}"
+                    f"unknown for the other, which would bias it. {_remedy(column)}"
                 )
         if not isinstance(event, Condition):
             continue
@@ -81,24 +81,21 @@ def _check_dates(role: Role, event: Condition, question: Question, table: Table,
 def _check_endings(
     event: Condition, question: Question, plan: FollowUp, table: Table, limits: Limits
 ) -> None:
-    """A blank event is taken for none. That is in doubt if the same column also records censoring."""
+    """A blank event is taken for none, which is wrong by the share of blanks that hide one."""
     competing = plan.competing and condition_of(question, plan.competing)
     wanted = {plan.time, *names(event), *(names(competing) if competing else ())}
-    ended, blank, noes, blanks = 0, 0, 0, Counter[str]()
+    ended, blank, blanks = 0, 0, Counter[str]()
     for keys, columns, cohort in _batches(question, table, wanted):
         if not isinstance(time := columns[plan.time], np.ndarray):  # which is refused elsewhere
             return
-        holds, known = event.evaluate(columns)
-        early = cohort & (time >= 0) & (time <= plan.horizon)
+        known = event.evaluate(columns).known
+        early = cohort & (time > (plan.landmark or 0)) & (time <= plan.horizon)
         rest = cohort & ~competing.evaluate(columns).holds if competing else cohort
         ended += patients_among(early, keys)
         blank += patients_among(marked := early & rest & ~known, keys)
-        noes += patients_among(rest & known & ~holds, keys)
         blanks.update({name: np.count_nonzero(is_blank(columns[name]) & marked) for name in names(event)})
     about = spelt(event), plan, question.cohort, question.derived or {}
-    if is_enough(blank, limits, "blank events", *about, least=_LOST_SHARE * ended) and is_enough(
-        noes, limits, "recorded noes", *about
-    ):
+    if is_enough(blank, limits, "blank events", *about, least=_LOST_SHARE * ended):
         column = blanks.most_common(1)[0][0]
         raise NotEstimable(
             f"Where {column!r} is blank, follow-up ended before the horizon, with or without the event. "
