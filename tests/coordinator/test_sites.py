@@ -93,6 +93,21 @@ def test_a_slow_study_says_which_sites_it_waits_for_and_why(simulated):
         assert (metric.samples[0].labels, len(metric.samples)) == (labels, 3)
 
 
+def test_a_study_does_not_say_that_it_waits_for_a_site_that_has_withdrawn(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES | {"a": {"rows": 1}, "c": {"rows": 100}})
+        (site := net.sites["a"]).stop()
+        net.sites["b"].holds = True
+        study = await net.analyst.submit("k")
+        await asyncio.sleep(5)
+        assert (await net.analyst.status(study)).waiting_for == ("a", "b")
+        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        await asyncio.sleep(1)
+        status = await net.analyst.status(study)
+        assert (status.waiting_for, status.progress.delays) == (("b",), {"b": "held"})
+
+
 def test_a_poll_tells_the_last_study_to_end_and_a_removal_that_came_while_it_was_held(simulated):
     @simulated
     async def _(net):

@@ -18,19 +18,22 @@ MOST_STUDIES = 25
 Both limits are judgements."""
 
 
+def awaited(components: Components, active: ActiveStudy) -> set[str]:
+    return active.silent - components.ledger_cache.roster.withdrawn
+
+
 def delays(components: Components, active: ActiveStudy) -> dict[str, api.Delay]:
     """Why each of the largest sites that have not answered the open round is late."""
     if active.stage.round is None:
         return {}
     presence, task, time = components.presence, task_name(active.id, active.stage.round.number), now()
+    late = awaited(components, active)
     sites = sorted(
-        heapq.nlargest(api.MAX_DELAYS, active.silent, key=lambda site: (active.participants[site].rows, site))
+        heapq.nlargest(api.MAX_DELAYS, late, key=lambda site: (active.participants[site].rows, site))
     )
     outdated = presence.outdated(sites, api.PROTOCOL)
 
     def delay(site: str) -> api.Delay:
-        if site in components.ledger_cache.roster.withdrawn:
-            return "withdrawn"
         doing = presence.doing(site, task, time)
         return "outdated" if site in outdated and doing != "offline" else doing
 

@@ -11,7 +11,7 @@ from cachetools import LRUCache
 
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
-from fedeffect.coordinator.scheduling.delays import delays
+from fedeffect.coordinator.scheduling.delays import awaited, delays
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
@@ -191,7 +191,8 @@ class StudyService:
                 if active
                 else self._ledger_cache.roster.participants(_definition(found).question())
             )
-            return tuple(sorted(sites)), api.Progress(step="queued", asked=len(sites), stuck=stuck)
+            staying = sorted(sites.keys() - self._ledger_cache.roster.withdrawn)
+            return tuple(staying), api.Progress(step="queued", asked=len(sites), stuck=stuck)
         round, answered = active.stage.round, len(active.answers)
         progress = api.Progress(
             step=round.step,
@@ -201,7 +202,7 @@ class StudyService:
             delays=delays(self._components, active),
             stuck=stuck,
         )
-        return tuple(sorted(active.silent)), progress
+        return tuple(sorted(awaited(self._components, active))), progress
 
     async def check(self, owner: str, study: Study) -> None:
         """Raises StudyError or Denied unless the network can take it."""
