@@ -1,4 +1,4 @@
-"""No patient decides whether a site finds an empty arm, a leaked outcome or other units.
+"""No patient decides whether a site finds an empty arm, a leaked outcome, other units or other codes.
 
 Each test moves one patient at a time from one verdict to the other, and takes the chance over many secrets.
 """
@@ -6,7 +6,8 @@ Each test moves one patient at a time from one verdict to the other, and takes t
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.cohort.conventions import Units
+from fedeffect.estimation.disclosure.decisions import leeway
+from fedeffect.estimation.messages.cohort.conventions import Codes, Majority, Prefix, Units
 from fedeffect.estimation.messages.cohort.encoding import Typical
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.profile.sample import PatientSample
@@ -133,3 +134,76 @@ def test_other_units_are_found_by_degrees(edge):
     assert_is_gradual(
         lambda sample, limits: refuses(units_and_codes.check, question, [units], sample, limits), samples
     )
+
+
+def test_one_patient_does_not_decide_whether_a_site_has_other_codes():
+    codes = Codes("ward", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
+
+    def chance(patients):
+        table = MemoryTable.of({"ward": ["icu"] * patients + ["north"] * 200 + ["east"] * 100})
+        asked = wards.study(cohort="ward = 'icu'").question(), [codes], PatientSample.of_table(table)
+        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
+
+    assert chance(0) - chance(1) < 0.3
+
+
+def test_one_patient_does_not_decide_whether_a_flag_is_reversed():
+    def chance(survivors):
+        table = MemoryTable.of({"died": 1.0 * (np.arange(1000) >= survivors)})
+        asked = wards.study().question(), [Majority("died", "0", 0.9)], PatientSample.of_table(table)
+        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
+
+    assert chance(249) - chance(250) < 0.3
+
+
+WARDS = Codes("x", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
+LISTED = Codes("x", {"icu": 0.05}, ("icu", "itu", "north"), 1.0, text=True, instead=("itu",))
+DIAGNOSES = Codes("x", {"i50": 0.1}, ("i50", "j18"), 0.5, text=True)
+GRADES = Codes("x", {"1": 0.3, "2": 0.3, "3": 0.4}, ("1", "2", "3"), 1.0, text=False)
+FLAG = Codes("x", {"0": 0.8, "1": 0.2}, ("0", "1"), 1.0, text=False)
+ALIVE = Majority("x", "alive", 0.9, text=True)
+EDGES = {
+    "the needed value": (WARDS, lambda n: {"icu": n, "north": 200, "east": 100}),
+    "half of it": (WARDS, lambda n: {"icu": 15 + n, "north": 950, "intensive": 30}),
+    "other values": (WARDS, lambda n: {"north": 300, "east": 20 - n}),
+    "the site's size": (DIAGNOSES, lambda n: {"428": 76 - n}),
+    "a listed word": (LISTED, lambda n: {"itu": n, "north": 200, "east": 100}),
+    "known codes among many": (DIAGNOSES, lambda n: {"j18": n, "428": 200}),
+    "a matched code": (Prefix("x", ("i5*",), DIAGNOSES), lambda n: {"i51": n, "428": 200}),
+    "a shift": (GRADES, lambda n: {2: 90, 3: 90, 4: 120, 9: n}),
+    "few values": (FLAG, lambda n: {1: 200, 2: 50} | dict.fromkeys(range(3, 13 + n), 1)),
+    "a reversed share": (Majority("x", "0", 0.9), lambda n: {0: 95 + n, 1: 300}),
+    "a third word": (ALIVE, lambda n: {"alive": 30, "dead": 270, "lost": n}),
+    "the usual word": (ALIVE, lambda n: {"alive": 20 - n, "dead": 270}),
+    "a small site": (Majority("x", "0", 0.9), lambda n: {1: 25 - n}),
+}
+
+
+def is_refused(conventions, counts, limits):
+    table = MemoryTable.of({"x": np.repeat([*counts], [*counts.values()]).tolist()})
+    asked = wards.study(covariates=[]).question(), conventions, PatientSample.of_table(table)
+    return refuses(units_and_codes.check, *asked, limits)
+
+
+@pytest.mark.parametrize("edge", EDGES)
+def test_other_codes_are_found_by_degrees(edge):
+    convention, counts = EDGES[edge]
+    by_die = {int(leeway(1, limits, "codes", "x")[0]): limits for limits in SECRETS}
+    refusals = [sum(is_refused([convention], counts(n), each) for each in by_die.values()) for n in range(21)]
+    assert (refusals[0], refusals[-1]) == (6, 0)
+    assert np.abs(np.diff(refusals)).max() == 1
+
+
+@pytest.mark.parametrize("counts", [{"dead": 100}, {"alive": 2, "dead": 100}, {0: 0, 1: 100}, {0: 2, 1: 100}])
+def test_a_rare_outcome_that_is_reversed_is_always_found(counts):
+    words = [
+        Codes("x", {"dead": 0.02}, ("alive", "dead"), 1.0, text=True),
+        Majority("x", "alive", 0.98, True),
+    ]
+    conventions = words if "dead" in counts else [Majority("x", "0", 0.98)]
+    assert all(is_refused(conventions, counts, limits) for limits in SECRETS[:40])
+
+
+def test_a_site_that_lacks_a_value_and_has_no_other_is_never_refused():
+    sizes = range(10, 300, 20)
+    assert not any(is_refused([WARDS], {"north": n}, limits) for n in sizes for limits in SECRETS[:30])

@@ -4,19 +4,15 @@ import numpy as np
 import pytest
 
 from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.cohort.conventions import Codes, Majority
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.messages.request import Header
-from fedeffect.estimation.site.profile.sample import PatientSample
 from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.vetting import units_and_codes
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
-from tests.estimation.test_close_calls import refuses
 from tests.site.access.test_budget import answered, in_turn, with_pregnancy
 from tests.site.harness import question
 
@@ -62,28 +58,6 @@ def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
         return np.mean(["icu" in offer(table, "ward", Limits(secret=str(n))).levels for n in range(60)])
 
     assert chance(11) - chance(10) < 0.3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole column's exact counts decide it")
-def test_one_patient_does_not_decide_whether_a_site_has_other_codes():
-    codes = Codes("ward", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
-
-    def chance(patients):
-        table = MemoryTable.of({"ward": ["icu"] * patients + ["north"] * 200 + ["east"] * 100})
-        asked = question(cohort="ward = 'icu'"), [codes], PatientSample.of_table(table)
-        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
-
-    assert chance(0) - chance(1) < 0.3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole column's exact counts decide it")
-def test_one_patient_does_not_decide_whether_a_flag_is_reversed():
-    def chance(survivors):
-        table = MemoryTable.of({"died": 1.0 * (np.arange(1000) >= survivors)})
-        asked = question(), [Majority("died", "0", 0.9)], PatientSample.of_table(table)
-        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
-
-    assert chance(249) - chance(250) < 0.3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise is scaled to hide one patient")

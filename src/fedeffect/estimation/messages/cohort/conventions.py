@@ -11,7 +11,9 @@ journal/coding.md and journal/miscodings.md give the evidence for the limits on 
 """
 
 import math
+from collections.abc import Collection, Iterable
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 from msgspec import Struct, structs
 
@@ -28,6 +30,28 @@ _LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
 between them in standard deviations, that count as other units."""
 _HELD = {"date": "dates, whose differences are days", "time": "times of day, whose differences are hours"}
 NAMEABLE = 33  # expected patients at which a site surely names a level: 3 times the default smallest cell
+
+
+class Leeway(NamedTuple):
+    """One secret die that moves every threshold of a rule the same way, so that no patient decides it.
+
+    A count may miss a pattern by `spare` patients, and must pass a threshold near which sound sites lie by
+    `short`, which is the rest of the die. Any other threshold moves by `either_way`.
+    """
+
+    spare: int = 0
+    short: int = 0
+
+    @property
+    def either_way(self) -> float:
+        return (self.spare - self.short) / 2
+
+
+_NONE = Leeway()
+
+
+def _patients(own: Description, levels: Iterable[str]) -> int:
+    return sum(own.levels.get(level, 0) for level in levels)
 
 
 class Units(Struct, frozen=True, tag=True):
@@ -113,7 +137,7 @@ class Codes(Struct, frozen=True, tag=True):
     text: bool
     instead: tuple[str, ...] = ()  # words that the condition lists too, and those sites do not use
 
-    def fault(self, own: Description, called: str = "") -> str | None:
+    def fault(self, own: Description, leeway: Leeway = _NONE, called: str = "") -> str | None:
         """`called` stands for a needed value that the analyst did not write, which no refusal may quote."""
         if (own.kind == Kind.TEXT) != self.text or not own.levels:
             return None
@@ -121,10 +145,10 @@ class Codes(Struct, frozen=True, tag=True):
             spelt = zip(among(self.known, tuple(own.levels)), self.known, strict=True)
             usual = {its: theirs for its, theirs in spelt if its not in self.known}
             own = structs.replace(own, levels={usual.get(level, level): n for level, n in own.levels.items()})
-        if sum(map(own.share, self.instead)) > min(self.needed.values()) / 2:
+        enough = min(self.needed.values()) * own.filled / 2
+        if _patients(own, self.instead) > max(enough - leeway.short, leeway.spare):
             return None
-        known = sum(map(own.share, self.known))
-        lacking = [value for value, usual in self.needed.items() if self._replaced(own, value, usual, known)]
+        lacking = [value for value in self.needed if self._replaced(own, value, leeway)]
         if not lacking:
             return None
         what = called or (repr(lacking[0]) if self.text else "one of the codes that other sites use")
@@ -134,18 +158,27 @@ class Codes(Struct, frozen=True, tag=True):
             f"{', or name those values in the condition too' * self.text}."
         )
 
-    def _replaced(self, own: Description, value: str, usual: float, known: float) -> bool:
-        share, strange = own.share(value), 1 - known
+    def _replaced(self, own: Description, value: str, leeway: Leeway) -> bool:
+        filled, (spare, short), give = own.filled, leeway, leeway.either_way
+        has, usual, known = own.levels.get(value, 0), self.needed[value] * filled, _patients(own, self.known)
         if not self.text and len(self.known) > 2:  # among several codes, only a shift by one is a sure sign
-            common = {float(level) for level in own.levels if own.share(level) > 0.01}
+            common = {
+                float(level) for level, patients in own.levels.items() if patients > filled / 100 + spare
+            }
             if not any(common <= {float(code) + shift for code in self.known} for shift in (-1, 1)):
                 return False
+        is_foreign = has <= spare and known < self.covered * filled / 10 + give
         if self.covered < 0.9:  # of many codes, such as diagnoses, a site may lack any, but not nearly all
-            return share == 0 and known < self.covered / 10 and self.covered * own.filled >= NAMEABLE
-        strange -= 1 - self.covered
-        if share == 0 and usual * own.filled >= 5:
-            return strange >= usual / 10
-        return share < usual / 2 and (usual - share) / 2 <= strange <= 3 * usual and strange * own.filled >= 2
+            return is_foreign and self.covered * (filled + give) >= NAMEABLE
+        if filled - known <= short:
+            return False
+        strange = self.covered * filled - known
+        # Chance leaves a sound site with few of a rare value, so a few stand for none only if many are due.
+        is_absent = is_foreign or has <= min(spare, (usual - 5) / 2 - short)
+        if is_absent and self.needed[value] * (filled + give) >= 5 and strange >= usual / 10 - give:
+            return True
+        is_scarce = has < usual / 2 + (spare - 3 * short) / 4  # between `give` and `-short`
+        return is_scarce and max((usual - has) / 2, 2) - give <= strange <= 3 * usual + give
 
 
 class Prefix(Struct, frozen=True, tag=True):
@@ -159,9 +192,11 @@ class Prefix(Struct, frozen=True, tag=True):
     patterns: tuple[str, ...]
     codes: Codes
 
-    def fault(self, own: Description) -> str | None:
-        matched = any(fnmatchcase(level, pattern) for level in own.levels for pattern in self.patterns)
-        return None if matched else self.codes.fault(own, "a code that the study's LIKE matches")
+    def fault(self, own: Description, leeway: Leeway = _NONE) -> str | None:
+        matched = {level for level in own.levels for pattern in self.patterns if fnmatchcase(level, pattern)}
+        if _patients(own, matched) > leeway.spare:
+            return None
+        return self.codes.fault(own, leeway, "a code that the study's LIKE matches")
 
 
 class Majority(Struct, frozen=True, tag=True):
@@ -172,10 +207,15 @@ class Majority(Struct, frozen=True, tag=True):
     share: float
     text: bool = False  # the value is a word, and no numeral
 
-    def fault(self, own: Description) -> str | None:
-        if len(own.levels) > 2 or self.value not in own.levels or own.filled < _LEAST_PATIENTS:
+    def fault(self, own: Description, leeway: Leeway = _NONE, known: Collection[str] = ()) -> str | None:
+        """`known` are the column's usual values, if the network has agreed on any."""
+        has, ranked = own.levels.get(self.value, 0), sorted(own.levels, key=own.share, reverse=True)
+        if not ranked or _patients(own, ranked[2:]) > leeway.spare:
             return None
-        return reversed_flag(self.column) if own.share(self.value) < min(3 * (1 - self.share), 0.25) else None
+        is_alike = has > leeway.short or ranked[0] in known or {ranked[0], self.value} == {"0", "1"}
+        is_rare = has < min(3 * (1 - self.share), 0.25) * own.filled + leeway.spare
+        is_large = own.filled + leeway.spare >= _LEAST_PATIENTS
+        return reversed_flag(self.column) if is_alike and is_rare and is_large else None
 
 
 class Prescribing(Struct, frozen=True, tag=True):

@@ -4,17 +4,19 @@ from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.estimation.disclosure.decisions import is_enough, leeway, lowered, most_leeway
 from fedeffect.estimation.messages.cohort.conventions import (
     Clock,
     Codes,
     Convention,
+    Leeway,
     Majority,
     Prefix,
     Units,
 )
-from fedeffect.estimation.messages.cohort.description import Description
+from fedeffect.estimation.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.profile.describing import describe
 from fedeffect.estimation.site.profile.sample import PatientSample, in_order
@@ -24,7 +26,7 @@ from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, conditions, feeds_a_formula, uses
-from fedeffect.study.table import Labels, Values
+from fedeffect.study.table import Labels, Values, is_blank
 
 _EXACT = Limits(min_cell=1, rows_per_entry=1.0)
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}
@@ -43,9 +45,11 @@ def check(
         return values if numbers is None else numbers
 
     @cache
-    def described(column: str, numeric: bool) -> Description:
-        return describe(read(column, numeric), _EXACT)[0]
+    def counted(column: str, numeric: bool) -> tuple[Description, Leeway]:
+        (spare,) = leeway(1, limits, "codes", column).tolist()
+        return _with_levels(read(column, numeric), spare), Leeway(spare, most_leeway(limits) - spare)
 
+    known = {each.column: each.known for each in conventions if isinstance(each, Codes)}
     miscoded = set()
     for each in conventions:
         column, kind = each.column, sample.table.kinds[each.column]
@@ -57,14 +61,33 @@ def check(
             fault = each.fault(own, events)
             if fault and is_plain and roles <= {"cohort", *_ADAPTABLE}:
                 fault = fault if _moves_patients(each, own, question, sample, limits) else None
-        elif isinstance(each, Codes | Prefix | Majority):
-            fault = each.fault(described(column, not isinstance(each, Prefix) and not each.text))
+        elif isinstance(each, Majority):
+            fault = each.fault(*counted(column, not each.text), known.get(column, ()))
+        elif isinstance(each, Codes | Prefix):
+            fault = each.fault(*counted(column, isinstance(each, Codes) and not each.text))
         else:
             fault = each.fault(kind) if isinstance(each, Clock) else None
         if fault and not (is_plain and "covariate" in roles and roles <= _ADAPTABLE):
             raise NotEstimable(fault)
         miscoded |= {column} if fault else set()
     return frozenset(miscoded)
+
+
+def _with_levels(values: Values, spare: int) -> Description:
+    """Every level's count, since one patient could push a level off a shorter list.
+
+    A number has levels if all but `spare` patients share a few values.
+    """
+    own = describe(values, _EXACT, most_levels=0)[0]
+    if isinstance(values, Labels):
+        codes, counts = np.unique(values.codes[~is_blank(values)], return_counts=True)
+        levels = [values.levels[code] for code in codes]
+    elif own.kind == Kind.NUMBER:
+        numbers, counts = np.unique(in_order(values), return_counts=True)
+        levels = [*map(level_of, numbers)] if np.sort(counts)[:-FEW_VALUES].sum() <= spare else []
+    else:
+        return own
+    return replace(own, levels=dict(zip(levels, counts.tolist(), strict=False)))
 
 
 def _blurred(values: Values, limits: Limits, column: str) -> Values:
