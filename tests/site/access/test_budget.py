@@ -314,6 +314,29 @@ def test_a_patient_is_not_hidden_behind_others_who_never_have_the_value(men):
     assert answered(in_turn({"outcome": f"pregnant AND ({men} OR n = 17)"})[:20], with_pregnancy()) <= 8
 
 
+def with_sexes():
+    table, random = hospital(), np.random.default_rng(1)
+    columns = {name: table.read(name, 0, ROWS) for name in table.kinds}
+    male = (random.random(ROWS) < 0.5) & (columns["n"] != 17)
+    pregnant = columns["hiv"] * ~male * (columns["n"] != 17)
+    return MemoryTable.of(columns | {"male": male, "pregnant": pregnant})
+
+
+@pytest.mark.parametrize(
+    ("table", "picked"),
+    [
+        (with_sexes, "male + (n = 17) > 0"),
+        (with_pregnancy, "ABS(n - 18) * (n < 500) = 0"),
+        (with_pregnancy, f"n IN {(18, *range(500, 900))}"),
+        (with_pregnancy, "n >= 970 OR n = 18"),
+    ],
+    ids=["a sum", "one column", "a list", "a small side"],
+)
+def test_a_patient_is_not_hidden_among_them_by_one_test_that_picks_out_both(table, picked):
+    assert not table().read("pregnant", 0, ROWS)[17 + (table is with_pregnancy)]
+    assert answered(in_turn({"outcome": f"pregnant AND ({picked})"})[:20], table()) <= 8
+
+
 @pytest.mark.parametrize(
     "study", [{"cohort": "n >= 500"}, {"subgroups": {"men": "n >= 500"}}, {"cohort": "n >= 500 OR age < 40"}]
 )

@@ -11,7 +11,9 @@ takes each as an unknown of its own, with its sign. A third leaves out the value
 in `cost > 1e6`, since those hide nobody. The largest exposure counts.
 
 Nor is anybody hidden by a kind of patient that never has the value, as men in `pregnant`. So where a
-study's test of another column picks out such a kind, the first is repeated without them.
+study's test of another column picks out such a kind, the first is repeated without them. A formula
+or a list can pick out one patient along with them, so it is repeated again without the kinds that the tested
+columns mark by themselves.
 
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
@@ -43,6 +45,7 @@ _UNLIKE_CHANCE = 3  # times the smallest cell: the patients with another value w
 _SLIGHT = 0.05
 """A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
 
+_Tests = frozenset[tuple[Test, tuple[tuple[str, Formula], ...]]]  # each with its study's derived columns
 _Movements = Iterator[tuple[NDArray[Any], NDArray[Any] | None]]
 """How far each patient is seen to move each sum, as (change of value, group, patient). Then, if there is
 only one change, how far they might, as (group, patient)."""
@@ -85,8 +88,11 @@ def exposure(
     if key not in known:
         known[key] = look(spent, _Block.by_any_change)
     found = known[key]
-    if any(each.foregone(tuple(spent)).any() for each in blocks()):
-        found = max(found, look(spent, partial(_Block.by_any_change, without=tuple(spent))))
+    tests = _tests(column, spent)
+    for kind in (_Block.foregone_by_tests, _Block.foregone_by_columns):
+        without = partial(kind, tests=tests)
+        if any(without(each).any() for each in blocks()):
+            found = max(found, look(spent, partial(_Block.by_any_change, without=without)))
     if not any(group.is_uneven(column) for group in spent):
         return found
     spent = _fewer(_spent(column, studies, by_value=True), extrapolates)
@@ -99,6 +105,17 @@ def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: boo
         for group, share in groups(question, by_value).get(column, {}).items():
             spent[group] = spent.pop(group, 0.0) + cost * share
     return spent
+
+
+def _tests(column: str, read: Iterable[Group]) -> _Tests:
+    """Their tests of other columns."""
+    return frozenset(
+        (node, group.derived)
+        for group in read
+        for part in filter(None, (*group.within, group.subgroup, group.reader))
+        for node in nodes(part)
+        if isinstance(node, Test) and column not in sources(names(node), dict(group.derived))
+    )
 
 
 def _fewer(spent: dict[Group, float], extrapolates: bool) -> dict[Group, float]:
@@ -152,7 +169,7 @@ class _Block:
         self._table, self._column, self._span = table, column, (start, stop)
         self._firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
         self._influence = cache(lambda derived: Influence(table, dict(derived), column, start, stop))
-        self._trials, self.foregone = cache(self._try_values), cache(self._find_foregone)
+        self._trials, self._values = cache(self._try_values), cache(self._find_values)
         self._min_cell = min_cell
 
     def patients(self, group: Group) -> int:
@@ -161,7 +178,9 @@ class _Block:
             rows = rows & self._influence(group.derived).holds(group.subgroup)
         return int(np.count_nonzero(_by_patient(rows, self._firsts)))
 
-    def by_any_change(self, released: list[Group], without: tuple[Group, ...] = ()) -> _Movements:
+    def by_any_change(
+        self, released: list[Group], without: Callable[["_Block"], Mask] | None = None
+    ) -> _Movements:
         layers = 2 if any(group.reader for group in released) else 1
         moved = np.empty((layers, len(released), self._span[1] - self._span[0]), np.float32)
         for at, group in enumerate(released):
@@ -169,7 +188,7 @@ class _Block:
             found = influence.over(group.reader, rows) if group.reader else rows
             moved[:, at] = found * _sides(influence.holds(group.subgroup)) if group.subgroup else found
         if without:
-            moved[..., self.foregone(without)] = 0
+            moved[..., without(self)] = 0
         moved = _by_patient(moved, self._firsts)
         for at in range(0, moved.shape[-1], step := _SLICE_ENTRIES // len(released)):
             checkpoints.check()
@@ -196,29 +215,41 @@ class _Block:
                     added[:, place] *= _sides(values(group.subgroup)[:, rows])
             yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
 
-    def _find_foregone(self, read: tuple[Group, ...]) -> Mask:
-        """The rows on a side of some test where nearly all have one value, as chance would not give."""
-        found = np.zeros(self._span[1] - self._span[0], bool)
-        if self._table.kinds.get(self._column, "blank") == "blank":
-            return found
-        values = self._table.read(self._column, *self._span)
-        keys = values.codes if isinstance(values, Labels) else np.asarray(values)
-        _, codes, counts = np.unique(keys, return_inverse=True, return_counts=True)
-        tests = {
-            (node, group.derived)
-            for group in read
-            for part in filter(None, (*group.within, group.subgroup, group.reader))
-            for node in nodes(part)
-            if isinstance(node, Test) and self._column not in sources(names(node), dict(group.derived))
-        }
-        for test, derived in tests:
-            holds = self._influence(derived).holds(test)
-            for side in filter(np.any, (holds, ~holds)):
-                usual = (among := np.bincount(codes[side])).argmax()
-                expected = among.sum() * (1 - counts[usual] / len(codes))
-                if among.sum() - among[usual] < self._min_cell <= expected / _UNLIKE_CHANCE:
-                    found |= side & (codes == usual)
+    def foregone_by_tests(self, tests: _Tests) -> Mask:
+        holding = (self._influence(derived).holds(test) for test, derived in tests)
+        return self._foregone(side for holds in holding for side in (holds, ~holds))
+
+    def foregone_by_columns(self, tests: _Tests) -> Mask:
+        columns = {name for test, derived in tests for name in sources(names(test), dict(derived))}
+        return self._foregone(kind for column in columns for kind in self._kinds(column))
+
+    def _kinds(self, column: str) -> Iterator[Mask]:
+        """The rows of each common value, and the run at each end in which the summed column never varies."""
+        marks, codes = self._values(column), self._values(self._column)
+        common = np.flatnonzero(np.bincount(marks) >= _UNLIKE_CHANCE * self._min_cell)
+        yield from (marks == each for each in common)
+        for ranks in (marks, -marks) if self._table.kinds.get(column) != "text" else ():
+            yield ranks < ranks[codes != codes[ranks.argmin()]].min(initial=ranks.max() + 1)
+
+    def _foregone(self, sides: Iterable[Mask]) -> Mask:
+        """The rows with the usual value on any side where nearly all have it, as chance would not give."""
+        codes = self._values(self._column)
+        found, counts = np.zeros(len(codes), bool), np.bincount(codes)
+        for side in filter(np.any, sides):
+            checkpoints.check()
+            usual = (among := np.bincount(codes[side])).argmax()
+            expected = among.sum() * (1 - counts[usual] / len(codes))
+            if among.sum() - among[usual] < self._min_cell <= expected / _UNLIKE_CHANCE:
+                found |= side & (codes == usual)
         return found
+
+    def _find_values(self, column: str) -> NDArray[np.intp]:
+        """Each row's place among the column's values."""
+        if self._table.kinds.get(column, "blank") == "blank":
+            return np.zeros(self._span[1] - self._span[0], np.intp)
+        values = self._table.read(column, *self._span)
+        keys = values.codes if isinstance(values, Labels) else np.asarray(values)
+        return np.unique(keys, return_inverse=True)[1]
 
     def _try_values(
         self, released: tuple[Group, ...], least: int
