@@ -18,7 +18,6 @@ Units are judged on the column with up to three values dropped, or two added, at
 
 `benchmarks.refusals` refuses none of 4,155 sites, as before. Asking a cut for 85% of the events refused 46% of the last row's sites of 200, so it asks for 92%.
 
-**What remains.** The checks for other codes and for a reversed flag use a whole column's exact counts. An analyst cannot aim them, but two extracts can differ by them. Dropping a few of each level would hide a miscoding with many rare codes,
-and refuse a sound site where a needed value is rare, so it was not built (`test_one_patient_does_not_decide_whether_a_site_has_other_codes`, expected to fail).
+**Later,** [the checks for other codes and for a reversed flag](code-checks-read-one-patient.md) got a die too.
 
 **Tests:** `tests/estimation/test_close_calls.py`.

@@ -6,5 +6,6 @@
 
 **What remains.** One test can pick out the patient together with them, as `n >= 499` does (`test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her`, expected to fail).
 That study is then the same, to the site, as an honest one of men, until it reads her value. Holding it on her value would tell that value.
+[Tests that are built to take her in](patient-hidden-by-a-formula-or-list.md) were mended later.
 
 **Tests:** `test_a_patient_is_not_hidden_behind_others_who_never_have_the_value`, and the one after it.
