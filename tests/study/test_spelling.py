@@ -14,6 +14,8 @@ from fedeffect.study.spelling import misspells
         ("hepatitus b", "hepatitis b", True),
         ("18 - 39", "18-39", True),
         ("-1", "1", False),
+        ("died at hospital", "died in hospital", True),
+        ("transfer ot snf", "transfer to snf", True),
         ("cat scan", "ct scan", True),
         ("stage_ii", "stage_iii", False),
         ("er-/pr+", "er-/pr-", False),

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 _WORD = re.compile(r"\d+|[^\W\d_]+|[+<>=≤≥]|(?<=\w)-(?!\w)|^-")  # a number, letters, or a sign
 _NUMBERED = re.compile(r"\d+|[ivx]+[abc]?")
-_LONGEST_MARK = 2  # letters, as in 'hepatitis b' and 'ab negative'
+_MARK = re.compile(r".|ab")  # a sign or a lone letter, as in 'hepatitis b', or that blood group
 
 
 def unknown(what: str, name: str, known: Iterable[str]) -> str:
@@ -27,7 +27,7 @@ def misspells(word: str, known: str) -> bool:
     mine, theirs = (_WORD.findall(each[:100]) for each in (word, known))
     numbers, marks = (
         [[each for each in words if is_kind(each)] for words in (mine, theirs)]
-        for is_kind in (_NUMBERED.fullmatch, lambda each: len(each) <= _LONGEST_MARK)
+        for is_kind in (_NUMBERED.fullmatch, _MARK.fullmatch)
     )
     is_reordered = sorted(mine) == sorted(theirs) and marks[0] == marks[1] and numbers[0] == numbers[1]
     if is_reordered or "".join(mine) == "".join(theirs):

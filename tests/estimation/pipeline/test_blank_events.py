@@ -120,3 +120,22 @@ def test_a_time_that_is_blank_for_one_kind_of_ending_is_refused(ending, is_refus
     study = SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
     found = refusals(sites, outcome="event", **study)
     assert list(found) == ["site_0"] * is_refused and all("gives no time" in each for each in found.values())
+
+
+@pytest.mark.parametrize("study", [SURVIVAL, {"outcome_type": "binary"}], ids=["survival", "binary"])
+def test_a_code_that_a_left_join_leaves_blank_for_most_is_ambiguous(study):
+    sites = followed(3)
+    for site, is_joined in zip(sites.values(), (True, False, False), strict=True):
+        lacking = np.equal(site["dx"], None) if is_joined else np.arange(ROWS) % 4 == 0
+        site["dx"], site["time"][lacking] = np.where(lacking, None, site["filled"]), np.nan
+    found = refusals(sites, outcome="dx = 'i50'", **study)
+    assert list(found) == ["site_0"] and "never happened" in found["site_0"]
+
+
+@known("a blank number of days is as a measurement that is missing")
+def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing():
+    sites = followed(3)
+    for site in sites.values():
+        site["back_after"] = np.where(site["event"], site["time"], np.nan)
+    finished = run(sites, outcome="back_after <= 90", outcome_type="binary")
+    assert finished.non_contributors or finished.estimate.arms.control.outcome.low < 0.08

@@ -116,7 +116,7 @@ def test_the_size_of_the_noise_does_not_show_one_patient(changes):
 def test_a_second_patient_whose_value_is_known_does_not_let_a_divisor_aim():
     def error(secret):
         site = hospitals(secret)["site_0"]
-        site["hiv"][699] = 1
+        site["hiv"][699::7] = 1
         study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort="n >= 699")
         return np.log(
             [run({"site_0": site}, seed=seed, **study).estimate.standard_error for seed in range(6)]

@@ -25,8 +25,8 @@ from fedeffect.study.table import Table, Values, is_blank, read_columns, spans
 _LOST_SHARE = 0.02
 """The share of one answer's patients that may be unknown for this cause. An effect is wrong by about that
 share of itself at most. It is a judgement."""
-_UNDATED_SHARE = 0.1
-"""With more of the cohort unknown for want of a date, it is likely the date of an event. A judgement."""
+_JOINED_SHARES = {**dict.fromkeys(TEMPORAL, 0.1), "text": 0.5}
+"""With more of the cohort unknown for want of such a column, it is likely an event's own. Judgements."""
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
 
@@ -48,10 +48,9 @@ def check(question: Question, table: Table, limits: Limits) -> None:
                 )
         if not isinstance(event, Condition):
             continue
+        _check_joined(role, event, question, table, limits)
         if role == "outcome" and question.follow_up:
             _check_endings(event, question, question.follow_up, table, limits)
-        else:
-            _check_dates(role, event, question, table, limits)
 
 
 def _remedy(column: str) -> str:
@@ -61,17 +60,23 @@ def _remedy(column: str) -> str:
     )
 
 
-def _check_dates(role: Role, event: Condition, question: Question, table: Table, limits: Limits) -> None:
-    """`died_on - admitted <= 30` is unknown for those who never died."""
-    dates = {name for name in sources(names(event), formulas(question)) if table.kinds.get(name) in TEMPORAL}
+def _check_joined(role: Role, event: Condition, question: Question, table: Table, limits: Limits) -> None:
+    """A left join gives no date, code or time to those who had no event, as in `died_on - admitted <= 30`."""
+    kinds = {name: table.kinds.get(name, "") for name in sorted(sources(names(event), formulas(question)))}
+    shares = {name: _JOINED_SHARES[kind] for name, kind in kinds.items() if kind in _JOINED_SHARES}
+    times = [question.follow_up.time] if question.follow_up and role == "outcome" else []
     lost, rows = Counter[str](), 0
-    for keys, columns, cohort in _batches(question, table, {*dates, *names(event)}) if dates else ():
-        unknown = cohort & _is_unknown(event, columns)
-        lost.update({name: patients_among(unknown & is_blank(columns[name]), keys) for name in sorted(dates)})
+    for keys, columns, cohort in (
+        _batches(question, table, {*shares, *times, *names(event)}) if shares else ()
+    ):
+        unknown = np.all(
+            [cohort, _is_unknown(event, columns), *(is_blank(columns[each]) for each in times)], 0
+        )
+        lost.update({name: patients_among(unknown & is_blank(columns[name]), keys) for name in shares})
         rows += patients_among(cohort, keys)
-    about = "blank dates", spelt(event), question.cohort, question.derived or {}
-    for column, count in lost.most_common(1):
-        if is_enough(count, limits, *about, least=_UNDATED_SHARE * rows):
+    about = "joined blanks", spelt(event), times, question.cohort, question.derived or {}
+    for column, share in shares.items():
+        if is_enough(lost[column], limits, column, *about, least=share * rows):
             raise NotEstimable(
                 f"The {role.replace('_', ' ')} is unknown for the many patients whose {column!r} is blank, "
                 f"which may mean that it never happened. {_remedy(column)}"
