@@ -167,8 +167,17 @@ class Design:
 
     @cached_property
     def used(self) -> list[Index]:
-        """The indices of each model's terms. Where many models do not guide the map, those use its start."""
-        indices = [used_by(model, self.columns, self.terms) for model in self.models]
+        """The indices of each model's terms. Where many models do not guide the map, those use its start.
+
+        A chance has no line in a tail. Its slope is known only near the start, and would give a patient far
+        out a huge weight.
+        """
+        lines = {self.columns.linear(index) for index in self.columns.tails}
+        is_tail = np.array([not lines.isdisjoint(term) for term in self.terms])
+        every = [used_by(model, self.columns, self.terms) for model in self.models]
+        indices = [
+            i[~is_tail[i]] if m.link == "logistic" else i for i, m in zip(every, self.models, strict=True)
+        ]
         if sum(not model.guides for model in self.models) <= _FEW_FOLLOWERS:
             return indices
         return [i if m.guides else i[:_FOLLOWER_WIDTH] for i, m in zip(indices, self.models, strict=True)]

@@ -123,14 +123,15 @@ def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats,
 
     The pooled fit may know nothing of a covariate as it is here: every site withheld so rare a flag, or only
     sites outside the fit have that diagnosis. An indicator's variance is for a step of one standard
-    deviation, as a number's is.
+    deviation, as a number's is. A tail's line stays free, since tuning would shrink so large a coefficient.
     """
     count, variance, group = columns.treatment, prior.variance.copy(), prior.group.copy()
     free = min(_FREE_MAIN_EFFECTS, count, rows // _ROWS_PER_FREE)
     main, usual = slice(2, 2 + count), _SPREAD[MAIN] * math.sqrt(free / max(count, 1))
     numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
     spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
-    variance[main], group[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE]))), MAIN
+    variance[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE])))
+    group[main] = np.where(group[main] == FREE, FREE, MAIN)
     return Prior(group, variance)
 
 

@@ -32,7 +32,7 @@ from fedeffect.estimation.messages.cohort.encoding import (
 from fedeffect.estimation.messages.cohort.fillers import Recorded
 from fedeffect.estimation.messages.cohort.profile_summary import Profile
 from fedeffect.estimation.messages.gaps import Gap, gaps_to_measure
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
+from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, ROWS_TO_SEND_TAILS
 from fedeffect.exact.maths import Floats, total
 from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
@@ -50,9 +50,9 @@ _MOST_PLAIN, _ROWS_TO_LEARN_SHAPES = 24, 2_000_000
 none are. A second scale slows the search, and a large study can learn the shape without it."""
 _ROWS_TO_LEARN_TAILS = 10_000
 """Smaller sites cannot learn what happens past the end of a scale, so their scales reach further."""
-_HEAVY, _ROWS_TO_SEND_TAILS = 5.5, 3500
+_HEAVY, _HEAVY_IF_SMALL = 5.5, 4.0
 """A covariate whose outermost quantile is so many standard deviations out gets a tail, in a study of any
-size, if a site has the rows to send its sums. See journal/bugs/skewed-confounders.md."""
+size. Small sites' quantiles end sooner. See journal/bugs/skewed-confounders.md."""
 _MOST_MIXED = 64  # sites whose quantiles are mixed, which bounds the time
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
@@ -154,18 +154,18 @@ class AgreedColumns(Struct, frozen=True):
             at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
         ]
         rows = sum(profile.rows for profile in profiles)
-        is_large = any(profile.rows >= _ROWS_TO_SEND_TAILS for profile in profiles)
-        may_have_tails = is_large and question.outcome_type == "continuous"
-        tails = [at for at in skewed[:_MOST_PLAIN] if may_have_tails and _is_heavy(columns[at])]
+        heavy = _HEAVY if any(profile.rows >= ROWS_TO_SEND_TAILS for profile in profiles) else _HEAVY_IF_SMALL
+        may_have_tails = question.outcome_type == "continuous"
+        tails = [at for at in skewed[:_MOST_PLAIN] if may_have_tails and _reaches(columns[at], heavy)]
         plain = skewed[:_MOST_PLAIN] if rows < _ROWS_TO_LEARN_SHAPES else tails
         far = bool(plain) and all(profile.rows < _ROWS_TO_LEARN_TAILS for profile in profiles)
         outcome = Outcome(*self.outcome, unknown)
         return Encoding(columns, outcome, proxies, (*plain, *tails), self.crowded, far, len(tails))
 
 
-def _is_heavy(column: Number | Category) -> bool:
+def _reaches(column: Number | Category, deviations: float) -> bool:
     return isinstance(column, Number) and any(
-        abs(bound - column.mean) > _HEAVY * column.scale for bound in column.bounds
+        abs(bound - column.mean) > deviations * column.scale for bound in column.bounds
     )
 
 

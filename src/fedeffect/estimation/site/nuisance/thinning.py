@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.estimation.disclosure.thinning import is_kept
-from fedeffect.estimation.messages.nuisance.problem import TAIL_UNIT, NuisanceProblem
+from fedeffect.estimation.messages.nuisance.problem import ROWS_TO_SEND_TAILS, TAIL_UNIT, NuisanceProblem
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site.nuisance.rows import Derived, ModelRows
 
@@ -15,7 +15,8 @@ journal/shared-models-privacy.md tests."""
 
 _FURTHEST = 4 * TAIL_UNIT
 """A patient further into a covariate's tail is left out. Their label would often be held in, and the models
-would learn that as a shape: journal/bugs/skewed-confounders.md."""
+would learn that as a shape: journal/bugs/skewed-confounders.md. A site that cannot send the tail's sums
+leaves out all of it, or the other terms would bend to follow it."""
 
 _DECOYS = 40
 """Reversed labels at a site. A judgement, at which a lone event's traits were guessed in 53% of trials:
@@ -37,7 +38,8 @@ class Thinned(Derived):
             first_rows = np.maximum.accumulate(np.where(rows.first, first_rows, start))
         known = rows.known & is_kept(first_rows, self.share, self.limits, self.problem.seed)
         tails = [at for at, covariate in enumerate(self.problem.covariates) if covariate.is_tail is True]
-        known &= (np.abs(rows.codes[tails]) < _FURTHEST).all(axis=0)
+        furthest = _FURTHEST if self.cohort.rows >= ROWS_TO_SEND_TAILS else 1
+        known &= (np.abs(rows.codes[tails]) < furthest).all(axis=0)
         return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
 
 
