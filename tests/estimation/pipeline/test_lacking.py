@@ -152,3 +152,32 @@ def test_a_subgroup_or_a_curve_lists_the_sites_that_lack_its_column(condition):
     omissions = {omission.part: omission.sites for omission in estimate.omissions}
     assert estimate.subgroups["some"].omitted == omissions["modifiers.sodium"] == ("site_0",)
     assert "modifiers.age" not in omissions
+
+
+def with_controls(*, knew=True, hidden=0.0, late=()):
+    """Creatinine confounds five controls far more than death, and two of six sites lack it."""
+    sites, names = network([], count=6, rows=12_000), [f"control_{at}" for at in range(5)]
+    for at, columns in enumerate(sites.values()):
+        rng, creatinine = np.random.default_rng([at, 1]), np.log(columns["creatinine"]) / 0.35
+        slopes = {"treated": 0.4 * (knew or at > 1), "died": 0.1} | dict.fromkeys(names, 0.8)
+        frailty = hidden * rng.normal(size=12_000)
+        for name, slope in slopes.items():
+            chance = expit(slope * creatinine + frailty - 1.2 * (name != "treated"))
+            columns[name] = 1.0 * (rng.random(12_000) < chance)
+        if at < 2:
+            del columns["creatinine"]
+    return study(sites, late, covariates=["age", "creatinine"], negative_controls=names).estimate
+
+
+@pytest.mark.parametrize("knew", [True, False])
+def test_negative_controls_allow_for_a_lacking_covariate_as_the_estimate_does(knew):
+    estimate = with_controls(knew=knew)
+    assert not set_aside(estimate) and check(estimate, "negative_controls").verdict == "pass"
+    assert all(
+        covers(each, 0) for each in (*estimate.negative_controls.values(), estimate.sensitivity.calibrated)
+    )
+
+
+def test_that_allowance_does_not_hide_confounding_that_every_site_has():
+    estimate = with_controls(hidden=0.35)
+    assert check(estimate, "negative_controls").verdict == "fail" and covers(estimate.effect, 0)

@@ -64,3 +64,24 @@ def test_skewed_confounders_that_act_linearly_leave_little_bias(options):
 @pytest.mark.parametrize(("rows", "count"), [(200_000, 3), (100_000, 12)])
 def test_a_skewed_confounder_leaves_little_bias_in_a_large_study(rows, count):
     assert abs(np.mean([skewed_bias(seed, rows, 0.1, count=count) for seed in range(4)])) < 0.5
+
+
+def test_a_skewed_confounder_leaves_little_bias_at_many_small_sites():
+    assert abs(skewed_bias(0, 136_000, 0.1, count=40)) < 0.5
+
+
+def test_a_patient_far_out_in_a_tail_gets_no_huge_weight():
+    """Six labs act through their logs. Only such a weight puts one draw's error far above the others'."""
+
+    def error(seed):
+        random, sites = np.random.default_rng(seed), {}
+        for at, rows in enumerate((4000, 2000, 2000, 1000)):
+            logs = random.normal(size=(6, rows))
+            treated = random.random(rows) < expit(0.3 * logs.sum(axis=0) - 1.5)
+            days = random.gamma(2, 2.5 * np.exp(0.15 * logs.sum(axis=0)))
+            sites[f"site_{at}"] = dict(zip("abcdef", np.exp(1.5 * logs), strict=True))
+            sites[f"site_{at}"] |= {"treated": 1.0 * treated, "days": days}
+        return run(sites, covariates=[*"abcdef"]).estimate.standard_error
+
+    errors = list(map(error, range(12)))
+    assert max(errors) < 1.3 * np.median(errors), errors

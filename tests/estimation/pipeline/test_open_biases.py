@@ -8,8 +8,9 @@ from fedeffect.estimation.messages.nuisance.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_chosen_patient import long_stays
+from tests.estimation.pipeline.test_lacking import with_controls
 from tests.estimation.pipeline.test_main_effects import skewed_bias
-from tests.estimation.pipeline.wards import covers, joined, run, wards
+from tests.estimation.pipeline.wards import check, covers, joined, run, wards
 
 
 def known(reason):
@@ -50,9 +51,21 @@ def test_a_bar_is_found_at_sites_of_a_hundred_rows():
         assert covers(run(sites, **small.STUDY).estimate.effect, joined(sites)["effect"].mean())
 
 
-@known("no site has the patients to send the sums of a tail, so the scales end where a log-normal does not")
-def test_a_skewed_confounder_leaves_little_bias_at_many_small_sites():
-    assert abs(skewed_bias(0, 136_000, 0.1, count=40)) < 0.5
+@known("such sites' quantiles end too soon to show a tail, and each has about two patients in it")
+def test_a_skewed_confounder_leaves_little_bias_at_tiny_sites():
+    assert abs(np.mean([skewed_bias(seed, 3000, 0.1, count=20) for seed in range(4)])) < 0.5
+
+
+@known("sites measure what a gap does to the controls only if it was known when the study was planned")
+def test_negative_controls_allow_for_a_covariate_that_only_late_sites_lack():
+    assert check(with_controls(late=["site_0", "site_1"]), "negative_controls").verdict == "pass"
+
+
+@known("a stretch with a few treated must be found at times, or one patient would decide an empty one")
+def test_a_rare_treatment_with_a_smooth_chance_has_no_empty_arm():
+    for seed in range(12):
+        sites = network(seed, lambda c: (c["age"] - 70) / 12, (700,) * 4, treats=-3.4)
+        assert not any("nobody like" in warning for warning in studied(sites, features=4).estimate.warnings)
 
 
 @known("the seed deals the folds and keys the noise, both of which matter in a small study")

@@ -1,6 +1,7 @@
 """Every number of a Score summary, with its noise. An array that is not made here is sent as zeros."""
 
 import math
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -68,8 +69,7 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["explained"] = _explained(noise, arrays["explained"], site, n_events)
     sent["sensitivity"] = _sensitivity(noise, exact, site, headline, n_events)
     sent["bias"] = _bias_evidence(noise, BiasEvidence(*arrays["bias"]), site, n_events).clip(-1e6, 1e6)
-    groups = np.split(arrays["knockouts"], [len(request.gaps)])
-    sent["knockouts"] = np.vstack([ablations(noise, group, site) for group in groups]).clip(-1e6, 1e6)
+    sent["knockouts"] = _knockouts(noise, request, exact, site).clip(-1e6, 1e6)
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
     if "fourier" in arrays:
@@ -91,6 +91,18 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     for name in sent.keys() - set(withheld):
         summary[name][:] = sent[name]
     return Message({}, summary)
+
+
+def _knockouts(noise: Noise, request: ScoreRequest, exact: Message, site: Scales) -> Floats:
+    """A negative control is an event, whatever the outcome is. One that is withheld gets zeros."""
+    gaps = len(request.gaps)
+    *groups, controls = np.split(exact.arrays["knockouts"], [gaps, at.ablation_rows(request)[0]])
+    found = [ablations(noise, group, site) for group in groups]
+    if len(controls):
+        released = dict(zip(at.parts(request), exact.arrays["released"].tolist(), strict=True))
+        shown = np.repeat([released[f"control {index}"] for index in range(len(controls) // gaps)], gaps)
+        found.append(np.where(shown[:, None], ablations(noise, controls, replace(site, residual=None)), 0.0))
+    return np.vstack(found)
 
 
 def _bias_evidence(noise: Noise, evidence: BiasEvidence, site: Scales, n_events: float) -> Floats:

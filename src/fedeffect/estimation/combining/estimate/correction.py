@@ -11,7 +11,7 @@ from fedeffect.estimation.combining.estimate.model_bias import model_bias
 from fedeffect.estimation.combining.sums.types import BasisSums, SiteSums
 from fedeffect.estimation.messages.methods import CARRIED_LACK, UNSEEN_FEW
 from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
+from fedeffect.estimation.messages.score.moments import BIAS, PRODUCTS, TOTALS, Effect
 from fedeffect.exact.maths import Floats
 
 _TAIL, _RAREST = 0.2, 0.005
@@ -55,7 +55,18 @@ def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: fl
         furthest = _furthest_profile(request, basis) * np.array(uneven)
         terms = np.vstack([basis.bias, np.r_[allowances, furthest][:, None] * basis.mix])
         basis = replace(basis, scores=basis.scores - bias * basis.mix, bias=terms)
-    return replace(with_effects(site, moved.__getitem__), basis=basis)
+    return replace(with_effects(site, moved.__getitem__), basis=basis, controls=_controls(site))
+
+
+def _controls(site: SiteSums) -> dict[str, Effect | None]:
+    """The negative controls, less the bias that the lacking covariates give each, and with its allowance."""
+    found = dict(site.controls)
+    for name, (bias, allowance) in zip(site.controls, site.lack.controls if site.lack else (), strict=False):
+        if effect := found[name]:
+            (figures,) = _shifted(np.array([effect.figures]), np.array([bias]))
+            figures[BIAS.start] += allowance * effect.weight
+            found[name] = Effect(figures)
+    return found
 
 
 def with_effects(site: SiteSums, change: Callable[[Effect], Effect]) -> SiteSums:

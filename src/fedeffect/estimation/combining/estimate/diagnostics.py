@@ -22,7 +22,7 @@ from fedeffect.estimation.combining.sums.types import SiteSums, Support
 from fedeffect.estimation.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS, UNOBSERVED
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.balance_terms import balance_terms
-from fedeffect.estimation.messages.score.moments import pooled
+from fedeffect.estimation.messages.score.moments import Effect, pooled
 from fedeffect.estimation.messages.score.summary import FURTHEST_MEAN
 from fedeffect.exact.maths import normal_quantile, total
 from fedeffect.study.spelling import some_of
@@ -290,20 +290,28 @@ def _follow_up(sites: Sites) -> Diagnostic:
     )
 
 
+def _pooled_controls(request: ScoreRequest, sites: Sites) -> dict[str, Effect]:
+    return {
+        name: pooled(released)
+        for name in request.question.negative_controls
+        if (released := [effect for site in sites if (effect := site.controls[name]) is not None])
+    }
+
+
 def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
-    """Fails if a control's effect is material as well as significant, as in a huge study any trace is."""
-    effects = {}
-    for name in request.question.negative_controls:
-        if released := [effect for site in sites if (effect := site.controls[name]) is not None]:
-            effects[name] = pooled(released)
+    """Fails if a control's effect is material as well as significant, as in a huge study any trace is.
+
+    Sites that lack no covariate are also judged by themselves, or the others' allowance could hide it.
+    """
+    effects, found = _pooled_controls(request, sites), dict[str, float]()
     if not effects:
         return _unevaluated("negative_controls")
     quantile = 1 - FALSE_ALARM / (2 * len(effects))
-    moved = [
-        f"{name} ({effect.estimate:+.2g})"
-        for name, effect in effects.items()
-        if abs(effect.estimate) > max(reach(effect, quantile), MOST_CONTROL_RATIO * abs(effect.arms[0]))
-    ]
+    complete = _pooled_controls(request, [site for site in sites if not (site.lack and site.lack.controls)])
+    for name, effect in (*effects.items(), *complete.items()):
+        if abs(effect.estimate) > max(reach(effect, quantile), MOST_CONTROL_RATIO * abs(effect.arms[0])):
+            found.setdefault(name, effect.estimate)
+    moved = [f"{name} ({estimate:+.2g})" for name, estimate in found.items()]
     return _verdict(
         "negative_controls",
         len(moved),

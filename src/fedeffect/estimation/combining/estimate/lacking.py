@@ -28,7 +28,7 @@ from fedeffect.estimation.combining.transfer.posterior import borrow
 from fedeffect.estimation.messages.gaps import Gap, gaps_of
 from fedeffect.estimation.messages.methods import CARRIED_LACK
 from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.summary import ablated_outcomes
+from fedeffect.estimation.messages.score.summary import ablated_controls, ablated_outcomes
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, expit, total
 from fedeffect.study.spelling import some_of
@@ -62,6 +62,7 @@ def screen(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> tuple[dict[st
         if not (leaving := _leaving(request, list(kept.values()), lacks)):
             lacks = _widened(request, list(kept.values()), lacks)
             lacks = _in_time(request, list(kept.values()), lacks)
+            lacks = _in_controls(request, list(kept.values()), lacks)
             marked = {names[at]: replace(kept[names[at]], lack=lack) for at, lack in enumerate(lacks) if lack}
             return kept | marked, aside
         for at in leaving:
@@ -219,6 +220,25 @@ def _in_time(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
         return replace(lack, in_time=(-span * chance * lost.bias, span * growth * lost.allowance))
 
     return [lack and timed(site, gap, lack) for site, gap, lack in zip(sites, gaps, lacks, strict=True)]
+
+
+def _in_controls(
+    request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]
+) -> list[Lack | None]:
+    """Adds each negative control's own figures, so that it shows only the bias that the estimate has left."""
+    if not (count := ablated_controls(request)):
+        return lacks
+    gaps, donors = _donors(request, sites)
+    by_control = [donors.of_control(index) for index in range(count)]
+
+    def controlled(site: SiteSums, gap: Gap, lack: Lack) -> Lack:
+        measured, found = donors.lack(site, gap).bias, (each.whole(site, gap) for each in by_control)
+        chance = lack.bias / measured if measured else 1.0
+        return replace(
+            lack, controls=tuple((chance * f.bias, f.allowance) if f else (0.0, 0.0) for f in found)
+        )
+
+    return [lack and controlled(site, gap, lack) for site, gap, lack in zip(sites, gaps, lacks, strict=True)]
 
 
 def _widened(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:

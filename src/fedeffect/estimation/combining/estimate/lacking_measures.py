@@ -63,6 +63,21 @@ class Donors:
             parts = [whole]
         return replace(self._carried(site, gap, parts), columns=names)
 
+    def of_control(self, index: int) -> "Donors":
+        """With a negative control's measures, from the sites that released it. They are of whole gaps."""
+        name, gaps = self.request.question.negative_controls[index], len(self.request.gaps)
+        rows = [site.control_ablations if site.controls[name] else None for site in self.sites]
+        sites = [
+            replace(site, ablations=None if each is None else each[index * gaps : (index + 1) * gaps])
+            for site, each in zip(self.sites, rows, strict=True)
+        ]
+        return replace(self, sites=sites, has=self.has * [[each is not None] for each in rows])
+
+    def whole(self, site: SiteSums, gap: Gap) -> Lack | None:
+        """From the gap's own ablation alone, if there is one."""
+        found = self._measure(self.request.gaps.index(gap), gap) if gap in self.request.gaps else None
+        return self._carried(site, gap, [found]) if found else None
+
     def most_times(self, gap: Gap) -> float:
         """How many times the donors' bias a site could have, were these covariates to vary more there."""
         times, columns = [_MOST_TIMES], column_terms(self.request.encoding)

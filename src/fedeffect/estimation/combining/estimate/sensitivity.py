@@ -16,7 +16,7 @@ from fedeffect.estimation.combining.estimate.estimands import CONTROL, TREATED, 
 from fedeffect.estimation.combining.estimate.intervals import around
 from fedeffect.estimation.combining.estimate.omissions import holds_much
 from fedeffect.estimation.combining.estimate.types import Bound, Interval, Range, Sensitivity
-from fedeffect.estimation.messages.methods import CALIBRATED_RISKS, OMISSIONS
+from fedeffect.estimation.messages.methods import CALIBRATED_RISKS, CARRIED_LACK, OMISSIONS
 from fedeffect.estimation.messages.score.moments import Effect, Moments
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
@@ -111,10 +111,13 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
     controls, main = [found[0] for found in readings if found], network.readings(network.part(everyone))[0]
     if len(controls) < FEWEST_CONTROLS:
         return None
+    # The allowance for a lacking covariate, in standard errors. It does not average out over the controls.
+    allowed = [each.allowance / each.standard_error for each in controls]
+    common = float(total(allowed)) / len(allowed) * CARRIED_LACK.applies(network.request.method)
     ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
     own = log_risk_ratio(main) if network.is_risk else None
     if own is not None and len(ratios) >= FEWEST_CONTROLS:
-        bias, doubt = _systematic_error(*np.array(ratios).T)
+        bias, doubt = _systematic_error(*np.array(ratios).T, common=common)
         sampling = own[1] * (headline.high - headline.low) / (2 * main.standard_error)
         found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
         ratio = exp(np.clip([found.estimate, found.low, found.high], -50, 50))
@@ -125,7 +128,7 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
         ends = untreated * (ratio - 1)
         return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
     standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])
-    bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T))
+    bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T, common=common))
     sampling = (headline.high - headline.low) / 2
     return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
 
@@ -141,10 +144,11 @@ def _score_sd(effect: Effect) -> float:
     return effect.standard_error * math.sqrt(effect.rows)
 
 
-def _systematic_error(effects: Floats, errors: Floats) -> tuple[float, float]:
+def _systematic_error(effects: Floats, errors: Floats, *, common: float) -> tuple[float, float]:
     """The controls' mean effect, and half the width of a 95% prediction interval for one more.
 
     Their variance is Paule and Mandel's: the one at which their scatter is just what would be expected.
+    They may all be off by `common` times their errors.
     """
     count = len(effects)
 
@@ -155,4 +159,5 @@ def _systematic_error(effects: Floats, errors: Floats) -> tuple[float, float]:
 
     variance = bisect(lambda v: count - 1 - fit(v)[2], 0.0, dot(effects, effects))
     mean, mean_variance, _ = fit(variance)
-    return float(mean), float(t_quantile(0.975, count - 1) * np.sqrt(variance + mean_variance))
+    reach = t_quantile(0.975, count - 1) * np.sqrt(variance + mean_variance)
+    return float(mean), float(reach + common * total(errors) / count)

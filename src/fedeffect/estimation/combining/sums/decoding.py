@@ -91,9 +91,11 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
     assert everyone is not None
     curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))
-    ablations, sets = None, len(request.gaps) + len(question.covariates)
+    ablations, of_controls, sets = None, None, len(request.gaps) + len(question.covariates)
     if released.get("knockouts"):
-        ablations = _ablations(arrays["knockouts"], outcome.scale)
+        own, further = at.ablation_rows(request)
+        ablations = _ablations(arrays["knockouts"][:own], outcome.scale)
+        of_controls = arrays["knockouts"][own:] if further else None
     sums = SiteSums(
         rows=control + treated,
         arm_rows=(control, treated),
@@ -116,6 +118,7 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
         ablations=None if ablations is None else ablations[:sets],
         time_ablations=None if ablations is None else ablations[sets:],
+        control_ablations=of_controls,
         baseline=_baseline(summary) if released.get("baseline") else None,
         excluded=excluded_rows(summary),
         tallies=arrays.get("tallies"),

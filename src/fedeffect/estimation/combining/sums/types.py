@@ -117,6 +117,7 @@ class Lack:
     in_time: tuple[float, float] | None = (
         None  # with a competing event: the restricted mean's bias and allowance
     )
+    controls: tuple[tuple[float, float], ...] = ()  # the same for each negative control, if it was measured
 
 
 @dataclass(frozen=True)
@@ -142,6 +143,7 @@ class SiteSums:
     filled: Floats | None = None  # the rough share of patients who have each covariate
     ablations: Floats | None = None  # see `site.score.ablation.measure`
     time_ablations: Floats | None = None  # its further rows, for a competing event
+    control_ablations: Floats | None = None  # and those for each negative control in turn
     baseline: Baseline | None = None
     excluded: Excluded | None = None
     tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows

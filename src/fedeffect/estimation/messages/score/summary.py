@@ -73,6 +73,19 @@ def ablated_outcomes(request: ScoreRequest) -> int:
     return 1 + bool(plan and plan.competing and CARRIED_LACK.applies(request.method))
 
 
+def ablated_controls(request: ScoreRequest) -> int:
+    """The negative controls follow those, with a row for each gap and none for single covariates."""
+    return len(request.question.negative_controls) * CARRIED_LACK.applies(request.method)
+
+
+def ablation_rows(request: ScoreRequest) -> tuple[int, int]:
+    """For the outcomes, and for the negative controls."""
+    gaps = len(request.gaps)
+    return ablated_outcomes(request) * (gaps + len(request.question.covariates)), ablated_controls(
+        request
+    ) * gaps
+
+
 def parts(request: ScoreRequest) -> tuple[str, ...]:
     """What each entry of `released` stands for."""
     later = {"knockouts": LACKING_COLUMNS, "baseline": DESCRIPTIONS}
@@ -93,7 +106,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
     figures = ABLATION_FIGURES + 1 if CARRIED_LACK.applies(request.method) else 3
     lacking: layout.Shapes = {
         "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
-        "knockouts": ("float64", (ablated_outcomes(request) * (len(request.gaps) + covariates), figures)),
+        "knockouts": ("float64", (sum(ablation_rows(request)), figures)),
     }
     squares: layout.Shapes = {"squares": ("float64", (size,)), "squares_error": ("float64", (1,))}
     return {

@@ -9,6 +9,7 @@ give each patient a second, independent measure, and the covariance of the two s
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -17,12 +18,13 @@ from fedeffect.estimation.messages.gaps import Gap
 from fedeffect.estimation.messages.nuisance.fixed_terms import linear_terms
 from fedeffect.estimation.messages.proximal.measures import Measures
 from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablated_outcomes
+from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablated_controls, ablated_outcomes
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.nuisance.fit_sample import with_arm
 from fedeffect.estimation.site.nuisance.predictor import Predictor
 from fedeffect.estimation.site.nuisance.rows import ModelRows
 from fedeffect.estimation.site.score import channels
+from fedeffect.estimation.site.score.scores import Means
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, accumulate, curvature
 from fedeffect.exact.maths import Floats, total
@@ -40,41 +42,57 @@ def measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor) 
 
     The single covariates are for sites whose gap was not known in time. They skip the regression, which
     overstates what a covariate with a close proxy adds. With a competing event, as many rows follow for the
-    time that is lost to either event.
+    time that is lost to either event. Last come the gaps' rows for each negative control.
     """
-    outcomes = range(ablated_outcomes(request))
-    return np.vstack([_measure(request, cohort, predictor, bool(in_time)) for in_time in outcomes])
-
-
-def _measure(request: ScoreRequest, cohort: EncodedCohort, predictor: Predictor, in_time: bool) -> Floats:
-    plain, count, bridge = request.encoding.plain, len(request.encoding.columns), None
+    bridge, gaps = None, request.gaps
     if request.question.proxies:
         measures = Measures(request.question, request.encoding)
         bridge = channels.Bridge.of(measures, predictor, cohort.read(0, _ROWS_AT_ONCE))
+    outcomes = [
+        partial(channels.levels, bridge=bridge, in_time=bool(at)) for at in range(ablated_outcomes(request))
+    ]
+    controls = [partial(channels.of_control, index=at) for at in range(ablated_controls(request))]
+    singles = [(index,) for index in range(len(request.encoding.columns))]
+    of = partial(_measure, request, cohort, predictor)
+    parts = (
+        np.hstack([of(outcomes, gaps, adjusted=True), of(outcomes, singles, adjusted=False)]),
+        of(controls, gaps, adjusted=True),
+    )
+    return np.vstack([part.reshape(-1, ABLATION_FIGURES) for part in parts])
+
+
+def _measure(
+    request: ScoreRequest,
+    cohort: EncodedCohort,
+    predictor: Predictor,
+    outcomes: Sequence[Callable[[Means], Floats]],
+    gaps: Sequence[Gap],
+    *,
+    adjusted: bool,
+) -> Floats:
+    """(outcomes, gaps, FIGURES). Each outcome is given by its channels' levels."""
+    plain, count = request.encoding.plain, len(request.encoding.columns)
 
     def levels(rows: ModelRows) -> Floats:
-        return channels.levels(predictor.predict(rows).means, bridge, in_time=in_time)
+        means = predictor.predict(rows).means
+        return np.array([outcome(means) for outcome in outcomes])
 
-    def codes_of(gap: Gap) -> list[int]:
-        return [*gap, *(count + at for at, index in enumerate(plain) if index in gap)]
-
-    found = []
-    for gaps, (least, most, budget), adjusted in (
-        (request.gaps, _GAP_ROWS, True),
-        ([(index,) for index in range(count)], _SINGLE_ROWS, False),
-    ):
-        if gaps:
-            rows = cohort.read(0, min(max(budget // len(gaps), least), most))
-            sets = list(map(codes_of, gaps))
-            for codes, (changes, again) in zip(sets, _changes(levels, rows, sets), strict=True):
-                first, second = (total(u * v, 0) / 2 for u, v in (changes, again))
-                bias = _mean(first)
-                uneven = math.sqrt(max(_mean(first * second) - bias * _mean(second), 0.0))
-                bias = _adjusted(predictor, rows, codes, changes, bias) if adjusted else bias
-                u, v = np.abs(changes)
-                spreads = (math.sqrt(_mean(each * each) / 2) for each in (total(u, 0), total(v, 0) / len(v)))
-                found.append([bias, *spreads, uneven])
-    return np.reshape(found, (-1, ABLATION_FIGURES))
+    found = np.zeros((len(outcomes), len(gaps), ABLATION_FIGURES))
+    if not found.size:
+        return found
+    least, most, budget = _GAP_ROWS if adjusted else _SINGLE_ROWS
+    rows = cohort.read(0, min(max(budget // len(gaps), least), most))
+    sets = [[*gap, *(count + at for at, index in enumerate(plain) if index in gap)] for gap in gaps]
+    for place, both in enumerate(_changes(levels, rows, sets)):
+        for figures, changes, again in zip(found[:, place], *both, strict=True):
+            first, second = (total(u * v, 0) / 2 for u, v in (changes, again))
+            bias = _mean(first)
+            uneven = math.sqrt(max(_mean(first * second) - bias * _mean(second), 0.0))
+            bias = _adjusted(predictor, rows, sets[place], changes, bias) if adjusted else bias
+            u, v = np.abs(changes)
+            spreads = (math.sqrt(_mean(each * each) / 2) for each in (total(u, 0), total(v, 0) / len(v)))
+            figures[:] = bias, *spreads, uneven
+    return found
 
 
 def _changes(

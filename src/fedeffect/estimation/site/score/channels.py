@@ -77,10 +77,16 @@ def levels(means: Means, bridge: Bridge | None, *, in_time: bool) -> Floats:
     return np.array([np.vstack(pair) for pair in zip((seen, outcome), further, strict=True)])
 
 
+def of_control(means: Means, index: int) -> Floats:
+    """The same for a negative control, which has one model for both arms."""
+    seen = np.maximum([1 - means["treatment"], means["treatment"]], _LEAST_CHANCE)
+    return np.array([seen, [means[f"control {index}"]] * 2])
+
+
 def changes(before: Floats, after: Floats) -> Floats:
     """u and v for each channel. An arm's u is the relative change in its chance, which is bounded."""
     found = before - after
-    found[0, :2] *= np.array([[-2.0], [2.0]]) / (before[0, :2] + after[0, :2])
+    found[..., 0, :2, :] *= np.array([[-2.0], [2.0]]) / (before + after)[..., 0, :2, :]
     return found
 
 

@@ -22,7 +22,7 @@ from fedeffect.estimation.messages.score.baseline_terms import term_count
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.bias_evidence import BIAS_TERMS
 from fedeffect.estimation.messages.score.moments import Moments
-from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablated_outcomes
+from fedeffect.estimation.messages.score.summary import ABLATION_FIGURES, ablation_rows
 from fedeffect.estimation.site.cohort.encoded import EncodedCohort
 from fedeffect.estimation.site.cohort.selection import Census
 from fedeffect.estimation.site.score import baseline, checks, tallies
@@ -98,8 +98,7 @@ def _offers(
                 for arm, n in enumerate(arms)
             ],
         )
-    sets = len(request.gaps) + len(question.covariates)
-    yield ["knockouts"], [PartSize("knockouts", ABLATION_FIGURES * ablated_outcomes(request) * sets, values)]
+    yield ["knockouts"], [PartSize("knockouts", ABLATION_FIGURES * sum(ablation_rows(request)), values)]
     if question.proxies:  # the other three would assume that there is no hidden confounder
         yield ["proxies"], [PartSize("proxies", PROXY_FIGURES, rows)]
     else:
