@@ -154,8 +154,8 @@ def test_a_subgroup_or_a_curve_lists_the_sites_that_lack_its_column(condition):
     assert "modifiers.age" not in omissions
 
 
-def with_controls(*, knew=True, hidden=0.0, late=()):
-    """Creatinine confounds five controls far more than death, and two of six sites lack it."""
+def with_controls(*, knew=True, hidden=0.0, below=np.inf):
+    """Creatinine confounds five controls far more than death, and two of six sites lack it `below` an age."""
     sites, names = network([], count=6, rows=12_000), [f"control_{at}" for at in range(5)]
     for at, columns in enumerate(sites.values()):
         rng, creatinine = np.random.default_rng([at, 1]), np.log(columns["creatinine"]) / 0.35
@@ -165,8 +165,9 @@ def with_controls(*, knew=True, hidden=0.0, late=()):
             chance = expit(slope * creatinine + frailty - 1.2 * (name != "treated"))
             columns[name] = 1.0 * (rng.random(12_000) < chance)
         if at < 2:
-            del columns["creatinine"]
-    return study(sites, late, covariates=["age", "creatinine"], negative_controls=names).estimate
+            columns["creatinine"][columns["age"] < below] = np.nan
+    cohort = f"age < {min(below, 200)}"
+    return study(sites, cohort=cohort, covariates=["age", "creatinine"], negative_controls=names).estimate
 
 
 @pytest.mark.parametrize("knew", [True, False])

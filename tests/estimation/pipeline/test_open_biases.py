@@ -57,8 +57,8 @@ def test_a_skewed_confounder_leaves_little_bias_at_tiny_sites():
 
 
 @known("sites measure what a gap does to the controls only if it was known when the study was planned")
-def test_negative_controls_allow_for_a_covariate_that_only_late_sites_lack():
-    assert check(with_controls(late=["site_0", "site_1"]), "negative_controls").verdict == "pass"
+def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohort():
+    assert check(with_controls(below=80), "negative_controls").verdict == "pass"
 
 
 @known("a stretch with a few treated must be found at times, or one patient would decide an empty one")
