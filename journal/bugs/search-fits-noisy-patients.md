@@ -16,4 +16,4 @@ The worst site's estimate for the costly patients went from -10,536 to -2,610, w
 
 **Cost.** Two more passes over about 32,768 rows at each stage of a search, for continuous outcomes only. Their time was not measured.
 
-**Not reached.** The search that small sites make together, and the ridge, still take one dispersion. Neither was measured for this.
+**Not reached.** The search that small sites make together, and the ridge, still take one dispersion. At 16 sites of 1,200 with such patients, the standard error was 3 to 6% larger with a search than without, in three draws.

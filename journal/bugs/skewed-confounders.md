@@ -59,4 +59,4 @@ It now takes 48 with the same limit, and their mean was 0.3 with no noise and 0.
 
 **Cost.** One more column for each such covariate, and two in a study of over 2M rows. The width went from 1.7 to 2.6 times the oracle's at 25 sites, and from 2.4 to 5.3 at 2.4M rows. In the other rows it fell, or stayed.
 
-**Open.** Where every site has under 3,500 rows, up to three SE stay. At 40 sites of 3,400 it was 2.6, and all six draws were covered: `test_open_biases.py`.
+Where every site had under 3,500 rows, up to three SE stayed, [until they got tails too](tail-shrunk-at-small-sites.md).
