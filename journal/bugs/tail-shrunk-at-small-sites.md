@@ -29,6 +29,6 @@ We guessed that the pooled search's one dispersion played a part, but this outco
 
 **Test.** `test_main_effects.py::test_a_skewed_confounder_leaves_little_bias_at_many_small_sites`. It is one draw, held to 0.5 SE. The first four are 0.4, 0.7, -0.1 and 1.3.
 
-**Cost.** One more column for each such covariate, and up to a tenth more width where the labs act through their logs.
+**Cost.** One more column for each such covariate, and 4 to 13% more width where the labs act through their logs.
 
 **Open.** The last row: `test_open_biases.py`.
