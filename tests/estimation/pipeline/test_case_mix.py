@@ -93,6 +93,40 @@ def test_a_modifier_in_other_units_does_not_excuse_a_fault(fault):
     assert entry(estimate, "site_0").status == "discordant" and covers(estimate.effect, 0.5)
 
 
+@pytest.mark.parametrize("scale", [1, 88.4])
+def test_a_shifted_arm_is_not_excused_by_a_strong_modifier(scale):
+    sites = {}
+    for at in range(6):
+        random = np.random.default_rng([5, at])
+        lab, treated = random.lognormal(0, 0.35, 4000), 1.0 * (random.random(4000) < 0.5)
+        days = treated * (0.5 + 1.5 * np.log(lab) + 0.8 * (at == 0)) + random.normal(size=4000)
+        sites[f"site_{at}"] = {"lab": lab * (1 if at else scale), "treated": treated, "days": days}
+    estimate = run(sites, covariates=["lab"], modifiers=["lab"]).estimate
+    assert entry(estimate, "site_0").status == "discordant" or covers(estimate.effect, 0.5)
+
+
+def test_every_effect_allows_for_a_gap_that_only_a_modifiers_scale_excuses():
+    sites = {}
+    for at in range(6):
+        random = np.random.default_rng([6, at])
+        lab, treated = random.lognormal(0, 0.35, 8000), 1.0 * (random.random(8000) < 0.5)
+        male = np.arange(8000) % 2.0
+        days = treated * (0.5 + 1.5 * np.log(lab) + 1.6 * male * (at == 0)) + random.normal(size=8000)
+        sites[f"site_{at}"] = {
+            "lab": lab * (1 if at else 88.4),
+            "male": male,
+            "treated": treated,
+            "days": days,
+        }
+    found = run(sites, covariates=["lab", "male"], modifiers=["lab"], subgroups={"men": "male = 1"}).estimate
+    assert found.effect.estimate == pytest.approx(found.face_value.estimate)
+    assert found.effect.high == pytest.approx(found.face_value.high, abs=0.002)
+    others = found.estimands.treated, found.estimands.overlap, found.estimands.equal_hospitals
+    assert all(covers(each, 0.5) for each in (found.effect, found.subgroups["men"], *others))
+    assert covers(found.contrasts[0].difference, 0) and covers(found.arms.treated.outcome, 0.5)
+    assert any("not on the network's scale at 'site_0'" in warning for warning in found.warnings)
+
+
 def test_the_interval_covers_when_a_miscounting_site_has_sicker_patients():
     sites = {f"site_{at}": hospital(at, 100_000) for at in range(1, 6)}
     sites["site_0"] = hospital(0, 100_000, sicker=1.6, miscounted=-3.0)

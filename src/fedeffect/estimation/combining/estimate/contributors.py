@@ -75,6 +75,9 @@ class Contributors:
     sums: tuple[SiteSums, ...]
     borrowing: Borrowing
     discordance: Discordance
+    doubted: Flags
+    """Sites that are not discordant only because their patients may lie beyond a modifier's scale. They may
+    as well have other units and a bias, so intervals also span the estimate without them."""
     mirrored: tuple[str, ...] = ()
     """The sites whose sums allow for their effect having the wrong sign."""
     if_reversed: tuple["Contributors", ...] = ()
@@ -88,22 +91,25 @@ class Contributors:
         borrowing = borrow(stacked)
         discordance = judge(borrowing, effects := floored(request, ordered))
         usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
+        doubted = np.zeros(len(names), bool)
         if SICKER_PATIENTS.applies(request.method) and usual.any() and not usual.all():
             rows, by_mix = usual * stacked.rows, np.zeros(len(names))
             if is_risk:
                 by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
                 by_mix = by_odds_ratio(request, ordered, usual) - by_modifiers
+            discordance = strict = judge(borrowing, effects, by_mix)
             if (off_scale := np.array([bool(site.off_scale) for site in ordered])).any():
                 side = np.sign(stacked.own - borrowing.implied)
                 beyond = off_scale * _beyond_the_scale(borrowing, stacked, effects, usual & ~off_scale)
-                by_mix = side * np.maximum(side * by_mix, beyond)
-            discordance = judge(borrowing, effects, by_mix)
+                discordance = judge(borrowing, effects, side * np.maximum(side * by_mix, beyond))
+                is_outvoted = strict.has_majority or discordance.discordant.any()
+                doubted = off_scale & strict.unlike & ~discordance.discordant & is_outvoted
         if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
             # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()
             swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_INFLUENCE
             borrowing = borrow(stacked, off_support=swaying) if swaying.any() else borrowing
-        return cls(request, names, ordered, borrowing, discordance)
+        return cls(request, names, ordered, borrowing, discordance, doubted)
 
     @property
     def is_risk(self) -> bool:
@@ -167,9 +173,16 @@ class Contributors:
         return SiteEffects(figures, np.array([effect is not None for effect in effects]))
 
     def readings(self, part: SiteEffects) -> list[Effect]:
-        """An estimand pooled over the agreeing sites and, if that differs, over all. Empty if none has it."""
-        found = [part.only(~self.discordant).pooled, part.pooled if self.discordant.any() else None]
+        """An estimand pooled over the agreeing sites and, if they differ, over the undoubted and over all.
+
+        It is empty if no site has it.
+        """
+        with_all = part.pooled if self.discordant.any() else None
+        found = [part.only(~self.discordant).pooled, self._undoubted(part), with_all]
         return [effect for effect in found if effect is not None]
+
+    def _undoubted(self, part: SiteEffects) -> Effect | None:
+        return part.only(~(self.discordant | self.doubted)).pooled if self.doubted.any() else None
 
     def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
         """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
@@ -213,7 +226,10 @@ class Contributors:
         face_value, consensus = part.pooled, self.consensus(part, column, quantile)
         if face_value is None or consensus is None:
             return None
-        return self.possible(spanning(consensus, interval(face_value, quantile)))
+        others = (
+            interval(each, quantile) for each in (face_value, self._undoubted(part)) if each is not None
+        )
+        return self.possible(reduce(spanning, others, consensus))
 
     def _mix(self, index: int, column: int) -> Floats:
         """The mean of psi over a site's flagged patients, or over the network's if the site withheld it."""

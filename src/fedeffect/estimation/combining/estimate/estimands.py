@@ -25,6 +25,7 @@ from fedeffect.estimation.combining.estimate.types import (
     SurvivalPoint,
 )
 from fedeffect.estimation.combining.sums.types import SiteSums
+from fedeffect.estimation.combining.transfer.evidence import Flags
 from fedeffect.estimation.messages.methods import POSSIBLE_FIGURES
 from fedeffect.estimation.messages.protocol import SMALLEST_CELL
 from fedeffect.estimation.messages.score.moments import Effect
@@ -160,13 +161,18 @@ def _number_needed(effect: Interval) -> NumberNeeded | None:
 
 def _equal_hospitals(network: Contributors) -> Interval:
     """The plain mean of these hospitals' own effects; a discordant one's is replaced as in the consensus."""
-    effects, borrowing, out = [site.everyone for site in network.sums], network.borrowing, network.discordant
+    effects, borrowing = [site.everyone for site in network.sums], network.borrowing
     own, variance, degrees = np.array([(e.estimate, e.variance, e.degrees_of_freedom) for e in effects]).T
     allowance = total(np.abs(total([e.bias / e.weight for e in effects], 0)))
     satterthwaite = total(variance) * total(variance) / total(variance * variance / degrees)
     quantile, count = t_quantile(0.975, satterthwaite), len(effects)
     face_value = around(total(own) / count, (quantile * np.sqrt(total(variance)) + allowance) / count)
-    moved = dot(out, np.sqrt(borrowing.implied_variance + borrowing.spread * borrowing.spread))
-    margin = quantile * (np.sqrt(dot(~out, variance)) + moved) + allowance
-    found = around(total(np.where(out, borrowing.implied, own)) / count, margin / count)
-    return spanning(stretched(found, total(network.beyond_modifiers, 0) / count), face_value)
+
+    def replacing(out: Flags) -> Interval:
+        moved = dot(out, np.sqrt(borrowing.implied_variance + borrowing.spread * borrowing.spread))
+        margin = quantile * (np.sqrt(dot(~out, variance)) + moved) + allowance
+        found = around(total(np.where(out, borrowing.implied, own)) / count, margin / count)
+        return stretched(found, total(network.beyond_modifiers, 0) / count)
+
+    found = spanning(replacing(network.discordant), face_value)
+    return spanning(found, replacing(network.discordant | network.doubted))

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import reduce
 from itertools import combinations
 
 import numpy as np
@@ -137,8 +138,9 @@ def _difference(first: list[Effect], second: list[Effect], correlation: Correlat
     if not first or not second:
         return None
     shown = []
-    for a, b in ((first[0], second[0]), (first[-1], second[-1])):
+    for at in range(max(len(first), len(second))):
+        a, b = first[min(at, len(first) - 1)], second[min(at, len(second) - 1)]
         x, y = critical(a) * a.standard_error, critical(b) * b.standard_error
         margin = math.sqrt(x * x + y * y - 2 * correlation(a, b) * x * y) + a.allowance + b.allowance
         shown.append(around(a.estimate - b.estimate, margin))
-    return spanning(*shown)
+    return reduce(spanning, shown)

@@ -34,6 +34,7 @@ def warnings(
         *_missing(network, sites),
         *_unassigned(network),
         *_disagreement(network, sites),
+        *_doubted(network),
         *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_hidden_bias(network),
@@ -101,6 +102,15 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
             f"For like patients, the sites' effects differ with a standard deviation of about "
             f"{network.borrowing.spread:.2g}, which is more than the effect itself. "
             "Read each site's own effect."
+        )
+
+
+def _doubted(network: Contributors) -> Iterator[str]:
+    if names := network.named(network.doubted):
+        yield (
+            f"A modifier is not on the network's scale at {_names(names)}, and the effect there is unlike "
+            "the other sites'. That may come of other patients, or of other units and a bias, so intervals "
+            "also span the other sites' estimate."
         )
 
 
