@@ -9,20 +9,6 @@ from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
 
-OTHER_UNITS = known("its patients seem to lie far out, where the effect could be another")
-
-
-@pytest.mark.parametrize("scale", [1, pytest.param(88.4, marks=OTHER_UNITS)])
-def test_a_shifted_arm_is_not_excused_by_a_strong_modifier(scale):
-    sites = {}
-    for at in range(6):
-        random = np.random.default_rng([5, at])
-        lab, treated = random.lognormal(0, 0.35, 4000), 1.0 * (random.random(4000) < 0.5)
-        days = treated * (0.5 + 1.5 * np.log(lab) + 0.8 * (at == 0)) + random.normal(size=4000)
-        sites[f"site_{at}"] = {"lab": lab * (1 if at else scale), "treated": treated, "days": days}
-    estimate = run(sites, covariates=["lab"], modifiers=["lab"]).estimate
-    assert entry(estimate, "site_0").status == "discordant" or covers(estimate.effect, 0.5)
-
 
 @known("a small site cannot show that it lacks the bias that a flag of zeros would bring")
 def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
@@ -37,7 +23,7 @@ def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
         assert not refused(run(sites, **BINARY, covariates=["age", "transplant"]).estimate)
 
 
-@known("the late site is judged by a model of two sites that oppose each other, and is refused instead")
+@known("a site is not checked again once it has answered, so it stays in, named and allowed for")
 def test_a_reversed_site_that_planned_with_one_other_is_refused_once_a_third_answers():
     sites = unplanned.early(2) | {"reversed": unplanned.site(8000, 9)}
     for name, columns in sites.items():

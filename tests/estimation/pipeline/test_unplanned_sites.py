@@ -92,7 +92,23 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
         sites["reversed"]["died"] = 1 - sites["reversed"]["died"]
         right = run(sites, covariates=["a", "b"], outcome="died", outcome_type="binary").estimate.effect
         assert found.effect.low < right.estimate < found.effect.high
+        assert entry(found, "site_1").status == "included"
         assert any("run against the other sites' at 'reversed'," in warning for warning in found.warnings)
+
+
+@pytest.mark.parametrize(("sway", "is_swapped"), [(-0.8, False), (-0.25, True)])
+def test_two_sites_judge_a_late_ones_arms_unless_they_mirror_each_other(sway, is_swapped):
+    sites = {
+        "site_0": site(20_000, 0),
+        "other": site(40_000 if sway < -0.5 else 8000, 1),
+        "late": site(8000, 9),
+    }
+    other, random = sites["other"], np.random.default_rng(3)
+    other["treated"] = 1.0 * (random.random(len(other["a"])) < expit(1.3 * sway * other["a"]))
+    other["days"] = other["a"] + EFFECT * other["treated"] + random.normal(0, 1, len(other["a"]))
+    sites["late"]["treated"] = np.abs(is_swapped - sites["late"]["treated"])
+    found = run(sites, {"late": ["late"]}, **COVARIATES).estimate
+    assert entry(found, "late").status == ("not_estimable" if is_swapped else "included")
 
 
 @pytest.mark.parametrize(("sway", "status"), [(-0.25, "included"), (-0.8, "not_estimable")])

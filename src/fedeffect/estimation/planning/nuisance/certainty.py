@@ -20,13 +20,13 @@ def sure_models(request: Message, memo: Message) -> tuple[int, ...]:
     """The indices of such models, from the round that asks for gradients. Any other round gives none.
 
     A model's Wald statistic, without the arm's terms, must be two standard deviations above its mean under
-    the null.
+    the null. Nor may it rest on two sites that oppose each other.
     """
     if DesignHeader.of(request).task != "gradient" or len(memo.meta["expanded"]) < _LEAST_SITES:
         return ()
     design, sure = Design.of(request), []
     for m in design.plan.problem.guides:
-        if f"{m}.scale" not in memo.arrays:
+        if f"{m}.scale" not in memo.arrays or m in memo.meta.get("disputed", ()):
             continue
         plain = [design.columns.arm not in design.terms[at] for at in design.pooled[m]]
         coefficients, terms = design.candidates[0, 0, design.parts[m]] * plain, sum(plain)

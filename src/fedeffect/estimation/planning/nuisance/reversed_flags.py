@@ -9,10 +9,11 @@ constants are judgements, which trade missed reversals against refusals of sound
 """
 
 import math
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.messages.cohort.conventions import OUTCOME, TREATMENT, Prescribing, site_mark
 from fedeffect.estimation.messages.nuisance import packed_curvature
@@ -28,7 +29,10 @@ _MOST_TERMS = 48  # only the map's leading terms are compared
 _LEAST_SITES = 3  # so that two others can agree
 _AGREEING_Z, _OPPOSED_Z = 2.0, 2.5  # the z scores at which the others agree, and at which a site opposes them
 _LEAST_SLOPE = 0.25  # the site's reversed slope must also be this share of a typical other site's
+_LEAST_MIRRORED = 0.5  # the same share, between two sites alone
 _FULL_VOTE = 40.0  # the Wald statistic beyond noise at which a site has a whole vote, however large it is
+
+Answers = Mapping[str, Mapping[str, NDArray[Any]]]
 
 
 class _Fit(NamedTuple):
@@ -42,14 +46,37 @@ def opposed_sites(request: Message, summaries: Mapping[str, Message]) -> dict[st
     """Each such site's `site_mark`, with the model that shows it. Only the curvature round gives any."""
     if DesignHeader.of(request).task != "curvature" or len(summaries) < _LEAST_SITES:
         return {}
-    design = Design.of(request)
-    found = dict.fromkeys(_opposed(_fits(design, summaries, OUTCOME)), OUTCOME)
+    design, answers = Design.of(request), {site: summary.arrays for site, summary in summaries.items()}
+    found = dict.fromkeys(_opposed(_fits(design, answers, OUTCOME)), OUTCOME)
     if any(isinstance(each, Prescribing) for each in header_of(request).conventions):
-        found |= dict.fromkeys(_opposed(_fits(design, summaries, TREATMENT)), TREATMENT)
+        found |= dict.fromkeys(_opposed(_fits(design, answers, TREATMENT)), TREATMENT)
     return {site_mark(site): model for site, model in sorted(found.items())}
 
 
-def _fits(design: Design, summaries: Mapping[str, Message], model: int) -> dict[str, _Fit]:
+def disputed_models(design: Design, answers: Answers) -> list[int]:
+    """The models that rest on two sites whose fits oppose each other, so that either may be miscoded."""
+    if len(answers) >= _LEAST_SITES:
+        return []
+    return [m for m in (TREATMENT, OUTCOME) if _are_opposed([*_fits(design, answers, m).values()])]
+
+
+def _are_opposed(fits: Sequence[_Fit]) -> bool:
+    """Whether each of two sites' labels run against the other's fit, clearly and about as steeply."""
+    if len(fits) < 2:
+        return False
+    factor = factorise(fits[0].curvature + fits[1].curvature, np.ones(len(fits[0].score)))
+    inverse = linalg.solve_lower(factor, np.eye(len(factor)))
+
+    def runs_against(own: _Fit, other: _Fit) -> bool:
+        along = matvec(inverse.T, matvec(inverse, other.score))
+        here, there = (max(float(dot(along, matvec(fit.curvature, along))), 1e-100) for fit in (own, other))
+        material = _LEAST_MIRRORED * here * float(dot(other.score, along)) / there
+        return bool(-dot(own.score, along) > max(_OPPOSED_Z * math.sqrt(here), material))
+
+    return runs_against(fits[0], fits[1]) and runs_against(fits[1], fits[0])
+
+
+def _fits(design: Design, answers: Answers, model: int) -> dict[str, _Fit]:
     terms, arm = [design.terms[at] for at in design.pooled[model][:_MOST_TERMS]], design.columns.arm
     plain = [at for at, term in enumerate(terms) if arm not in term]
     arms = [at for at, term in enumerate(terms) if term == (arm,)]
@@ -57,8 +84,8 @@ def _fits(design: Design, summaries: Mapping[str, Message], model: int) -> dict[
     entries = slice(start, start + packed_curvature.entries(len(terms)))
     part = slice(design.parts[model].start, design.parts[model].start + len(terms))
     fits = {}
-    for site in sorted(summaries):
-        arrays = summaries[site].arrays
+    for site in sorted(answers):
+        arrays = answers[site]
         if not plain or arrays["weight"][model] < 1:
             continue
         scale = arrays["dispersion"][model] * (1 - 1 / design.plan.folds)  # each fold's sums lack that fold

@@ -35,6 +35,7 @@ from fedeffect.estimation.planning.nuisance import (
 )
 from fedeffect.estimation.planning.nuisance.pooling import Expansion
 from fedeffect.estimation.planning.nuisance.proposals import merge, seconded
+from fedeffect.estimation.planning.nuisance.reversed_flags import disputed_models
 from fedeffect.exact.maths import total
 from fedeffect.exact.message import Message, sha256
 
@@ -233,6 +234,7 @@ def _ask_for_scores(
     )
     asked = tuple(sizing.fitting_sites(design.plan, sizes, design.width))
     memo = {"sizes": sizes, "key": key, "caution": caution, "expanded": list(answers)}
+    memo["disputed"] = disputed_models(design, answers)
     return NuisanceRound("fit", design.message(), Message(memo, kept), asked)
 
 
