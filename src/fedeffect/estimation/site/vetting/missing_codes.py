@@ -191,6 +191,8 @@ def _check_condition(
             continue
         codes = np.union1d(codes_among(values) if column in ordered else [], _third_answer(values, named))
         codes = np.append(codes, [0.0] * (column in zeroed and column in ordered))
+        if -1 in (as_number(str(each)) for each in named):  # it may be the day before, and the study says so
+            codes = codes[codes != -1]
         if not len(codes):
             continue
         columns = read_columns(table, condition.columns(), 0, stop)
