@@ -3,7 +3,7 @@
 A reviewer who wrote none of the changes read every changed or deleted line of the tests and benchmarks since 0.3.0, and every assertion that was added and then changed.
 The old form of most of the estimator's changed tests was run on the new code. A lost check that the code meets is back. One that it does not meet is a strict expected failure, with a line in the README.
 
-**One loosened test hid a bug.** With one of three sites reversed and a sound one late, the late site is refused and the reversed one stays. The test had stopped asking who was refused.
+**One loosened test hid a bug.** With one of three sites reversed and a sound one late, the late site is refused and the reversed one stays. The test had stopped asking who was refused. The late site [now stays](bugs/two-opposed-sites-judge-a-third.md).
 
 ## Weaker, and made strict again
 
