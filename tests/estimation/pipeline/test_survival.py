@@ -118,3 +118,15 @@ def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
     assert "horizon" in entry(estimate, "site_1").reason
     assert check(entry(estimate, "site_2"), "follow_up").verdict == "fail"
     assert near(entry(estimate, "site_0").own, truths(sites["site_0"]["risk"])[0][-1])
+
+
+def test_follow_up_is_not_short_where_nearly_everyone_has_an_event_first():
+    sites = network(6000, 4000)
+    for at, columns in enumerate(sites.values()):
+        random = np.random.default_rng([9, at])
+        times = random.exponential([[10], [20], [200]], (3, len(columns["time"])))
+        first = times.argmin(0)
+        columns |= {"time": times.min(0), "readmitted": (first == 0) * 1.0, "died": (first == 1) * 1.0}
+    estimate = run(sites, **SURVIVAL).estimate
+    assert near(estimate.effect, 0)
+    assert {check(each, "follow_up").verdict for each in (estimate, *estimate.sites)} == {"pass"}

@@ -33,6 +33,7 @@ MOST_OFF_SUPPORT = 0.01  # the share of a kind that one arm lacks altogether
 LEAST_EFFECTIVE_SHARE = 0.1  # an arm's effective sample size, over its rows
 MOST_LOSS_GAP = 0.05  # between the arms' shares of missing or censored outcomes
 LEAST_FOLLOWED = 0.1  # of those with no event, the share followed to the horizon
+FEW_EVENT_FREE = 0.05  # an arm with a smaller share of such patients has next to no follow-up to lack
 MOST_CONTROL_RATIO = 0.05
 """A negative control's effect, over its risk without treatment."""
 FALSE_ALARM = 0.01  # the level of a check's tests together, by Bonferroni's correction
@@ -63,7 +64,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
         _loss(request, sites),
     ]
     checks += [*lacking.diagnostic(sites), *_unobserved(request, sites)]
-    checks += [_follow_up(sites)] if request.times else []
+    checks += [_follow_up(request, sites)] if request.times else []
     checks += proxy_diagnostics(sites) if request.question.proxies else []
     return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
 
@@ -275,12 +276,19 @@ def _loss(request: ScoreRequest, sites: Sites) -> Diagnostic:
     )
 
 
-def _follow_up(sites: Sites) -> Diagnostic:
+def _follow_up(request: ScoreRequest, sites: Sites) -> Diagnostic:
     """Of those who had no event, the share seen to the horizon, in the arm where it is smaller."""
     reached, censored = np.sum([(site.checks.reached, site.checks.unknown) for site in sites], axis=0)
     if not (reached + censored).all():
         return _unevaluated("follow_up")
-    share = float(np.min(reached / (reached + censored)))
+    shares, rows = reached / (reached + censored), np.sum([site.arm_rows for site in sites], axis=0)
+    is_complete = (reached + censored < FEW_EVENT_FREE * rows) & UNOBSERVED.applies(request.method)
+    share = float(np.min(shares))
+    if share < LEAST_FOLLOWED and (is_complete | (shares >= LEAST_FOLLOWED)).all():
+        finding = (
+            f"Few reached the horizon, since over {1 - FEW_EVENT_FREE:.0%} of an arm had an event first."
+        )
+        return _verdict("follow_up", share, True, finding, "")
     return _verdict(
         "follow_up",
         share,
