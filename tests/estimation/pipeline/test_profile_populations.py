@@ -37,3 +37,16 @@ def test_a_curve_has_the_step_of_a_subgroup_that_its_modifier_decides():
     finished = run(sites, covariates=["age"], modifiers=["age"], subgroups={"old": "age > 0.7"})
     for age, effect in curve(finished, "age").items():
         assert abs(effect.estimate - 2 * (age > 0.7)) < 0.25 and is_near(effect, 2 * (age > 0.7), 1.0)
+
+
+def test_a_dates_curve_has_the_step_of_a_period():
+    def dates(random, rows, at):
+        return {"day": np.datetime64("2019-01-01") + random.integers(0, 1460, rows)}
+
+    start = np.datetime64("2021-01-01")
+    sites = network([2000] * 4, dates, lambda c: 2.0 * (c["day"] >= start))
+    finished = run(
+        sites, covariates=["age", "day"], modifiers=["day"], subgroups={"late": f"day >= '{start}'"}
+    )
+    for day, effect in curve(finished, "day").items():
+        assert abs(effect.estimate - 2 * (day >= start.astype(int))) < 0.25

@@ -139,3 +139,16 @@ def test_a_site_that_the_wider_study_could_not_use_is_unplanned_in_a_variant():
     finished = run(sites, follow_up={"time": "time", "horizon": 30}, fit_horizon=90, **study)
     assert entry(finished.estimate, "site_3").status == "included"
     assert header_of(finished.request).unplanned == (site_mark("site_3"),)
+
+
+def test_only_the_wider_studys_profile_is_marked_as_borrowed(monkeypatch):
+    steps = []
+
+    def noting(step, summaries):
+        steps.append(step)
+        return next_step(step, summaries)
+
+    monkeypatch.setattr(inprocess, "next_step", noting)
+    run({f"site_{at}": site(3000, at) for at in range(3)}, cohort="a > -2", fit_cohort="", **COVARIATES)
+    assert header_of(steps[-1].request).on_behalf_of
+    assert [at for at, step in enumerate(steps) if step.borrowed] == [1]

@@ -134,7 +134,7 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     asked: tuple[str, ...] | None
     final: bool
     borrowed: bool = False
-    """It is asked about a wider study's cohort or horizon."""
+    """It asks whether sites can serve a wider study's cohort and horizon."""
 
     @property
     def counts_cohorts(self) -> bool:

@@ -89,7 +89,7 @@ def _on_behalf(step: Step, own: _Own) -> Step:
     """
     request = with_header(step.request, replace(header_of(step.request), on_behalf_of=own.header.question))
     name = "map" if step.name == "profile" else step.name
-    return _noting(changed(step, name=name, request=request, borrowed=True), own=own)
+    return _noting(changed(step, name=name, request=request, borrowed=step.name == "profile"), own=own)
 
 
 def _suits(own: _Own, request: Message) -> bool:

@@ -18,4 +18,4 @@ class Step:
     final: bool = False
     """The Score round: its request stands alone, and its summaries make the estimate."""
     borrowed: bool = False
-    """It is a wider study's round, so a site's refusal says nothing of this study's own patients."""
+    """It is a wider study's Profile, so a site's refusal says nothing of this study's own patients."""

@@ -4,6 +4,7 @@ A number's curve comes from the Fourier features that read it alone, where the s
 gives their Gram matrix, so this needs none of `predict`'s synthetic patients, and is exact and quick.
 """
 
+from contextlib import suppress
 from itertools import compress
 
 import numpy as np
@@ -26,6 +27,8 @@ from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.modifier_features import REACH
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, cos, exp, log, total
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.grammar import parse_condition
 
 _LOG_SIZES, _DECAYS = np.arange(-16.0, 1.0, 2.0), np.array([1.0, 2.0, 4.0])
@@ -67,8 +70,12 @@ def _with_steps(request: ScoreRequest, source: int, values: tuple[float | str, .
     if DECLARED_STEPS.applies(request.method) and not isinstance(column, Category):
         for name, text in request.question.subgroups.items():
             if set((condition := parse_condition(text)).columns()) == {column.name}:
-                inside = condition.evaluate({column.name: np.array(values, float)}).holds
-                psi[:, request.basis.subgroup_column(name)] = inside
+                # The encoding does not say if these are dates or times. The constants fit only one kind.
+                for kind in (np.ndarray, *TEMPORAL.values()):
+                    with suppress(ColumnMismatch):
+                        inside = condition.evaluate({column.name: np.array(values, float).view(kind)}).holds
+                        psi[:, request.basis.subgroup_column(name)] = inside
+                        break
     return psi
 
 
