@@ -199,11 +199,14 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [approval-misses-late-flag](approval-misses-late-flag.md) | An approval could cover passing a budget that the hospital was not shown |
 | [approve-covers-unseen-question](approve-covers-unseen-question.md) | An approval covered a question that was never shown |
 | [away-site-turns-off-reversal-check](away-site-turns-off-reversal-check.md) | A site's absence turned off the check for a reversed outcome |
+| [backup-in-mid-study-frees-budget](backup-in-mid-study-frees-budget.md) | A site's backup from the middle of a study was never charged for it |
 | [backup-to-a-mount-point](backup-to-a-mount-point.md) | A backup to the top of a disk was made on another disk, and then failed |
 | [blank-column-read-as-an-answer](blank-column-read-as-an-answer.md) | A column that was blank throughout was read as "no" for everyone |
 | [blank-date-taken-for-a-missing-outcome](blank-date-taken-for-a-missing-outcome.md) | `readmitted_on - discharged <= 30` weighted for those who never came back |
+| [blank-ending-censored-at-its-time](blank-ending-censored-at-its-time.md) | Endings that were blank at random were censored at the very time of the ending |
 | [blank-event-censored-at-zero](blank-event-censored-at-zero.md) | A blank survival event was censored at time zero, so the risks were half as high again |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
+| [blanks-outside-the-study-refused](blanks-outside-the-study-refused.md) | The new checks on blanks counted patients whom the study leaves out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
@@ -212,16 +215,20 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
+| [code-checks-read-one-patient](code-checks-read-one-patient.md) | The checks for other codes and for a reversed flag turned on one patient |
 | [codes-partly-point-zero](codes-partly-point-zero.md) | 4280 and 4280.0 stayed two codes in one file |
 | [codes-that-differ-by-case](codes-that-differ-by-case.md) | Two codes that differ only by case were merged in silence |
 | [cohort-below-subgroups](cohort-below-subgroups.md) | A `cohort` written below `[subgroups]` became a subgroup |
 | [collection-counts-twice](collection-counts-twice.md) | Collection counted a file twice, and a test failed now and then |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
+| [controls-with-a-lacking-covariate](controls-with-a-lacking-covariate.md) | Negative controls failed for a bias that the estimate had allowed for |
 | [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
+| [curve-smooths-a-declared-step](curve-smooths-a-declared-step.md) | A curve smoothed over a step that the study declared as a subgroup |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
+| [date-modifier-with-a-period-fails](date-modifier-with-a-period-fails.md) | A study with a date as a modifier and a period as a subgroup failed |
 | [dated-check-folder-deleted](dated-check-folder-deleted.md) | A hospital's own `data/check-20240131` was deleted |
 | [dates-among-fillers](dates-among-fillers.md) | A mostly blank date column was read as text |
 | [dates-as-digits](dates-as-digits.md) | Dates held as 20240131 were subtracted as numbers |
@@ -242,6 +249,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [empty-parts-take-minutes](empty-parts-take-minutes.md) | A folder with many empty parts took minutes to read |
 | [ended-study-shown-as-queued](ended-study-shown-as-queued.md) | A coordinator with a full disk showed a study as queued just as it ended |
 | [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore went unnoticed once the era's signer had gone |
+| [everyone-has-an-event-first](everyone-has-an-event-first.md) | Follow-up was called short where nearly everyone had an event first |
+| [extract-date-lost-by-saving-again](extract-date-lost-by-saving-again.md) | Rows that were saved again along with a new mapping lost their stated date |
 | [extract-date-returns-after-emptying](extract-date-returns-after-emptying.md) | A stale extract date came back once `data` was emptied |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
 | [extract-date-with-new-mapping](extract-date-with-new-mapping.md) | A stated extract date outlasted new rows that came with a new mapping |
@@ -249,6 +258,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
 | [fence-cuts-small-divisors](fence-cuts-small-divisors.md) | The fence cut values that a small divisor made large |
 | [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
+| [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
 | [folder-copy-by-another-name](folder-copy-by-another-name.md) | A copy of a part was read as more patients |
@@ -263,15 +273,19 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
 | [heterogeneity-blind-to-stage](heterogeneity-blind-to-stage.md) | A modifier with a few numbers could only act in a line |
+| [hidden-name-run-together](hidden-name-run-together.md) | `--hide-names` left a variant called `nocounty` beside "Site 3" |
 | [hidden-names-in-order](hidden-names-in-order.md) | `--hide-names` listed chosen sites in the order of their real names |
 | [hidden-names-in-sentences](hidden-names-in-sentences.md) | `--hide-names` kept the real names' order in sentences |
 | [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
 | [horizon-overflows](horizon-overflows.md) | An absurd horizon failed only after the sites had worked |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
+| [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
 | [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
+| [known-neighbour-lets-a-divisor-aim](known-neighbour-lets-a-divisor-aim.md) | One study read a patient's flag off the standard error |
 | [lacking-flag-commoner-there](lacking-flag-commoner-there.md) | A lacking flag that is far commoner at the site got next to no allowance |
+| [lagging-standby-policy-lost](lagging-standby-policy-lost.md) | A restriction on a lagging standby was dropped, or replaced the other machine's |
 | [late-flag-of-zeros](late-flag-of-zeros.md) | A late site's new extract could have a flag of zeros |
 | [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
 | [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
@@ -284,6 +298,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
 | [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
 | [leak-check-reads-one-patient](leak-check-reads-one-patient.md) | The checks for a leaked outcome and for other units turned on one patient |
+| [left-joined-code-taken-for-missing](left-joined-code-taken-for-missing.md) | A code that a left join leaves blank made most outcomes missing |
+| [level-far-wider-than-its-subgroup](level-far-wider-than-its-subgroup.md) | A modifier's level was many times as wide as the same subgroup |
 | [level-that-every-site-hides](level-that-every-site-hides.md) | A level that every site withholds counted in the reference level, with no allowance |
 | [like-refusal-without-cause](like-refusal-without-cause.md) | A refusal under `LIKE` named no column or cause |
 | [linear-fit-misled-by-its-curvature](linear-fit-misled-by-its-curvature.md) | A plain study of a cost or a lab failed with "did not converge" |
@@ -309,7 +325,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
-| [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event |
+| [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: still open |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |
@@ -329,16 +345,19 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [ones-at-half-the-sites](ones-at-half-the-sites.md) | An outcome of all 1s passed at one site of two |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
 | [ordinary-quotient-far-wider](ordinary-quotient-far-wider.md) | An outcome with a sum, root or absolute value in a quotient was 7 to 48 times too wide |
+| [other-units-excuse-a-shifted-arm](other-units-excuse-a-shifted-arm.md) | A modifier in other units excused a shifted arm, and the interval missed |
 | [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
 | [outcome-flag-of-ones](outcome-flag-of-ones.md) | A `survived` that was 1 for everyone passed |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
 | [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
 | [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
+| [patient-hidden-by-a-formula-or-list](patient-hidden-by-a-formula-or-list.md) | A formula or a list hid a patient from the budget among others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
+| [policy-not-kept-without-table](policy-not-kept-without-table.md) | A policy that changed while the table was out of reach was not kept |
 | [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
 | [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
 | [predict-derived-source-unchecked](predict-derived-source-unchecked.md) | `predict` worked out a derived modifier from a value that no patient had |
@@ -351,14 +370,18 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [product-of-two-flags](product-of-two-flags.md) | An effect that needs two flags at once was off the basis |
 | [profile-allowance-spread-evenly](profile-allowance-spread-evenly.md) | A profile's allowance for never-treated patients was spread over everyone |
 | [profile-at-a-site-depends-on-neighbours](profile-at-a-site-depends-on-neighbours.md) | A profile's last bits at one site depended on the other profiles |
+| [profile-at-a-site-had-the-networks-mix](profile-at-a-site-had-the-networks-mix.md) | `predict --site` was for the network's share of a subgroup |
 | [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [punctuation-slip-in-list](punctuation-slip-in-list.md) | A list's member with other punctuation or word order dropped its patients |
+| [query-keys-ignored](query-keys-ignored.md) | `?dry_run=true` queued a real study |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
+| [rare-flags-both-ways](rare-flags-both-ways.md) | Rare flags that point both ways: tried, and not mended |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [rare-sign-taken-for-a-slip](rare-sign-taken-for-a-slip.md) | A rare `ER-/PR+` or `AB negative` in a list was refused as a misspelling |
 | [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
+| [rare-treatment-false-empty-arm](rare-treatment-false-empty-arm.md) | A rare treatment is now and then said to have an empty arm: traced, and not mended |
 | [rare-word-makes-a-header](rare-word-makes-a-header.md) | A first patient's rare word made their row a header |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
@@ -368,6 +391,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [rejection-after-sending](rejection-after-sending.md) | `site reject` said "Declined" of a study that had published |
 | [rejoin-after-removal](rejoin-after-removal.md) | `site rejoin` did nothing for a removed site |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
+| [remedy-was-a-placeholder](remedy-was-a-placeholder.md) | A refusal ended in `{_remedy(column)}` |
+| [removal-after-outage-undone](removal-after-outage-undone.md) | A removal just after an outage was undone |
 | [removal-during-a-write](removal-during-a-write.md) | A site that was removed while a version was being written was still in it |
 | [removal-lost-by-second-restore](removal-lost-by-second-restore.md) | A second restore, of a later backup, undid a site's removal |
 | [removal-not-witnessed](removal-not-witnessed.md) | A removed site came back with no restart, in three ways |
@@ -375,12 +400,15 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
 | [renewal-accepted-after-move](renewal-accepted-after-move.md) | A renewal that was accepted after a move cut a coordinator off |
+| [renewal-overwrites-proxy](renewal-overwrites-proxy.md) | A renewal overwrote the address of a proxy |
+| [renewal-passes-for-newcomer](renewal-passes-for-newcomer.md) | A removed coordinator's renewal passed for a newcomer's |
 | [renewal-readmits-removed-coordinator](renewal-readmits-removed-coordinator.md) | An old copy of the authority let a removed coordinator back in |
 | [renewed-twice-cannot-move](renewed-twice-cannot-move.md) | A coordinator that had asked twice for a renewal could not move |
 | [replaced-at-same-address](replaced-at-same-address.md) | A member who was away refused new coordinators at the old addresses |
 | [replaced-site-has-sicker-patients](replaced-site-has-sicker-patients.md) | A discordant site was replaced as if its patients were no sicker |
 | [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away was locked out if 0.3.0 had replaced every coordinator |
 | [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
+| [restore-before-joining-forgets-withdrawal](restore-before-joining-forgets-withdrawal.md) | A restore from before a site joined forgot its withdrawal |
 | [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
 | [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
 | [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
@@ -388,6 +416,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [reversed-outcome-shows-in-its-rate](reversed-outcome-shows-in-its-rate.md) | A reversed outcome that nothing predicts passed, though its rate showed it |
 | [reversed-site-in-the-arms](reversed-site-in-the-arms.md) | A site that may be reversed still counted as it was in the arms' risks |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
+| [revoked-analysts-held-study](revoked-analysts-held-study.md) | A revoked analyst's held study is answered once it is approved: no bug |
 | [revoked-pending-key-loops](revoked-pending-key-loops.md) | A member who was revoked before accepting a grant could not enrol again |
 | [rule-among-dozens-of-covariates](rule-among-dozens-of-covariates.md) | A rule at tiny sites was missed among dozens of covariates |
 | [sas-zeros-in-last-page](sas-zeros-in-last-page.md) | The zeros in a SAS file's last page became patients |
@@ -404,8 +433,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [settings-path-counts-site-twice](settings-path-counts-site-twice.md) | A table that a settings file named became two sites |
 | [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
+| [share-just-over-the-rule](share-just-over-the-rule.md) | A study whose true share is just over its rule fails |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
+| [site-passes-memory-limit-before-declining](site-passes-memory-limit-before-declining.md) | A site passed its memory limit before it declined |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
+| [slip-in-a-short-word](slip-in-a-short-word.md) | `died at hospital` passed in a list, for `died in hospital` |
 | [slips-in-lists-again](slips-in-lists-again.md) | 'stageIII' passed in a list, and a rare 'ER-/PR+' was refused |
 | [slow-and-absent-sites](slow-and-absent-sites.md) | Three recorded waits and differences, judged against the promises: not changed |
 | [slow-backup-fails](slow-backup-fails.md) | A slow backup of a busy coordinator always failed |
@@ -418,7 +450,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Open: three sound hospitals have just the values of a miscoding |
 | [span-beside-a-column](span-beside-a-column.md) | A span of dates beside another column had a very wide interval |
 | [squares-show-an-extreme-patient](squares-show-an-extreme-patient.md) | The new sums of squares showed an extreme patient's rare flag |
+| [standby-erases-kept-policy](standby-erases-kept-policy.md) | A standby with keys of its own erased the kept policy |
+| [standby-has-own-budget](standby-has-own-budget.md) | A running standby had a budget of its own |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
+| [standby-undoes-rejoining](standby-undoes-rejoining.md) | A running standby undid `site rejoin` |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
 | [stop-lost-while-tidying](stop-lost-while-tidying.md) | A site could ignore SIGTERM that came just as it was told to tidy |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
@@ -432,6 +467,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [swapped-rare-drug-late](swapped-rare-drug-late.md) | Swapped arms passed at a late third site when the drug was rare |
 | [table-in-other-format-dropped](table-in-other-format-dropped.md) | `run` left out a hospital whose table had an unlisted format |
 | [table-one-campaign-is-free](table-one-campaign-is-free.md) | A campaign through Table 1 was free at a large site |
+| [tail-gives-a-huge-weight](tail-gives-a-huge-weight.md) | A patient far out in a lab's tail could double the width |
+| [tail-shrunk-at-small-sites](tail-shrunk-at-small-sites.md) | A skewed confounder's tail was not adjusted for at small sites |
 | [text-digits-skip-checks](text-digits-skip-checks.md) | Numerals held as text skipped the checks on numbers |
 | [text-flag-or-blank-counts-as-empty](text-flag-or-blank-counts-as-empty.md) | A site whose flag was Y or blank counted as having no patients |
 | [text-setting-respells-codes](text-setting-respells-codes.md) | `text` respelt codes that were stored as numbers |
@@ -441,12 +478,17 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [titres-set-aside](titres-set-aside.md) | Titres were set aside as dates |
 | [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
 | [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
+| [true-minus-one-refused](true-minus-one-refused.md) | A true -1 was refused as a code for unknown, whatever the study said |
+| [two-opposed-sites-judge-a-third](two-opposed-sites-judge-a-third.md) | A sound late site was refused by the model of a sound site and a reversed one |
 | [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, was missed |
 | [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
+| [unspent-rejoining-undoes-withdrawal](unspent-rejoining-undoes-withdrawal.md) | A standby's unspent rejoining undid a later withdrawal |
+| [unstarted-standby-undoes-relaxing](unstarted-standby-undoes-relaxing.md) | A standby that had never run undid a relaxing |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
 | [upgrade-charges-twice](upgrade-charges-twice.md) | An upgrade charged recent studies to the budget a second time |
 | [upgrade-dates-old-rows-as-new](upgrade-dates-old-rows-as-new.md) | A study that an upgrade restarted gave old rows a new date |
+| [variant-forgets-a-fault](variant-forgets-a-fault.md) | A variant's second plan forgot a reversed outcome |
 | [variant-ignores-a-site-the-main-study-lacks](variant-ignores-a-site-the-main-study-lacks.md) | A site that only a variant could use kept its own confounding |
 | [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
 | [variant-redefines-a-column-above](variant-redefines-a-column-above.md) | A variant could still replace another outcome, from one column higher |
@@ -457,6 +499,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
 | [withdrawal-stops-at-a-link](withdrawal-stops-at-a-link.md) | `site withdraw` left the copies where a folder was a link |
 | [withdrawn-old-disk-registers](withdrawn-old-disk-registers.md) | A withdrawn site's old disk registered a new extract |
+| [withdrawn-site-said-to-be-awaited](withdrawn-site-said-to-be-awaited.md) | A pending study said that it waited for a site that had withdrawn |
 | [womens-hospital-under-or](womens-hospital-under-or.md) | A women's hospital was refused where the cohort barred men inside an OR |
 | [write-crosses-histories](write-crosses-histories.md) | A write that was begun on a wrong history could reach the right one |
 | [xpt-cut-label](xpt-cut-label.md) | A label that was cut inside a letter stopped a site |
