@@ -11,4 +11,4 @@ Found by a model tester of the clients and connectors, with `predict_subgroup_un
 **Test.** `test_a_profile_needs_a_known_value_in_a_subgroups_column`, in `tests/estimation/pipeline/test_modifier_levels.py`.
 
 **Cost.** A bundle names those columns' common levels and range, as it does a covariate's. They are the whole tables', so a value that only the cohort lacks
-passes, and so does any in a derived column.
+passes, and [rare codes and later dates](predict-subgroup-many-codes.md) do too.

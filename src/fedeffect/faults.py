@@ -20,7 +20,14 @@ def is_inherent(error: BaseException) -> bool:
     Ask it only of an error from a pure computation. Any kind that is not known is put down to the machine.
     """
     cause = error.__cause__
-    return isinstance(error, _OF_THE_INPUTS) and not isinstance(error, OSError) and not _is_of_machine(cause)
+    is_of_machine = isinstance(error, OSError) or _is_of_machine(cause) or follows_a_shortage(error)
+    return isinstance(error, _OF_THE_INPUTS) and not is_of_machine
+
+
+def follows_a_shortage(error: BaseException) -> bool:
+    """Whether it was raised in cleaning up after a MemoryError, as `zipfile`'s ValueError is."""
+    earlier = None if error.__suppress_context__ else error.__context__
+    return earlier is not None and (isinstance(earlier, MemoryError) or follows_a_shortage(earlier))
 
 
 def _is_of_machine(cause: BaseException | None) -> bool:

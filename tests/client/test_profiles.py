@@ -207,3 +207,18 @@ def test_a_header_may_name_columns_after_their_values(tmp_path):
     bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries)
     found = predict(tmp_path, bundle, "smoker,diabetic", "smoker,non-diabetic", "non-smoker,diabetic")
     assert [*map(bool, found)] == [True, True]
+
+
+@pytest.mark.parametrize("covariates", [["age"], ["age", "source"]])
+@pytest.mark.parametrize(
+    ("values", "subgroup", "sound"),
+    [
+        (CODES[:180], "source LIKE 'I50%'", ["I50.99", "Z99.1"]),
+        (DATES[:500], "source >= '2020-09-01'", ["2031-01-01", "2020-02-01"]),
+    ],
+)
+def test_a_subgroup_takes_any_date_and_any_of_many_codes(tmp_path, values, subgroup, sound, covariates):
+    study = {"covariates": covariates, "modifiers": ["age"], "subgroups": {"g": subgroup}, "derived": {}}
+    bundle = with_source(values, "", **study)
+    inside, outside, blank = predict(tmp_path, bundle, "age,source", *(f"60,{each}" for each in (*sound, "")))
+    assert inside and outside and inside != outside and not blank

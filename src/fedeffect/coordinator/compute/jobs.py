@@ -20,7 +20,7 @@ from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.fit_cohort import first_step, next_step
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message, sha256
-from fedeffect.faults import is_inherent
+from fedeffect.faults import follows_a_shortage, is_inherent
 from fedeffect.study.model import Question, StudyError
 
 T = TypeVar("T")
@@ -83,6 +83,16 @@ def estimate(request: Path, summaries: Paths, non_contributors: Sequence[NonCont
 
 def count(question: Question, summaries: Paths) -> tuple[dict[str, Any], Any]:
     return combining_dry_run.count(question, _Summaries(summaries))
+
+
+def attempt(job: Callable[..., T], *arguments: object) -> T:
+    """An error leaves its process without those behind it, so a shortage among them is raised instead."""
+    try:
+        return job(*arguments)
+    except Exception as error:
+        if follows_a_shortage(error):
+            raise MemoryError from error
+        raise
 
 
 def bundle(out: Path, result: Path, request: Path, summaries: Paths, study: str, version: int) -> None:

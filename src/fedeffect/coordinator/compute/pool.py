@@ -159,7 +159,7 @@ class ProcessPool:
         self._drop(*(worker for worker in self._idle if not worker.is_alive()))
         worker = self._idle.pop() if self._idle else await self._start()
         try:
-            return await worker.run(job, *arguments)
+            return await worker.run(jobs.attempt, job, *arguments)
         except _Hung:
             log.error("a worker process hung, and is replaced")
             self._drop(worker, *self._idle)  # whatever stopped one has probably stopped them all

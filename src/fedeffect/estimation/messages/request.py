@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedeffect.caching import cached_property
 from fedeffect.estimation.messages.cohort.conventions import Convention
-from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number, SourceColumn
+from fedeffect.estimation.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.estimation.messages.gaps import Gap
 from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.estimation.messages.score.basis import Basis
@@ -35,9 +35,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """In Profile: no round follows, and sites also count their events and each criterion's rows."""
     encoding: Encoding | None = None
     basis: BasisPlan | None = None
-    subgroup_columns: tuple[Number | Category, ...] = ()
-    """The whole tables' values in the columns that subgroups read, for judging profiles."""
     source_columns: tuple[SourceColumn, ...] = ()
+    """For judging profiles."""
     sure: tuple[int, ...] = ()
     """The shared models that surely predict their labels, so that a site may be checked against them."""
     opposed: dict[str, int] = {}
@@ -102,7 +101,6 @@ def core_of(request: Message) -> Message:
             basis=None,
             gaps=(),
             conventions=(),
-            subgroup_columns=(),
             source_columns=(),
             unplanned=(),
             on_behalf_of=None,

@@ -141,7 +141,6 @@ def _scored(step: Step, own: _Own) -> Step:
         header,
         question=question,
         conventions=own.header.conventions,
-        subgroup_columns=own.header.subgroup_columns,
         source_columns=own.header.source_columns,
         encoding=encoding,
         # The bias and the ablations are gauged on the models' own scale, so sites refit for another horizon.

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.estimation.messages.cohort.conventions import Convention, site_mark
-from fedeffect.estimation.messages.cohort.encoding import Category, Number, SourceColumn
+from fedeffect.estimation.messages.cohort.encoding import SourceColumn
 from fedeffect.estimation.messages.cohort.profile_summary import read_profile
 from fedeffect.estimation.messages.methods import METHOD
 from fedeffect.estimation.messages.nuisance.regressions import problem
@@ -27,9 +27,8 @@ from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
 from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message
-from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.roles import formulas, profile_sources
+from fedeffect.study.roles import profile_sources
 
 
 class _Standing(msgspec.Struct, frozen=True):
@@ -39,7 +38,6 @@ class _Standing(msgspec.Struct, frozen=True):
     columns: AgreedColumns | None
     unheard: tuple[Unheard, ...]
     conversions: tuple[Conversion, ...]
-    subgroup_columns: tuple[Number | Category, ...] = ()
     source_columns: tuple[SourceColumn, ...] = ()
     sites: tuple[str, ...] = ()
 
@@ -52,22 +50,12 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
-    in_subgroups, sources = _subgroup_columns(question, chosen), map(chosen.source, profile_sources(question))
-    standing = _Standing(conventions, columns, unheard, converted, in_subgroups, tuple(filter(None, sources)))
+    sources = map(chosen.source, profile_sources(question))
+    standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
     standing = replace(standing, sites=tuple(sorted(chosen.sites)))
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
-
-
-def _subgroup_columns(question: Question, registered: RegisteredSites) -> tuple[Number | Category, ...]:
-    """Those that are stored, and that the encoding does not describe."""
-    names = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
-    found = map(registered.agreed, sorted(names - {*question.covariates, *formulas(question)}))
-    columns = (each.column for each in found if each) if registered.sites else ()
-    return tuple(
-        column for column in columns if (column.levels if isinstance(column, Category) else column.typical)
-    )
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
@@ -112,9 +100,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     unplanned = {*header.unplanned, *(site_mark(site) for site in standing.sites if site not in summaries)}
     unplanned |= {site_mark(each.site) for each in standing.unheard}
     header = replace(header, unplanned=tuple(sorted(unplanned)))
-    header = replace(
-        header, subgroup_columns=standing.subgroup_columns, source_columns=standing.source_columns
-    )
+    header = replace(header, source_columns=standing.source_columns)
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return header, sizes

@@ -75,13 +75,18 @@ def _margin(network: Contributors) -> int:
 def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
     question = request.question
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
-    for index, column in enumerate((*request.encoding.columns, *header_of(request.message).subgroup_columns)):
+    sources = {each.values.name: each for each in header_of(request.message).source_columns}
+    others = [each.values for name, each in sources.items() if name not in question.covariates]
+    for index, column in enumerate((*request.encoding.columns, *others)):
         is_modifier = column.name in question.modifiers
         if not (is_modifier or column.name in in_subgroups) or column.name not in profiles.kinds:
             continue
         values = profiles.read(column.name, 0, profiles.rows)
         if not column.blanks:
             yield is_blank(values), f"Column {column.name!r} is blank, as it was for no patient in the study."
+        source = sources.get(column.name)
+        if source and (source.is_open or source.temporal or column.name not in question.covariates):
+            continue  # `_sources` judges its values
         if isinstance(column, Category):
             told_apart = {0, *request.basis.levels(index)}
             if column.blanks and index in request.basis.rests and column.size - 1 not in told_apart:
@@ -117,7 +122,10 @@ def _spellings(request: ScoreRequest, profiles: Table) -> Findings:
     for role, test in every_test(request.question):
         if role in ("modifier", "subgroup") and test.column in profiles.kinds and test.operator != "like":
             tested.setdefault(test.column, set()).update(test.constants)
-    columns = (*request.encoding.columns, *header_of(request.message).subgroup_columns)
+    columns = (
+        *(each.values for each in header_of(request.message).source_columns),
+        *request.encoding.columns,
+    )
     seen = {column.name: column.levels for column in columns if isinstance(column, Category)}
     for name, constants in tested.items():
         values = profiles.read(name, 0, profiles.rows)
