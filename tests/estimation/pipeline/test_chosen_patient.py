@@ -113,11 +113,12 @@ def test_the_size_of_the_noise_does_not_show_one_patient(changes):
     assert abs(found.mean() - without.mean()) < 0.35
 
 
-def test_a_second_patient_whose_value_is_known_does_not_let_a_divisor_aim():
+@pytest.mark.parametrize("first", [699, 670])
+def test_neighbours_whose_values_are_known_do_not_let_a_divisor_aim(first):
     def error(secret):
         site = hospitals(secret)["site_0"]
-        site["hiv"][699::7] = 1
-        study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort="n >= 699")
+        site["hiv"][670:700], site["hiv"][699::7] = 0, 1
+        study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort=f"n >= {first}")
         return np.log(
             [run({"site_0": site}, seed=seed, **study).estimate.standard_error for seed in range(6)]
         )
@@ -248,6 +249,8 @@ def test_the_noise_on_a_cost_for_each_day_does_not_follow_the_longest_stays():
         "100 * post / (post + pre + rest)",
         "100 * ABS(post - pre) / pre",
         "age * post / (rest * SQRT(pre))",
+        "skewed_after / GREATEST(skewed, 1)",
+        "skewed_after / (skewed + 0.1)",
     ],
 )
 def test_an_ordinary_quotient_is_about_as_precise_as_its_stored_values(formula):
@@ -257,7 +260,9 @@ def test_an_ordinary_quotient_is_about_as_precise_as_its_stored_values(formula):
         columns["post"], columns["rest"] = pre * random.lognormal(
             -0.05 * columns["treated"], 0.2, (2, len(pre))
         )
-        columns["stored"] = eval(formula, {"SQRT": np.sqrt, "ABS": np.abs}, columns)
+        columns["skewed"] = random.lognormal(12, 3, len(pre))
+        columns["skewed_after"] = columns["skewed"] * columns["post"] / pre
+        columns["stored"] = eval(formula, {"SQRT": np.sqrt, "ABS": np.abs, "GREATEST": np.maximum}, columns)
     stored, found = (
         run(sites, **each).estimate for each in ({"outcome": "stored"}, derived(formula, outcome="x"))
     )

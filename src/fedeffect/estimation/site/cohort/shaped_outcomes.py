@@ -19,7 +19,6 @@ from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
-_MOST_MAGNIFIED = 4  # by the smallest divisor, beside the smallest that enough patients have; a judgement
 
 Reach = Literal["ends", "either side", "bulk"]
 """How far a measured range goes: to the lowest and highest values; as far as the further of them on either
@@ -59,7 +58,7 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
     """
     derived, measured = formulas(question), dict[tuple[Formula, bool, Reach], Range]()
     cohort = question if question.cohort and not _chooses_by_outcome(question) else None
-    kind_of = table.kinds.__getitem__
+    kind_of, cancelling = table.kinds.__getitem__, list[Formula]()
 
     def taken(formula: Formula, computed: Typed, is_likely: bool, reach: Reach = "ends") -> Range:
         among = cohort if is_likely else None
@@ -82,17 +81,18 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
         if is_span and is_likely and np.isfinite(span := taken(formula, computed, True, "either side")).all():
             return span
         is_inner |= operator not in ("+", "-")
+        earlier = len(cancelling)
         parts = [bounds(*each, is_likely, is_inner) for each in zip(formula.operands, operands, strict=True)]
+        if operator in ("+", "-") and _may_cancel(operator, *parts):
+            cancelling.append(formula)
         if operator == "/":
             above, below = formula.operands
-            inverse = Operation("/", (1.0, below))
             if parts[1].low > 0 or parts[1].high < 0:
-                if _is_bare(above, derived) and _follows_bare(below, derived):
-                    # Its constants could bring the divisor near zero for a chosen few.
-                    usual = np.abs(taken(inverse, typed(inverse, kind_of), is_likely, "bulk")).max()
-                    if usual * np.abs(parts[1]).min() * _MOST_MAGNIFIED >= 1:
-                        return taken(formula, computed, is_likely)
+                # A floor only lessens a quotient. A shift towards zero could magnify a chosen few.
+                if _is_bare(above, derived) and _follows_bare(below, derived) and len(cancelling) == earlier:
+                    return taken(formula, computed, is_likely)
             elif is_likely:
+                inverse = Operation("/", (1.0, below))
                 reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
                 operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), True, reach)
         if operator == "sqrt":
@@ -109,6 +109,12 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
     likely = likely if np.isfinite(likely).all() else Range(np.nan, np.nan)
     largest = np.fmax.reduce(np.abs([0.0, *likely, *(end for ends in measured.values() for end in ends)]))
     return found if np.isfinite(found).all() else Range(-largest, largest), likely
+
+
+def _may_cancel(operator: str, first: Range, second: Range) -> bool:
+    """Whether the sum or difference can be nearer to zero than one of its terms."""
+    ends = np.r_[first, np.multiply(second, 1 if operator == "+" else -1)]
+    return not ((ends >= 0).all() or (ends <= 0).all())
 
 
 def _is_bare(formula: Formula, derived: Formulas) -> bool:
