@@ -250,6 +250,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [ended-study-shown-as-queued](ended-study-shown-as-queued.md) | A coordinator with a full disk showed a study as queued just as it ended |
 | [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore went unnoticed once the era's signer had gone |
 | [everyone-has-an-event-first](everyone-has-an-event-first.md) | Follow-up was called short where nearly everyone had an event first |
+| [export-short-of-memory](export-short-of-memory.md) | An export got 500, and not 503, when its coordinator was short of memory |
 | [extract-date-lost-by-saving-again](extract-date-lost-by-saving-again.md) | Rows that were saved again along with a new mapping lost their stated date |
 | [extract-date-returns-after-emptying](extract-date-returns-after-emptying.md) | A stale extract date came back once `data` was emptied |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
@@ -261,6 +262,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
+| [floored-quotient-far-wider](floored-quotient-far-wider.md) | A quotient with the floor that the manual advises was 14 to 100,000 times too wide |
 | [folder-copy-by-another-name](folder-copy-by-another-name.md) | A copy of a part was read as more patients |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [forked-worker-outlives-its-test](forked-worker-outlives-its-test.md) | A test of the workers failed now and then |
@@ -269,6 +271,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
 | [header-above-many-levels-refused](header-above-many-levels-refused.md) | A true header with `race` and `payer` was taken for a patient's row |
+| [header-of-words-alone-refused](header-of-words-alone-refused.md) | A table of words alone, headed `treated,died,sex`, is refused as having no header: still open |
 | [headerless-after-a-restart](headerless-after-a-restart.md) | A headerless table with UUIDs was published at the next restart |
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
@@ -364,6 +367,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [predict-for-excluded-children](predict-for-excluded-children.md) | `predict` gave an effect for children whom the cohort left out |
 | [predict-header-like-its-values](predict-header-like-its-values.md) | `predict` refused a file whose columns are named after their values |
 | [predict-refuses-own-levels](predict-refuses-own-levels.md) | `predict` refused the study's own levels, and columns that it does not use |
+| [predict-subgroup-many-codes](predict-subgroup-many-codes.md) | `predict` gave no effect to patients with a rare code, or a later date, in a subgroup's column |
 | [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) | A profile with an unseen value in a subgroup's column was taken to be outside it |
 | [predict-true-false](predict-true-false.md) | `predict` read True as not '1' |
 | [predict-yes-under-a-digit](predict-yes-under-a-digit.md) | `predict` gave a profile of "yes" the effect of no |

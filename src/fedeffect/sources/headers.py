@@ -52,7 +52,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     names = sum(fold(name) not in _BLANKS for name in header)
     if figures and (words_alike or not rows):
         return True
-    return figures_alike > 0 or words_alike > max(1, 2 * (strangers - rare)) or 0 < figures == names
+    return figures_alike > 0 or words_alike > 1 or 0 < figures == names
 
 
 def _is_numbered_like(name: str, cells: Sequence[str]) -> bool:
