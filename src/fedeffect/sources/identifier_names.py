@@ -10,10 +10,11 @@ _USUAL = (
     "personid|usubjid|uniquepid|empi|mpi|enrolid|desysortkey",
     "(patient|pat)?mrn(id)?|medicalrecord(number|num|no)|nhs(number|no)|hospitalnumber",
     f"(unique)?({_PERSON})(id|uid|uuid|identifier|key|durablekey|number|num|nbr|no)|id({_PERSON})",
-    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id"
-    f"|({_PATIENT})({_NUMBER})|({_NUMBER})({_PATIENT})|chart(number|no)|personnummer|l[oö]pnr",
+    "patient|person|subject|participant|pid|eid|seqn|id|(record|case|study)id",
+    f"({_PATIENT})({_NUMBER})|({_NUMBER})({_PATIENT})|chart(number|no)|personnummer|l[oö]pnr",
 )
-"""Names without their spaces and punctuation, the surest first. The last may mean something else."""
+"""Names without their spaces and punctuation, the surest first."""
+_SURE = 3  # of those ranks; the rest may mean something else
 
 
 def rank(name: str) -> int | None:
@@ -29,4 +30,4 @@ def _rank(bare: str) -> int | None:
 
 
 def is_sure(name: str) -> bool:
-    return rank(name) not in (None, len(_USUAL) - 1)
+    return rank(name) in range(_SURE)

@@ -139,3 +139,14 @@ def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing(
         site["back_after"] = np.where(site["event"], site["time"], np.nan)
     finished = run(sites, outcome="back_after <= 90", outcome_type="binary")
     assert finished.non_contributors or finished.estimate.arms.control.outcome.low < 0.08
+
+
+def test_blank_times_are_found_in_a_narrow_cohort_of_a_large_table():
+    sites, random = wards(200_000), np.random.default_rng(0)
+    (site,) = sites.values()
+    site["event"], site["rare"] = 1.0 * (random.random((2, 200_000)) < [[0.1], [0.005]])
+    site["time"] = np.where(
+        site["event"] * random.random(200_000) > 0.4, np.nan, random.uniform(1, 700, 200_000)
+    )
+    (refusal,) = run(sites, outcome="event", cohort="rare", **SURVIVAL).non_contributors
+    assert "gives no time" in refusal.reason

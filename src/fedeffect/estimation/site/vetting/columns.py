@@ -201,29 +201,17 @@ def _never_fails(test: Test, sign: bool, columns: Mapping[str, Values]) -> bool:
 
 
 def _check_follow_up(question: Question, plan: FollowUp, table: Table, stop: int, limits: Limits) -> None:
-    """Refuses a time that is missing for one kind of ending, or an event flag that marks censoring."""
+    """Refuses a time that is missing for those with no event, or an event flag that marks censoring."""
     time, (event, known) = numbers(table, plan.time, 0, stop), truth(question.outcome, table, 0, stop)
     eventless, about = known & ~event, ("follow-up", question.outcome, plan, question.derived or {})
-    competing = (
-        truth(plan.competing, table, 0, stop).holds & ~event if plan.competing else np.zeros_like(event)
-    )
-    eventless &= ~competing
+    if plan.competing:
+        eventless &= ~truth(plan.competing, table, 0, stop).holds
     count = partial(patients_among, keys=table.keys(0, stop))
     if is_enough(count(time < 0), limits, "negative", about, least=count(time > 0)):
         raise NotEstimable(
             f"Column {plan.time!r} holds mostly negative times, as if its dates were subtracted the wrong "
             "way round. Check the site's extract, or the study's formula."
         )
-    cohort = truth(question.cohort, table, 0, stop).holds if question.cohort else np.ones_like(event)
-    for ending, had in ((event, "the event"), (competing, "the competing event")):
-        blank, key = cohort & np.isnan(time), (had, question.cohort, about)
-        rest, had_it = count(cohort & ~ending), count(cohort & ending)
-        share = lowered(count(blank & ~ending), rest, limits, "untimed others", key) / max(rest, 1)
-        if is_enough(count(blank & ending), limits, "untimed", key, least=(share + 0.1) * had_it):
-            raise NotEstimable(
-                f"Column {plan.time!r} gives no time for patients who had {had}. For each of them it must "
-                "hold the time of that event."
-            )
     events, others = count(event), count(eventless)
     if not are_enough([events, others], limits, about).all():
         return

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.decisions import is_enough, patients_among
+from fedeffect.estimation.disclosure.decisions import is_enough, lowered, patients_among
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.exact.random import Keys
@@ -27,6 +27,7 @@ _LOST_SHARE = 0.02
 share of itself at most. It is a judgement."""
 _JOINED_SHARES = {**dict.fromkeys(TEMPORAL, 0.1), "text": 0.5}
 """With more of the cohort unknown for want of such a column, it is likely an event's own. Judgements."""
+_UNTIMED_GAP = 0.1  # between the shares with no time; a judgement
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
 
@@ -51,6 +52,7 @@ def check(question: Question, table: Table, limits: Limits) -> None:
         _check_joined(role, event, question, table, limits)
         if role == "outcome" and question.follow_up:
             _check_endings(event, question, question.follow_up, table, limits)
+            _check_times(event, question, question.follow_up, table, limits)
 
 
 def _remedy(column: str) -> str:
@@ -106,6 +108,30 @@ def _check_endings(
             f"Where {column!r} is blank, follow-up ended before the horizon, with or without the event. "
             + _remedy(column)
         )
+
+
+def _check_times(event: Condition, question: Question, plan: FollowUp, table: Table, limits: Limits) -> None:
+    """Refuses a time that is blank more often for those with one kind of event than for the rest."""
+    competing = condition_of(question, plan.competing) if plan.competing else None
+    wanted = {plan.time, *names(event), *(names(competing) if competing else ())}
+    counts = np.zeros((2, 4), int)
+    for keys, columns, cohort in _batches(question, table, wanted):
+        holds, blank = event.evaluate(columns).holds, cohort & is_blank(columns[plan.time])
+        other = competing.evaluate(columns).holds & ~holds if competing else np.zeros_like(holds)
+        counts += [
+            [patients_among(among & side, keys) for among in (blank, cohort) for side in (ending, ~ending)]
+            for ending in (holds, other)
+        ]
+    for had, (untimed, untimed_rest, had_it, rest) in zip(
+        ("the", "the competing"), counts.tolist(), strict=True
+    ):
+        about = had, spelt(event), plan, question.cohort, question.derived or {}
+        share = lowered(untimed_rest, rest, limits, "untimed others", *about) / max(rest, 1)
+        if is_enough(untimed, limits, "untimed", *about, least=(share + _UNTIMED_GAP) * had_it):
+            raise NotEstimable(
+                f"Column {plan.time!r} gives no time for patients who had {had} event. For each of them it "
+                "must hold the time of that event."
+            )
 
 
 def _deciding(join: All, event: Formula, question: Question, table: Table, limits: Limits) -> str | None:
