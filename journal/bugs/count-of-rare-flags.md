@@ -20,5 +20,5 @@ The mean estimate over eight new draws of 6,000 rows with no effect. The standar
 
 **Cost.** Where the flags do nothing, the standard error is 3% larger.
 
-**Open.** The last row, whose intervals [no longer cover](rare-flags-both-ways.md).
+**Open.** The last row, whose bias is [only allowed for](rare-flags-both-ways.md).
 Not tried: sums over groups of such flags, dealt differently at each site, might give each flag's sign. They would need their own check against differencing.

@@ -21,4 +21,4 @@ Two flags of 20% each, with an effect only in those who have both, over 20 new d
 
 **Cost.** In those worlds the profiles' intervals are 0.9 to 1.4 times as wide. With no effect at all, the profile with both flags is 1.8 times as wide and the others 1.2.
 
-**Open.** In the last world a site has 12 patients with both flags, so most sites withhold the product: `test_open_profiles.py`.
+In the last world a site has 12 patients with both flags, so most sites withhold the product. Intervals [now allow for that](unseen-pairs-of-flags.md).

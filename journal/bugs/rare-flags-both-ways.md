@@ -1,4 +1,4 @@
-# Rare flags that point both ways: tried, and not mended
+# Rare flags that point both ways: allowed for, but not adjusted for
 
 **Found by** the fixer of [their count](count-of-rare-flags.md), which left it open.
 
@@ -25,4 +25,23 @@ for a patient whom an analyst picks with derived flags, and the noise does not f
 
 **Not tried.** The sum of those moves could be sent as evidence, and only widen the interval. By our arithmetic its noise would be over a standard error at a share of 0.03.
 
-**Test.** `test_open_biases.py::test_rare_flags_that_point_both_ways_are_adjusted_for`.
+**Fix, for the interval.** The coordinator can tell which flags were left out: most patients' sites withhold their balance, and the shared models have next to no coefficient for them. A flag's bias is its gap between the arms
+times its effect on the outcome. Table 1 bounds the summed gaps, through its noise, and the allowance takes each flag to move the outcome by 0.35 standard deviations (`unadjusted_flags.py`). That figure was chosen on the first two worlds below.
+
+Eight draws each, with no effect. Each cell has the figure before, and then after.
+
+| Flags | Sites | Bias | Covered | Half-width |
+|---|---|--:|--:|--:|
+| 30 of 1%, both ways | 40 of 200 | 0.041 | 0, 8 | 0.020, 0.060 |
+| 30 of 3%, both ways | 20 of 200 | 0.080 | 0, 8 | 0.031, 0.151 |
+| 30 of 1% that do nothing | 20 of 200 | -0.005 | 8, 8 | 0.026, 0.059 |
+| Five of 2%, each adding 0.5 | 10 of 300 | 0.008 | 8, 8 | 0.037, 0.042 |
+| Ten of 1% to 20%, each adding 0.5 | 10 of 200 | -0.006 | 8, 8 | 0.051, 0.063 |
+| | 10 of 450 | -0.013 | 8, 8 | 0.033, 0.037 |
+| | 3 of 2,000 | -0.005 | 7, 7 | 0.023, 0.023 |
+
+**Cost.** Small sites with a usual list of conditions have intervals 1.1 to 1.25 times as wide, and with 30 idle rare flags 2.3 times. Table 1's noise at such sites is twice a confounding flag's gap, so the idle ones look the same.
+
+**What is left.** The estimate is as far off centre as it was. The rare levels of a category with more than two are not counted.
+
+**Tests.** `test_unadjusted_flags.py`. For the estimate, `test_open_biases.py::test_rare_flags_that_point_both_ways_are_adjusted_for` is expected to fail.

@@ -202,3 +202,36 @@ def test_a_site_that_numbers_a_flag_from_one_is_left_out_of_its_curve():
     finished = by_kind(sites)
     assert is_near(curve(finished)["0"], 0, 0.4) and is_near(curve(finished)["1"], 2, 0.4)
     assert {each.part: each.sites for each in finished.estimate.omissions}["modifiers.kind"] == ("site_0",)
+
+
+@pytest.mark.parametrize("levels", [(0.0, 1.0), ("north", "south", "west")], ids=["flag", "category"])
+def test_a_hospitals_own_trait_leaves_out_no_site_that_its_curve_rests_on(levels):
+    def trait(random, rows, at):
+        return {"kind": np.full(rows, levels[at % len(levels)], object if len(levels) > 2 else float)}
+
+    finished = by_kind(network([2000] * 6, trait, lambda c: 1.0 * (c["kind"] == levels[1])))
+    assert sorted(each.estimate for each in curve(finished).values())[-2:] == pytest.approx([0, 1], abs=0.3)
+    assert "modifiers.kind" not in {each.part for each in finished.estimate.omissions}
+
+
+def test_a_rare_pair_of_flags_is_covered_at_small_sites():
+    def flags(random, rows, at):
+        return {"kind": 1.0 * (np.arange(rows) < 60), "other": 1.0 * (np.arange(rows) % 6 == 0)}
+
+    sites = network([300] * 20, flags, lambda c: c["kind"] * c["other"])
+    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
+    assert covers(predicted(finished, kind=[1], other=[1])[0], 1)
+
+
+def test_a_pair_of_flags_is_covered_among_many_modifiers():
+    def levels(random, rows, at):
+        flags = dict(zip(("kind", "other"), 1.0 * (random.random((2, rows)) < 0.2), strict=True))
+        return flags | {
+            name: kinds(*[1] * 7)(random, rows, at)["kind"] for name in ("payer", "ward", "region")
+        }
+
+    names = ["age", "payer", "ward", "region", "kind", "other"]
+    sites = network([10_000] * 4, levels, lambda c: c["kind"] * c["other"])
+    usual = {"age": [0], "payer": ["k00"], "ward": ["k00"], "region": ["k00"]}
+    found = predicted(run(sites, covariates=names, modifiers=names), kind=[1], other=[1], **usual)[0]
+    assert covers(found, 1)

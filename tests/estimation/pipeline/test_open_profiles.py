@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.test_modifier_levels import by_kind, kinds, network, predicted
+from tests.estimation.pipeline.test_modifier_levels import network
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import covers, entry, run
 
@@ -41,28 +41,3 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
     sites = network([2000] * 4, placed, lambda c: 0.0)
     found = run(sites, {"absent": {"unlike": 2000}}, covariates=["age"]).estimate.whole_network
     assert covers(found, 0.2 * 2.0)
-
-
-@known("a site with a few patients who have both flags may not send their sums")
-def test_a_rare_pair_of_flags_is_covered_at_small_sites():
-    def flags(random, rows, at):
-        return {"kind": 1.0 * (np.arange(rows) < 60), "other": 1.0 * (np.arange(rows) % 6 == 0)}
-
-    sites = network([300] * 20, flags, lambda c: c["kind"] * c["other"])
-    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
-    assert covers(predicted(finished, kind=[1], other=[1])[0], 1)
-
-
-@known("the products with a number take all the places")
-def test_a_pair_of_flags_is_covered_among_many_modifiers():
-    def levels(random, rows, at):
-        flags = dict(zip(("kind", "other"), 1.0 * (random.random((2, rows)) < 0.2), strict=True))
-        return flags | {
-            name: kinds(*[1] * 7)(random, rows, at)["kind"] for name in ("payer", "ward", "region")
-        }
-
-    names = ["age", "payer", "ward", "region", "kind", "other"]
-    sites = network([10_000] * 4, levels, lambda c: c["kind"] * c["other"])
-    usual = {"age": [0], "payer": ["k00"], "ward": ["k00"], "region": ["k00"]}
-    found = predicted(run(sites, covariates=names, modifiers=names), kind=[1], other=[1], **usual)[0]
-    assert covers(found, 1)

@@ -50,3 +50,31 @@ def test_a_dates_curve_has_the_step_of_a_period():
     )
     for day, effect in curve(finished, "day").items():
         assert abs(effect.estimate - 2 * (day >= start.astype(int))) < 0.25
+
+
+@pytest.mark.parametrize("is_recorded", [True, False], ids=["withheld", "lacking"])
+def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhere(is_recorded):
+    def flags(random, rows, at):
+        kind = 1.0 * (random.random(rows) < 0.2)
+        return {"kind": kind, "ill": kind * (random.random(rows) < 0.6)}
+
+    sites = network([400] + [20_000] * 3, flags, lambda c: 4 * c["ill"])
+    if is_recorded:
+        small = sites["site_0"]
+        small["days"] -= 4 * small["ill"] * small["treated"]
+        small["treated"] *= 1 - small["ill"]  # so that one arm has too few of them
+    else:
+        del sites["site_0"]["ill"]
+    finished = by_kind(sites, subgroups={"ill": "ill = 1"})
+    without, having = (finished.predict(MemoryTable.of({"kind": [k]}), "site_0")[0] for k in (0.0, 1.0))
+    assert having.estimate - without.estimate == pytest.approx(2.4, abs=0.5)
+
+
+def test_a_profile_has_a_useful_interval_at_a_site_that_lacks_a_modifier():
+    def flags(random, rows, at):
+        return dict(zip(("kind", "other"), 1.0 * (random.random((2, rows)) < 0.3), strict=True))
+
+    sites = network([6000] * 4, flags, lambda c: c["kind"])
+    del sites["site_0"]["other"]
+    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
+    assert is_near(finished.predict(MemoryTable.of({"kind": [1.0], "other": [0.0]}), "site_0")[0], 1, 4.0)

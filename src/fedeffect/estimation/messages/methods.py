@@ -109,3 +109,7 @@ WHOLE_LEVELS = MethodChange(4)
 """The mean effect in a level has little variance for what the basis omits, which averages out in it."""
 DECLARED_STEPS = MethodChange(4)
 """A number's curve has the step of each subgroup that the number alone decides."""
+UNSEEN_PAIRS = MethodChange(4)
+"""A profile allows for the joint effect of two flags whose product the basis lacks, or sites withhold."""
+SITES_TRAITS = MethodChange(4)
+"""A site that has one level of a modifier is not said to be left out of a curve that compares such sites."""

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from fedeffect.estimation.combining.estimate.unadjusted_flags import unadjusted_allowance
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.messages.nuisance.design import DesignHeader
 from fedeffect.estimation.messages.request import ScoreRequest
@@ -48,6 +49,7 @@ def bias_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
         (_FIXED_ALONE if header.plan.learned and not header.reach else _FIXED) * fixed,
         least,
         error * max(_missed(header, rows, signs)),
+        unadjusted_allowance(request, sites),
     ]
     if signs[SIZES - 1].any():
         doubts.append(_MEASURED * probed(sites, rows, signs[SIZES - 1])[0])

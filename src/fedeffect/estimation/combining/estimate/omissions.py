@@ -4,14 +4,14 @@ from collections.abc import Callable, Iterator, Sequence
 
 from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.types import Omission
-from fedeffect.estimation.combining.sums.types import SiteSums
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.estimation.combining.sums.types import BasisSums, SiteSums
+from fedeffect.estimation.messages.methods import SITES_TRAITS
 
 Has = Callable[[SiteSums], bool]
 
 
 def omissions(network: Contributors) -> tuple[Omission, ...]:
-    found = (Omission(part, network.without(has)) for part, has in _parts(network.request))
+    found = (Omission(part, network.without(has)) for part, has in _parts(network))
     return tuple(omission for omission in found if omission.sites)
 
 
@@ -22,13 +22,13 @@ def holds_much(network: Contributors, sites: Sequence[str]) -> bool:
     return 5 * rows > network.everyone.rows
 
 
-def _parts(request: ScoreRequest) -> Iterator[tuple[str, Has]]:
+def _parts(network: Contributors) -> Iterator[tuple[str, Has]]:
     """Each part by its path in the result, with the test of whether a site is in it."""
-    question = request.question
+    request, question = network.request, network.request.question
     for name in sorted(question.subgroups):
         yield f"subgroups.{name}", _in_subgroup(name)
     for name in question.modifiers:
-        yield f"modifiers.{name}", _describes(request, name)
+        yield f"modifiers.{name}", _describes(network, name)
     for name in question.negative_controls:
         yield f"negative_controls.{name}", _has_control(name)
     if not question.proxies:
@@ -63,16 +63,24 @@ def _has_control(name: str) -> Has:
     return lambda site: site.controls[name] is not None
 
 
-def _describes(request: ScoreRequest, modifier: str) -> Has:
-    """Whether the site says how the effect varies with the modifier."""
+def _describes(network: Contributors, modifier: str) -> Has:
+    """Whether the site says how the effect varies with the modifier.
+
+    One that has a single level does so only beside sites that have another, as with a hospital's own trait.
+    """
+    request = network.request
     index = request.question.covariates.index(modifier)
     terms = enumerate(request.basis.terms, 1)
-    columns = {column for column, term in terms if term.kind in ("number", "level") and term.source == index}
+    columns = [column for column, term in terms if term.kind in ("number", "level") and term.source == index]
 
-    def has(site: SiteSums) -> bool:
-        basis = site.basis
-        if basis is None or basis.gram is None or (site.lack and modifier in site.lack.columns):
-            return False
-        return not (columns and columns.issubset(basis.levelled))
+    def sent(site: SiteSums) -> BasisSums | None:
+        basis, lacks = site.basis, site.lack and modifier in site.lack.columns
+        return None if basis is None or basis.gram is None or lacks else basis
 
-    return has
+    def is_constant(basis: BasisSums) -> bool:
+        return bool(columns) and {*columns}.issubset(basis.levelled)
+
+    constant = [basis for basis in map(sent, network.sums) if basis and is_constant(basis)]
+    levels = {tuple(2 * basis.mix[columns] > basis.mix[0]) for basis in constant}
+    are_compared = len(levels) > 1 and SITES_TRAITS.applies(request.method)
+    return lambda site: (basis := sent(site)) is not None and (are_compared or not is_constant(basis))

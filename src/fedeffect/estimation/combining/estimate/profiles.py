@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import compress
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from fedeffect.estimation.combining.estimate.contributors import Contributors
 from fedeffect.estimation.combining.estimate.hidden_levels import hidden_bias, unshown_allowance
 from fedeffect.estimation.combining.estimate.intervals import around, shrunk_intervals, spanning, with_bias
 from fedeffect.estimation.combining.estimate.types import Heterogeneity, Interval
+from fedeffect.estimation.combining.estimate.unseen_pairs import pair_allowance
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.curve import (
     Curve,
@@ -32,10 +34,12 @@ from fedeffect.estimation.messages.methods import (
     OFF_BASIS,
     SEEN_POINTS,
     SITES_OWN_MIX,
+    UNSEEN_PAIRS,
 )
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
-from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.linalg import dot, matmul, matvec
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
+from fedeffect.study.grammar import parse_condition
 
 _LEAST_Z, _CHANCE = 1.5, 0.25
 """A grid's variance off the basis starts to count at this z score, or at the one that keeps the chance of a
@@ -107,6 +111,9 @@ class Profiles:
         """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
         rows = fill_unknown(psi, self.population_at(site))
         fits, unshown = self.fits(site), self.unshown(psi)
+        if self.loose is not None and UNSEEN_PAIRS.applies(self.network.request.method):
+            basis, sites = self.network.request.basis, self.network.agreeing
+            unshown += pair_allowance(basis, sites, self.loose, self.sums.gram, psi)
         (effect, error, _), allowance = fits.shrunk.at(rows), self.curves[0].at(rows)[2]
         found = shrunk_intervals(effect, error, allowance + unshown, *fits.unshrinking(rows))
         if site is None:
@@ -129,11 +136,36 @@ class Profiles:
     def population_at(self, site: int | None) -> Floats:
         """As `population`, with one site's means. With few patients, columns vary as in the network."""
         basis = None if site is None else self.network.sums[site].basis
-        if basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
+        if site is None or basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
             return self.population
-        usual, mean = self.population / self.population[0, 0], basis.mix / basis.mix[0]
+        usual, restoring = self.population / self.population[0, 0], self._restoring(self.network.sums[site])
+        mean = matvec(restoring, basis.mix / basis.mix[0])
         lent = _LENT_PATIENTS * (usual - usual[0][:, None] * usual[0] + mean[:, None] * mean)
-        return lent if basis.gram is None else lent + basis.gram
+        return lent if basis.gram is None else lent + matmul(matmul(restoring, basis.gram), restoring.T)
+
+    def _restoring(self, site: SiteSums) -> Floats:
+        """A map of the site's psi, which gives each subgroup that it withholds the network's slopes.
+
+        The flag keeps the site's rough share, unless that is nil because the site may lack its columns.
+        """
+        assert site.basis is not None
+        request, mean = self.network.request, site.basis.mix / site.basis.mix[0]
+        recorded = {*compress(request.question.covariates, () if site.filled is None else site.filled > 0)}
+        recorded -= {*site.checks.odd_columns}
+        open_columns, restoring = [], np.eye(len(mean))
+        for name, text in sorted(request.question.subgroups.items()):
+            column = request.basis.subgroup_column(name)
+            has_few = not mean[column] and recorded.issuperset(parse_condition(text).columns())
+            if site.subgroups[name] is None and not has_few:
+                open_columns.append(column)
+        if open_columns:
+            points = mean + np.diag(np.arange(len(mean)) > 0)
+            points[:, open_columns] = np.nan
+            filled = fill_unknown(points, self.population)[:, open_columns].T
+            slopes, shares = filled - filled[:, :1], mean[open_columns]
+            slopes[:, 0] = np.where(shares > 0, shares, filled[:, 0]) - matvec(slopes, mean)
+            restoring[open_columns] = slopes
+        return restoring
 
     def fits(self, site: int | None = None) -> Fits:
         """The network's first curve, or one site's."""
@@ -141,7 +173,9 @@ class Profiles:
             return Fits(self.curves[0], self.loose)
         alone, method = np.arange(len(self.network.sums)) == site, self.network.request.method
         own = pool(self.network, floats(alone)) if MEASURED_VARIANCE.applies(method) else None
-        of_site = partial(site_curve, self.network.borrowing, site, self.curves[0], own)
+        sums = self.network.sums[site]
+        restoring = self._restoring(sums) if sums.basis and SITES_OWN_MIX.applies(method) else None
+        of_site = partial(site_curve, self.network.borrowing, site, self.curves[0], own, restoring)
         return Fits(of_site(), self.loose and of_site(loose=True))
 
     def unshown(self, psi: Floats) -> Floats:

@@ -10,6 +10,8 @@ import numpy as np
 from fedeffect.estimation.combining.transfer.evidence import (
     FOURIER,
     NAMED,
+    Evidence,
+    Flags,
     Scaling,
     choose_scaling,
     eliminate,
@@ -161,13 +163,20 @@ def _bordered(matrix: Floats, vector: Floats) -> Floats:
 
 
 def site_curve(
-    borrowing: Borrowing, site: int, network: Curve, sums: Pooled | None, *, loose: bool = False
+    borrowing: Borrowing,
+    site: int,
+    network: Curve,
+    sums: Pooled | None,
+    restoring: Floats | None,
+    *,
+    loose: bool = False,
 ) -> Curve:
     """One site's curve.
 
     Its prior is the family's function without this site. The site's own sums update the slopes, and the curve
     passes through the site's borrowed effect. `sums` are the site's own, if they are to show how the errors
-    of those two go together. If `loose`, the family's named terms are hardly shrunk.
+    of those two go together. `restoring` maps the psi that it sent to its patients' likely one. If `loose`,
+    the family's named terms are hardly shrunk.
     """
     evidence, model = borrowing.evidence, borrowing.model
     guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
@@ -176,7 +185,7 @@ def site_curve(
         _noisier(evidence.scaling, network.scaling) if MEASURED_VARIANCE.applies(evidence.method) else None
     )
     if loose and looser is not None:
-        looser[: evidence.named] /= min(guess.ridge[0], 1.0)
+        looser[: evidence.named] /= np.where(_are_measured(evidence, site), min(guess.ridge[0], 1.0), 1.0)
     others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge, looser)
     mean, covariance = others.function(int(family))
     seen = model.forecast.misfit[:, site, family] / np.maximum(evidence.degrees[:, site], 1.0)
@@ -186,17 +195,39 @@ def site_curve(
     prior = inverse(covariance[1:, 1:] + np.diag(own))
     weights = alone / evidence.variance[site]
     form = (evidence.weighted(NAMED, weights) + evidence.weighted(FOURIER, weights))[1:, 1:]
+    mix = evidence.mix[site]
+    if restoring is not None:
+        form, mix = _restored(evidence.scaling, restoring, form, mix)
     posterior = inverse(prior + form[:-1, :-1])
     slope = np.append(0.0, matvec(posterior, matvec(prior, mean[1:]) + form[:-1, -1]))
     covariance = np.pad(posterior, (1, 0))
     covariance[0, 0] = borrowing.variance[site] / (unit * unit)
     ratio = network.scaling.unit / unit
     level, omitted = float(borrowing.effect[site] / unit), network.omitted * ratio * ratio
-    curve = Curve(evidence.scaling, evidence.mix[site], slope, covariance, level, omitted, network.bias[:0])
+    curve = Curve(evidence.scaling, mix, slope, covariance, level, omitted, network.bias[:0])
     if sums is None:
         return curve
     with_level = matvec(posterior, matvec(form[:-1, :-1], _with_the_mean(sums, evidence.scaling)))
     return replace(curve, with_level=np.append(0.0, with_level))
+
+
+def _restored(scaling: Scaling, restoring: Floats, form: Floats, mix: Floats) -> tuple[Floats, Floats]:
+    """A site's form and mix under the map. Its own slopes then stand for those of the withheld flags too."""
+    back = np.divide(1.0, scaling.scale, out=np.zeros(len(mix)), where=scaling.scale > 0)
+    through = np.eye(len(form))
+    through[:-1, :-1] = (scaling.scale[:, None] * restoring * back)[1:, 1:]
+    mean = matvec(restoring, scaling.centre + back * mix)
+    return matmul(matmul(through, form), through.T), scaling.columns(mean)
+
+
+def _are_measured(evidence: Evidence, site: int) -> Flags:
+    """The named columns that vary within some site, or between the others.
+
+    Only the ridge bounds the rest, such as the blank of a modifier that this site alone lacks.
+    """
+    others = evidence.mix[evidence.mix_known & (np.arange(evidence.sites) != site)]
+    within = diagonal(evidence.weighted(NAMED, np.ones(evidence.sites)))[:-1]
+    return (within + total(np.square(others - others[:1]), 0) > 1e-6)[: evidence.named]
 
 
 def _with_the_mean(sums: Pooled, scaling: Scaling) -> Floats:
