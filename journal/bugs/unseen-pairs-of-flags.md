@@ -13,21 +13,22 @@ Two flags of 20%, 8 new draws, 200 profiles. Each cell has the figure before, an
 
 | World | Effect | Both flags: covered | Its half-width | All profiles: covered | Their half-width |
 |---|---|--:|--:|--:|--:|
-| Small | Needs both | 38%, 88% | 0.46, 0.84 | 97%, 98% | 0.27, 0.33 |
+| Small | Needs both | 38%, 88% | 0.46, 0.97 | 97%, 98% | 0.27, 0.35 |
 | | Needs either | 38%, 100% | 0.45, 1.46 | 97%, 100% | 0.28, 0.43 |
-| | Flat | 100%, 100% | 0.35, 0.45 | 100%, 100% | 0.16, 0.17 |
-| | 0.3 for each | 100%, 100% | 0.35, 0.96 | 95%, 95% | 0.15, 0.25 |
-| Many | Needs both | 0%, 88% | 0.13, 0.79 | 62%, 99% | 0.11, 0.20 |
+| | Flat | 100%, 100% | 0.35, 0.48 | 100%, 100% | 0.16, 0.18 |
+| | 0.3 for each | 100%, 100% | 0.35, 1.10 | 95%, 95% | 0.15, 0.27 |
+| Many | Needs both | 0%, 100% | 0.13, 0.87 | 62%, 99% | 0.11, 0.22 |
 | | Needs either | 0%, 100% | 0.14, 1.53 | 66%, 100% | 0.12, 0.33 |
 | | Flat | 100%, 100% | 0.11, 0.11 | 100%, 100% | 0.10, 0.10 |
-| | 0.3 for each | 100%, 100% | 0.13, 1.07 | 98%, 100% | 0.12, 0.25 |
+| | 0.3 for each | 100%, 100% | 0.13, 1.15 | 98%, 100% | 0.12, 0.26 |
 
 At eight sites of 1,500, which send the product, nothing changed.
 
-**What failed.** With the flags' effects taken as estimated, the smaller of the two was too low: 58% covered among many modifiers. With one threshold for any number of flags, a flat effect's profiles were 1.5 times as wide.
+**What failed.** With the flags' effects taken as estimated, the smaller of the two was too low: 58% covered among many modifiers, and 88% with one standard error added. It now has two. With one threshold for any number of flags, a flat effect's profiles were 1.5 times as wide.
 
 **Tests.** The two on a pair of flags at the end of `test_modifier_levels.py`.
 
-**Cost.** Where two flags' effects truly add up and the product is unseen, profiles are about twice as wide, and those with both flags three to eight times. The sums of the two worlds are alike.
+**Cost.** Where two flags' effects truly add up and the product is unseen, profiles are about twice as wide, and those with both flags three to nine times. The sums of the two worlds are alike.
 
-**What is left.** A joint effect that leaves no clear effect in each flag alone is not allowed for.
+**What is left.** A joint effect that leaves no clear effect in each flag alone is not allowed for in full. The draw that first showed the bug among many modifiers is such a one: its rows give one flag 0.108 for 0.2, which is 3.4 standard errors low. It stays in `test_open_profiles.py`.
+Taking the larger of the two flags' bounds might pass it, but would be tuning to that draw.

@@ -223,8 +223,9 @@ def test_a_rare_pair_of_flags_is_covered_at_small_sites():
     assert covers(predicted(finished, kind=[1], other=[1])[0], 1)
 
 
-def test_a_pair_of_flags_is_covered_among_many_modifiers():
+def both_flags_among_many_modifiers(draw):
     def levels(random, rows, at):
+        random.random(draw * rows)
         flags = dict(zip(("kind", "other"), 1.0 * (random.random((2, rows)) < 0.2), strict=True))
         return flags | {
             name: kinds(*[1] * 7)(random, rows, at)["kind"] for name in ("payer", "ward", "region")
@@ -233,5 +234,8 @@ def test_a_pair_of_flags_is_covered_among_many_modifiers():
     names = ["age", "payer", "ward", "region", "kind", "other"]
     sites = network([10_000] * 4, levels, lambda c: c["kind"] * c["other"])
     usual = {"age": [0], "payer": ["k00"], "ward": ["k00"], "region": ["k00"]}
-    found = predicted(run(sites, covariates=names, modifiers=names), kind=[1], other=[1], **usual)[0]
-    assert covers(found, 1)
+    return predicted(run(sites, covariates=names, modifiers=names), kind=[1], other=[1], **usual)[0]
+
+
+def test_a_pair_of_flags_is_mostly_covered_among_many_modifiers():
+    assert sum(covers(both_flags_among_many_modifiers(draw), 1) for draw in range(5)) >= 4

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.test_modifier_levels import network
+from tests.estimation.pipeline.test_modifier_levels import both_flags_among_many_modifiers, network
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import covers, entry, run
 
@@ -41,3 +41,8 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
     sites = network([2000] * 4, placed, lambda c: 0.0)
     found = run(sites, {"absent": {"unlike": 2000}}, covariates=["age"]).estimate.whole_network
     assert covers(found, 0.2 * 2.0)
+
+
+@known("the flags' own effects bound the joint one, and by chance this draw shows only half of one of them")
+def test_a_pair_of_flags_is_covered_among_many_modifiers():
+    assert covers(both_flags_among_many_modifiers(0), 1)

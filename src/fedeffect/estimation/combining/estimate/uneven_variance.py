@@ -25,6 +25,9 @@ from fedeffect.exact.random import Stream
 _PATIENTS = 4096  # that are made up
 _LEAST_DRAWN, _LEAST_SHARE = 0.03, 1e-4  # a rare level is drawn more often, and weighted down to its share
 _RIDGE = 1e-4  # on standardised columns, for those that others determine
+_BETWEEN = 0.25
+"""The share of the covariance between sites that is a ridge too. Where only sites differ, as in their number
+of beds, a slope would otherwise be noise over next to nothing."""
 _CHANCE = 2.0  # of a slope's squared standard errors, which are taken off its square
 _STEEPEST = 100.0  # the slope if one patient in 10,000 had all the variance
 _LEAST_LEVEL = 0.2  # a floor on a site's fitted mean variance, over the network's
@@ -73,7 +76,9 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
     precisions = np.array([1 / max(basis.squares_error, 1e-12) for basis in bases])
     weights, error = precisions / total(precisions), 1 / float(total(precisions))
     within = total(np.array([columns.covariance(gram) for gram in grams]) * weights[:, None, None], 0)
-    root = cholesky(within + _RIDGE * np.eye(size - 1))
+    mixes = np.array([scaling.columns(gram[0] / gram[0, 0])[columns.order] for gram in grams])
+    gaps = (mixes - matvec(mixes.T, weights)).T
+    root = cholesky(within + _BETWEEN * matmul(gaps * weights, gaps.T) + _RIDGE * np.eye(size - 1))
 
     def slopes(covariances: Floats) -> Floats:
         found = solve_lower(root, columns.scaled(matvec(covariances.T, weights))[:, None])[:, 0]
@@ -81,8 +86,7 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
         return found * np.maximum(1 - _CHANCE * error / np.maximum(found * found, 1e-100), 0.0)
 
     # A site's squares are over its own mean variance, which is larger where more of its patients vary much.
-    mixes = np.array([scaling.columns(gram[0] / gram[0, 0])[columns.order] for gram in grams])
-    apart, levels = solve_lower(root, (mixes - matvec(mixes.T, weights)).T).T, np.ones(len(grams))
+    apart, levels = solve_lower(root, gaps).T, np.ones(len(grams))
     for _ in range(_PASSES):
         measured = slopes(levels[:, None] * np.array(squares))
         levels = np.maximum(1 + matvec(apart, measured), _LEAST_LEVEL)

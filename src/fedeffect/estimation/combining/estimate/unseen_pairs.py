@@ -14,7 +14,7 @@ from fedeffect.estimation.combining.transfer.curve import Curve
 from fedeffect.estimation.messages.protocol import SMALLEST_CELL
 from fedeffect.estimation.messages.score.basis import Basis, Pair
 from fedeffect.exact.linalg import dot, matmul
-from fedeffect.exact.maths import Floats, normal_quantile, total
+from fedeffect.exact.maths import Z_95, Floats, normal_quantile, total
 
 _BY_CHANCE = 0.5
 """A flag's own effect starts to count at the z score that so many of the flags would exceed by chance, and
@@ -45,13 +45,13 @@ def pair_allowance(
 
 
 def _own_effects(curve: Curve, gram: Floats, flags: list[int]) -> Floats:
-    """By how much the effect differs with each flag, plus a standard error. It is 0 if chance explains it."""
+    """The most by which the effect differs with each flag, or 0 if chance explains the difference."""
     inside, outside = gram[flags], gram[0] - gram[flags]
     gaps = curve.scaling.columns(inside / inside[:, :1]) - curve.scaling.columns(outside / outside[:, :1])
     sizes, errors = np.abs(dot(gaps, curve.slope)), np.sqrt(dot(matmul(gaps, curve.covariance), gaps))
     least = float(normal_quantile(1 - _BY_CHANCE / len(flags)))
     sure = np.clip(sizes / np.maximum(errors, 1e-100) - least, 0.0, 1.0)
-    return curve.scaling.unit * sure * (sizes + errors)
+    return curve.scaling.unit * sure * (sizes + Z_95 * errors)
 
 
 def _unseen_share(basis: Basis, mixes: Floats, pair: Pair) -> float:

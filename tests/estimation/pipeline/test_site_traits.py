@@ -1,0 +1,27 @@
+"""A modifier whose values belong to sites does not blur the other modifiers."""
+
+import numpy as np
+import pytest
+
+from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, network
+
+TRAITS = {
+    "beds": lambda random, rows, at: np.full(rows, [900.0, 300.0, 150.0, 1200.0][at]),
+    "wards": lambda random, rows, at: random.choice(np.array([f"w{at}{c}" for c in "abc"], object), rows),
+}
+
+
+@pytest.mark.parametrize("trait", TRAITS)
+@pytest.mark.parametrize("seed", range(3))
+def test_a_sites_own_values_do_not_widen_another_modifiers_curve(trait, seed):
+    def columns(random, rows, at):
+        return {"kind": 1.0 * (random.random(rows) < 0.5), "trait": TRAITS[trait](random, rows, at)}
+
+    sites = network([8000, 6000, 5000, 9000], columns, lambda c: 0.4 * c["kind"])
+    for at, site in enumerate(sites.values()):  # a risk's variance follows the modifier, unevenly by site
+        site["days"] = 1.0 * (site["days"] + site["kind"] > 1.5 + 0.4 * at)
+    names = {"covariates": ["age", "kind", "trait"], "modifiers": ["trait", "kind"]}
+    finished = by_kind(sites, outcome_type="binary", seed=seed, **names)
+    found = curve(finished)["1"]
+    assert found.high - found.low < 0.06
+    assert finished.estimate.heterogeneity.p_value < 1e-6
