@@ -117,3 +117,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
 | [changed-tests](changed-tests.md) | Which tests were weakened between 0.3.0 and 0.4.0? |
+| [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
