@@ -8,6 +8,9 @@
 
 **Fix.** A quarter of the covariance between sites is added to it. In the scripts' six draws, women's intervals are about 0.04 wide again, and p is under 1e-15.
 
+That was not enough. At twelve small sites of differing ages, with a rare treatment, noise alone took one site's mean variance from 3 to 49 in four passes (`small_unlike_sites_curves_useless`).
+So a pass now uses a site's mean variance only as far as it is over two standard errors from the network's. That script's curves are 0.35 wide, from 1.57. Of 70 new draws like it, five were 1.4 to 4.5 times as wide without this, and the rest within a quarter.
+
 **Test.** `test_site_traits.py`. A first version, with a continuous outcome of even variance, passed without the fix.
 
 **Cost.** A kind of patient who is mostly at one site has a slightly smaller slope: by our arithmetic under 4% in the earlier fix's world, whose test still passes.

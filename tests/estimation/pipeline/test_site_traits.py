@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, network
+from tests.estimation.pipeline.wards import BINARY, run
 
 TRAITS = {
     "beds": lambda random, rows, at: np.full(rows, [900.0, 300.0, 150.0, 1200.0][at]),
@@ -25,3 +27,14 @@ def test_a_sites_own_values_do_not_widen_another_modifiers_curve(trait, seed):
     found = curve(finished)["1"]
     assert found.high - found.low < 0.06
     assert finished.estimate.heterogeneity.p_value < 1e-6
+
+
+@pytest.mark.parametrize("seed", [43, 58])  # of 70 draws, those whose noise grew most from pass to pass
+def test_noise_in_small_unlike_sites_variances_does_not_feed_on_itself(seed):
+    random, sites = np.random.default_rng(seed), {}
+    for at, rows in enumerate(random.integers(500, 2200, 12)):
+        age, lab = random.normal(random.normal(0, 0.8), 1, rows), random.lognormal(0, 0.5, rows)
+        treated, died = 1.0 * (random.random((2, rows)) < expit(0.5 * age + [[-2.8], [-1.5]]))
+        sites[f"site_{at}"] = {"age": age, "lab": lab, "treated": treated, "died": died}
+    finished = run(sites, covariates=["age", "lab"], modifiers=["age", "lab"], **BINARY)
+    assert np.median([each.high - each.low for each in curve(finished, "age").values()]) < 0.35

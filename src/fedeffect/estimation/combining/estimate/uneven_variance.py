@@ -18,7 +18,7 @@ from fedeffect.estimation.combining.transfer.evidence import Scaling, choose_sca
 from fedeffect.estimation.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.estimation.messages.request import ScoreRequest
 from fedeffect.estimation.messages.score.basis import UNIT, Basis
-from fedeffect.exact.linalg import cholesky, matmul, matvec, solve, solve_lower
+from fedeffect.exact.linalg import cholesky, dot, matmul, matvec, solve, solve_lower
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 
@@ -29,6 +29,7 @@ _BETWEEN = 0.25
 """The share of the covariance between sites that is a ridge too. Where only sites differ, as in their number
 of beds, a slope would otherwise be noise over next to nothing."""
 _CHANCE = 2.0  # of a slope's squared standard errors, which are taken off its square
+_SURE_LEVEL = 4.0  # the same for a site's mean variance, or the passes would feed on their own noise
 _STEEPEST = 100.0  # the slope if one patient in 10,000 had all the variance
 _LEAST_LEVEL = 0.2  # a floor on a site's fitted mean variance, over the network's
 _PASSES = 4  # between the slopes and the sites' mean variances, each of which needs the other
@@ -82,15 +83,17 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
 
     def slopes(covariances: Floats) -> Floats:
         found = solve_lower(root, columns.scaled(matvec(covariances.T, weights))[:, None])[:, 0]
-        found = np.clip(found, -_STEEPEST, _STEEPEST)
-        return found * np.maximum(1 - _CHANCE * error / np.maximum(found * found, 1e-100), 0.0)
+        return _beyond(np.clip(found, -_STEEPEST, _STEEPEST), _CHANCE * error)
 
     # A site's squares are over its own mean variance, which is larger where more of its patients vary much.
-    apart, levels = solve_lower(root, gaps).T, np.ones(len(grams))
+    apart, sure = solve_lower(root, gaps).T, np.ones(len(grams))
     for _ in range(_PASSES):
-        measured = slopes(levels[:, None] * np.array(squares))
-        levels = np.maximum(1 + matvec(apart, measured), _LEAST_LEVEL)
-    unforeseen = slopes(levels[:, None] * (np.array(squares) - np.array([_foreseen(b) for b in bases])))
+        measured = slopes(sure[:, None] * np.array(squares))
+        above = matvec(apart, measured)
+        by_chance = _SURE_LEVEL * error * total(apart * apart) * dot(sure * sure, weights)
+        sure = np.maximum(1 + _beyond(above, by_chance), _LEAST_LEVEL)
+    levels = np.maximum(1 + above, _LEAST_LEVEL)
+    unforeseen = slopes(sure[:, None] * (np.array(squares) - np.array([_foreseen(b) for b in bases])))
     points, shares = _made_up(request.basis, columns, groups)
     whole, excess = (_raised(points, shares, each) for each in (measured, unforeseen))
     found = dict(sites)
@@ -101,6 +104,11 @@ def with_measured_variance(request: ScoreRequest, sites: Mapping[str, SiteSums])
         effective = _as_if_fewer(columns, gram, basis.scores, own, whole[1:, 1:] / level)
         found[name] = replace(site, basis=replace(basis, excess=added, effective=effective))
     return found
+
+
+def _beyond(found: Floats, by_chance: Floats | float) -> Floats:
+    """The figures, shrunk as far as chance explains their squares."""
+    return found * np.maximum(1 - by_chance / np.maximum(found * found, 1e-100), 0.0)
 
 
 def _foreseen(basis: BasisSums) -> Floats:
