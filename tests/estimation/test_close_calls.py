@@ -204,6 +204,16 @@ def test_a_rare_outcome_that_is_reversed_is_always_found(counts):
     assert all(is_refused(conventions, counts, limits) for limits in SECRETS[:40])
 
 
+@pytest.mark.parametrize("convention", [DIAGNOSES, Prefix("x", ("i5*",), DIAGNOSES)], ids=["=", "LIKE"])
+def test_a_few_of_the_usual_codes_do_not_excuse_another_system(convention):
+    def refusals(counts):
+        return {is_refused([convention], counts, limits) for limits in SECRETS[:20]}
+
+    assert refusals({"i50": 8, "j18": 30, "428": 4000}) == {True}
+    assert refusals({"i50": 8, "j18": 1000, "c50": 3000}) == {False}
+    assert refusals({"i50": 100, "c50": 4000}) == {False}
+
+
 def test_a_site_that_lacks_a_value_and_has_no_other_is_never_refused():
     sizes = range(10, 300, 20)
     assert not any(is_refused([WARDS], {"north": n}, limits) for n in sizes for limits in SECRETS[:30])

@@ -158,6 +158,11 @@ class Codes(Struct, frozen=True, tag=True):
             f"{', or name those values in the condition too' * self.text}."
         )
 
+    def is_foreign(self, own: Description, value: str, has: int, leeway: Leeway) -> bool:
+        """Whether the site has under a tenth of the patients due, both with `value` and with known codes."""
+        is_rare = has <= self.needed[value] * own.filled / 10 + leeway.spare
+        return is_rare and _patients(own, self.known) < self.covered * own.filled / 10 + leeway.either_way
+
     def _replaced(self, own: Description, value: str, leeway: Leeway) -> bool:
         filled, (spare, short), give = own.filled, leeway, leeway.either_way
         has, usual, known = own.levels.get(value, 0), self.needed[value] * filled, _patients(own, self.known)
@@ -167,7 +172,7 @@ class Codes(Struct, frozen=True, tag=True):
             }
             if not any(common <= {float(code) + shift for code in self.known} for shift in (-1, 1)):
                 return False
-        is_foreign = has <= spare and known < self.covered * filled / 10 + give
+        is_foreign = self.is_foreign(own, value, has, leeway)
         if self.covered < 0.9:  # of many codes, such as diagnoses, a site may lack any, but not nearly all
             return is_foreign and self.covered * (filled + give) >= NAMEABLE
         if filled - known <= short:
@@ -184,8 +189,8 @@ class Codes(Struct, frozen=True, tag=True):
 class Prefix(Struct, frozen=True, tag=True):
     """The usual system of codes in a column that the study matches with LIKE.
 
-    A site is at fault if no code matches a pattern and its codes are of another system, such as ICD-9 for
-    ICD-10.
+    A site is at fault if next to no code matches a pattern and its codes are of another system, such as
+    ICD-9 for ICD-10.
     """
 
     column: str
@@ -194,7 +199,9 @@ class Prefix(Struct, frozen=True, tag=True):
 
     def fault(self, own: Description, leeway: Leeway = _NONE) -> str | None:
         matched = {level for level in own.levels for pattern in self.patterns if fnmatchcase(level, pattern)}
-        if _patients(own, matched) > leeway.spare:
+        has = _patients(own, matched)
+        is_foreign = any(self.codes.is_foreign(own, value, has, leeway) for value in self.codes.needed)
+        if has > leeway.spare and not is_foreign:
             return None
         return self.codes.fault(own, leeway, "a code that the study's LIKE matches")
 
