@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from msgspec.structs import replace
 
 from fedeffect.console import pages
@@ -97,3 +98,12 @@ def test_a_name_that_is_run_together_with_a_word_is_hidden():
     assert not re.search("county|mgh", body, re.IGNORECASE) and "strict" in body and "died, (hidden" in body
     html = report(result, title="Countywide")
     assert "county" not in html.lower() and "It is generally so" in html
+
+
+@pytest.mark.parametrize("name", ["nocountyOrMercy", "MercyOrnomgh", "nomghLakeview General"])
+def test_a_name_that_is_run_together_is_hidden_beside_another(name):
+    sites = ["county", "mercy", "mgh", "lakeview_general"]
+    listed = series(member(name, changes=("sites.exclude: county, mercy",)))
+    studies = {name: (Shown(shown(estimate(sites), title=f"Deaths: {name}")), STUDY)}
+    body = pages.series_report(listed, studies, sites).partition("<body>")[2]
+    assert "(hidden" in body and not re.search("county|mercy|mgh|lakeview|general", body, re.IGNORECASE)

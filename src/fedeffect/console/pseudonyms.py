@@ -2,7 +2,7 @@
 
 import random
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache
 from typing import Any, TypeVar
 
@@ -60,8 +60,10 @@ class Pseudonyms:
         self._parts = tuple(name for name in short if len(name) >= _SELDOM_A_PART)
         # A variant that chooses sites is shown beside their numbers, so no name is in its own by chance.
         choosing = (each.name for each in members if any(c.startswith(_SITE_LISTS) for c in each.changes))
-        words = _WORD.findall(" ".join(choosing))
+        variants = " .,; ".join(choosing)
+        words = _WORD.findall(variants)
         self._telling = {word for word in words if any(name in letters(word) for name in short)}
+        self._half_found = sorted(self._find_half_found(variants, short), key=len, reverse=True)
         names = "|".join(map(re.escape, sorted(self._aliases, key=len, reverse=True)))
         self._quoted = re.compile(f"'({names})'")
         self._listed = re.compile(rf"(?:^|(?<=[,.:] )|(?<=requires ))({names})(?=[,:;]|\.(?!\d)| and \d|$)")
@@ -106,6 +108,16 @@ class Pseudonyms:
             originals.append(text)
         return f"{hidden} ({place + 1})" if (place := originals.index(text)) else hidden
 
+    def _find_half_found(self, text: str, short: list[str]) -> Iterator[str]:
+        """Words such as "nocountyOrMercy", in which one name is marked off and another is not."""
+        masked = text
+        for start, stop, _ in self._spellings.find(text):
+            masked = masked[:start] + "_" * (stop - start) + masked[stop:]
+        for rest in _WORD.finditer(masked):
+            word = text[rest.start() : rest.end()]
+            if word != rest[0] and any(name in letters(rest[0]) for name in short):
+                yield word
+
     def _compound(self, match: re.Match[str]) -> str:
         """Hides all of a word that holds a short name, as "Site 1_line" would give "central" away."""
         word, found = match[0], [*self._spellings.find(match[0])]
@@ -130,6 +142,8 @@ class Pseudonyms:
         as "it" for IT. That is not so within quotation marks, which hold the analyst's words, or in "country
         = it".
         """
+        for word in self._half_found:
+            text = text.replace(word, self._hidden(word))
         text = _COMPOUND.sub(self._compound, text)
         quotations = [match.span() for match in _QUOTATION.finditer(text)]
         for start, stop, name in reversed(list(self._spellings.find(text))):
