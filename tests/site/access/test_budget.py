@@ -344,6 +344,27 @@ def test_a_study_of_others_who_never_have_the_value_is_not_held(study):
     assert answered(in_turn(study | {"outcome": "pregnant"})[:40], with_pregnancy()) == 40
 
 
+def with_columns(**made):
+    table = hospital()
+    columns = {name: table.read(name, 0, ROWS) for name in table.kinds}
+    return MemoryTable.of(columns | {name: make(columns) for name, make in made.items()})
+
+
+def test_a_patient_is_not_hidden_among_a_band_of_others_who_never_have_the_value():
+    table = with_columns(pregnant=lambda own: own["hiv"] * (abs(own["n"] - 500) >= 200) * (own["n"] != 17))
+    assert answered(in_turn({"outcome": "pregnant AND ABS(n - 500) * (n <> 17) < 200"})[:20], table) <= 8
+
+
+def test_a_rare_value_of_a_column_that_gives_the_outcome_holds_no_study():
+    def disposition(own):
+        alive = np.where(own["n"] % 10, "home", "transfer")
+        alive[np.flatnonzero((own["died"] == 0) & (own["n"] % 10 > 0))[0]] = "ama"
+        return np.where(own["died"], "expired", alive).tolist()
+
+    studies = in_turn({"cohort": "disposition <> 'transfer'"})[:40]
+    assert answered(studies, with_columns(disposition=disposition)) == 40
+
+
 def test_analysts_who_pool_their_results_share_one_budget():
     ledger, campaign = Budget(Database(":memory:")), in_turn(FOR_ONE)
     assert sum(answered(campaign[10 * k :], ledger=ledger, analyst=str(k)) for k in range(5)) <= 8

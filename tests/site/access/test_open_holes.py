@@ -13,7 +13,7 @@ from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
-from tests.site.access.test_budget import answered, in_turn, with_pregnancy
+from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
 from tests.site.harness import question
 
 
@@ -49,6 +49,16 @@ def test_the_sums_for_fitting_have_noise():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="she is taken for one of their kind")
 def test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her():
     assert answered(in_turn({"outcome": "pregnant AND n >= 499"})[:20], with_pregnancy()) <= 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kinds are sought in one column at a time")
+def test_a_patient_is_not_hidden_among_a_kind_that_two_columns_mark_together():
+    table = with_columns(
+        a=lambda own: own["n"] % 2,
+        b=lambda own: own["n"] // 2 % 2,
+        pregnant=lambda own: own["hiv"] * (own["n"] % 4 < 3) * (own["n"] != 17),
+    )
+    assert answered(in_turn({"outcome": "pregnant AND a * b + (n = 17) > 0"})[:20], table) <= 8
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study may name only a registered value")

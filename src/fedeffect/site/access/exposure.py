@@ -13,7 +13,8 @@ in `cost > 1e6`, since those hide nobody. The largest exposure counts.
 Nor is anybody hidden by a kind of patient that never has the value, as men in `pregnant`. So where a
 study's test of another column picks out such a kind, the first is repeated without them. A formula
 or a list can pick out one patient along with them, so it is repeated again without the kinds that the tested
-columns mark by themselves.
+columns mark by themselves. A column that gives nearly everyone's value, as a disposition gives death, marks
+none: whoever knows it has no need of the sums.
 
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
@@ -42,6 +43,7 @@ _BLOCKS_KEPT = 4  # from one pass to the next; a larger table's answers are most
 _MOST_SUMS = 768  # in one regression, whose memory and time grow with their square
 _SLICE_ENTRIES = 1 << 21  # movements that are worked on at once
 _UNLIKE_CHANCE = 3  # times the smallest cell: the patients with another value whom chance would have given
+_NEARLY_ALL = 0.9  # of the rows
 _SLIGHT = 0.05
 """A patient who makes up less than this of the sums' variance gets a bound that is at most 5% high."""
 
@@ -221,15 +223,27 @@ class _Block:
 
     def foregone_by_columns(self, tests: _Tests) -> Mask:
         columns = {name for test, derived in tests for name in sources(names(test), dict(derived))}
-        return self._foregone(kind for column in columns for kind in self._kinds(column))
+        codes = self._values(self._column)
+        found = np.zeros(len(codes), bool)
+        for column in columns:
+            marked = self._foregone(self._kinds(column))
+            is_restated = marked.mean() > _NEARLY_ALL and np.ptp(codes[marked]) > 0
+            if not is_restated:
+                found |= marked
+        return found
 
     def _kinds(self, column: str) -> Iterator[Mask]:
-        """The rows of each common value, and the run at each end in which the summed column never varies."""
+        """The rows of each common value, and of each long run in which the summed column never varies."""
         marks, codes = self._values(column), self._values(self._column)
-        common = np.flatnonzero(np.bincount(marks) >= _UNLIKE_CHANCE * self._min_cell)
-        yield from (marks == each for each in common)
-        for ranks in (marks, -marks) if self._table.kinds.get(column) != "text" else ():
-            yield ranks < ranks[codes != codes[ranks.argmin()]].min(initial=ranks.max() + 1)
+        kinds = [marks]
+        if self._table.kinds.get(column) != "text":
+            held = codes[np.unique(marks, return_index=True)[1]]
+            varies = np.bincount(marks, codes != held[marks]) > 0
+            ends = varies[:-1] | varies[1:] | (held[:-1] != held[1:])
+            kinds.append(np.r_[0, ends.cumsum()][marks])
+        for kind in kinds:
+            common = np.flatnonzero(np.bincount(kind) >= _UNLIKE_CHANCE * self._min_cell)
+            yield from (kind == each for each in common)
 
     def _foregone(self, sides: Iterable[Mask]) -> Mask:
         """The rows with the usual value on any side where nearly all have it, as chance would not give."""
