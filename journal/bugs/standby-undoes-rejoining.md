@@ -6,4 +6,4 @@ Found by a model tester of the operator's tools. Script: `standby_undoes_rejoin`
 - **Cause.** A withdrawn node repeats its withdrawal, and the network took each repeat for a new one.
 - **Fix.** The [stamp](unspent-rejoining-undoes-withdrawal.md) names a withdrawal, and a machine that only follows one repeats that stamp. One that the ledger has changes nothing.
 - **Test.** `test_a_standby_that_repeats_a_withdrawal_does_not_undo_a_rejoining`
-- **Cost.** A site that is put back to a disk from while it was withdrawn shows as offline, not withdrawn, until its hospital gives either command.
+- **What it broke.** See [withdrawn-disk-stalls-studies](withdrawn-disk-stalls-studies.md).

@@ -15,7 +15,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedeffect import ledger
+from fedeffect import coordinator, ledger
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
@@ -284,3 +284,19 @@ async def test_a_removal_outlasts_restoring_a_later_backup_instead(
             await kept.save(cache)
             following.cancel()
     assert cache.roster.sites["north"].withdrawn == is_withdrawn
+
+
+async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_home(authority, tmp_path):
+    coordinator.found((home := machine(authority, tmp_path / "home")).path)
+    left = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"), withdrawn=True)
+    async with opened(home) as store:
+        await store.create(records.site_key("north", 1), records.encode(left))
+        following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
+        await eventually(lambda: asyncio.sleep(0, cache.loaded))
+        await KeptWithdrawals(home).save(cache)
+        following.cancel()
+    shutil.rmtree(home.data)
+    coordinator.found(home.path)
+    async with opened(home) as store:
+        await KeptWithdrawals(home).restate(store)
+        assert not (await store.view_of(records.SITES)).scan(records.SITES)

@@ -141,3 +141,12 @@ def test_a_renewal_keeps_the_address_of_a_proxy_until_that_coordinator_moves(tmp
     authority.keep_network(FOUNDED.revised([C1, moved := Replica("c2", "new.example")], ["c1", "c2"]))
     assert authority.enrol(home.path, site).network().coordinators == (proxied[0], moved)
     assert Authority.create(tmp_path / "new", FOUNDED).enrol(home.path, site).network() == FOUNDED
+
+
+def test_a_renewal_brings_a_local_networks_new_port(tmp_path: Path) -> None:
+    before, after = (Network("local", (Replica("c1", "127.0.0.1", port),)) for port in (7000, 7100))
+    home = Authority.create(tmp_path / "authority", before).enrol(
+        tmp_path / "bob", bob := Identity("analyst", "bob")
+    )
+    write_toml(tmp_path / "authority" / "network.toml", after)
+    assert Authority(tmp_path / "authority").enrol(home.path, bob).network() == after

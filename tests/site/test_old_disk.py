@@ -1,6 +1,8 @@
 """A site that comes back with an old copy of its home, among real coordinators."""
 
 import shutil
+import signal
+from contextlib import contextmanager
 
 import pytest
 
@@ -232,3 +234,80 @@ def test_a_machine_whose_clock_is_behind_rejoins_after_the_withdrawal_that_it_kn
     home.rejoin()
     home.withdraw()
     assert left_at < home.rejoining()[1] < home.withdrawal()[1]
+
+
+def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network, tmp_path):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    fedeffect("network", "remove", "county", "--home", network.home / "operator")
+    eventually(lambda: "has removed this site" in (home / "node.log").read_text())
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    assert state_of_county(network) == "withdrawn"
+    go_back_to(network, image)
+    eventually(lambda: "early" in (home / "policy.toml").read_text())
+
+
+@pytest.mark.xfail(strict=True, reason="a site that has withdrawn sends nothing, not even its sealed policy")
+def test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied(network, tmp_path):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    operator.withdraw(home)
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    for _ in range(4):
+        (told := SiteHome(home).network_told_file).unlink()  # so it says it again
+        eventually(told.exists)
+    operator.rejoin(image)
+    go_back_to(network, image)
+    eventually(lambda: state_of_county(network) == "online")
+    assert "early" in (home / "policy.toml").read_text()
+
+
+def test_a_site_is_not_waited_for_while_only_a_machine_that_missed_its_rejoining_runs(network, tmp_path):
+    operator.withdraw(home := network.home_of("county"))
+    standby = copy_of_home(network, tmp_path / "standby")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    network.signal("county", signal.SIGSTOP)
+    with running("site", standby):
+        try:
+            eventually(lambda: state_of_county(network) == "withdrawn")
+        finally:
+            network.signal("county", signal.SIGCONT)
+        eventually(lambda: state_of_county(network) == "online")
+
+
+@contextmanager
+def losing_records(network):
+    """The coordinator goes back to before the block."""
+    name, backup = network.names("coordinator")[0], network.home.parent / "backup"
+    fedeffect("coordinator", "backup", "--home", network.home_of(name), "--out", backup)
+    yield
+    network.kill(name)
+    shutil.rmtree(network.home_of(name) / "data")
+    fedeffect("coordinator", "restore", backup, "--home", network.home_of(name))
+    network.restart(name)
+
+
+def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(network, tmp_path):
+    home = network.home_of("county")
+    with losing_records(network):
+        (network.sites / "county.csv").rename(tmp_path / "away")
+        eventually(lambda: state_of_county(network) == "stuck")
+        (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+        eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    eventually(lambda: (home / "node.log").read_text().count("policy_registered") == 2)
+
+
+def test_a_restore_does_not_let_a_standby_undo_a_rejoining(network, tmp_path):
+    home = network.home_of("county")
+    with losing_records(network):
+        operator.withdraw(home)
+        standby = copy_of_home(network, tmp_path / "standby")
+        operator.rejoin(home)
+        eventually(lambda: state_of_county(network) == "online")
+        network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
+    (told := SiteHome(standby).network_told_file).unlink()
+    with running("site", standby):
+        eventually(told.exists)
+        assert state_of_county(network) == "online"

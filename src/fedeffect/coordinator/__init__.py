@@ -15,9 +15,11 @@ from fedeffect import importing
 def found(home: Path) -> None:
     """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
     from fedeffect.coordinator.cluster import home_record
+    from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
     from fedeffect.identity.home import Home
 
     home_record.found(Home(home))
+    KeptWithdrawals(Home(home)).forget()
 
 
 def serve(home: Path) -> None:

@@ -9,6 +9,8 @@ import msgspec
 if TYPE_CHECKING:  # it reads the API's roles, and the API holds these lists
     from fedeffect.identity.pki import Credential
 
+LOOPBACK = "127.0.0.1"
+
 
 class HomeError(ValueError):
     """A home's file is missing or wrong."""
@@ -58,6 +60,11 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     @property
     def by_name(self) -> dict[str, Replica]:
         return {replica.name: replica for replica in self.coordinators}
+
+    @property
+    def is_local(self) -> bool:
+        """Whether it is on one machine, where `up` changes ports with no new revision."""
+        return all(replica.host == LOOPBACK for replica in self.coordinators)
 
     def coordinator(self, name: str) -> Replica:
         for replica in (*self.coordinators, *self.leaving):

@@ -118,7 +118,8 @@ class Home:
         if grant.revoked:
             self.keep_revoked(grant.revoked)
         if not knows_later:
-            write_toml(self.path / "network.toml", own.updated(grant.network) if own else grant.network)
+            network = own.updated(grant.network) if own and not grant.network.is_local else grant.network
+            write_toml(self.path / "network.toml", network)
         write_file(self.keys / "coordinators.pem", grant.coordinators_root.encode())
         write_file(self.keys / "members.pem", grant.members_root.encode())
         write_file(self.keys / "certificate.pem", grant.certificate.encode())

@@ -16,13 +16,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedeffect import coordinator, site
-from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.addresses import LOOPBACK, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import LedgerError, find_etcd
-from fedeffect.local.ports import LOOPBACK, Ports
+from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import open_policy, read_policy, write_policy
 from fedeffect.site.home import SiteHome, SiteSettings
@@ -109,7 +109,7 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
         names = [f"coordinator-{number + 1}" for number in range(replicas or 1)]
         before = Network(NAME, tuple(Replica(name, LOOPBACK, 0, 0, 0) for name in names))
     had = len(before.coordinators)
-    if any(replica.host != LOOPBACK for replica in before.coordinators):
+    if not before.is_local:
         raise LayoutError(f"{folder} is the authority of a deployed network. Choose another home.")
     if replicas not in (None, had):
         raise LayoutError(f"The network in {home} has --replicas {had}. Keep that, or choose another home.")
@@ -141,11 +141,8 @@ def _enrol(authority: Authority, folder: Path, identity: Identity) -> None:
         and (identity.role != "coordinator" or member.credential().generation >= joined)
         and member.credential().expires > time.time() + RENEW_WITHIN_S
     )
-    if (
-        not is_current
-        and authority.enrol(folder, identity).network().revision == authority.network().revision
-    ):
-        write_toml(folder / "network.toml", authority.network())  # a grant would leave last time's ports
+    if not is_current:
+        authority.enrol(folder, identity)
 
 
 def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:

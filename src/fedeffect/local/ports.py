@@ -4,7 +4,7 @@ import random
 import socket
 from contextlib import ExitStack
 
-LOOPBACK = "127.0.0.1"
+from fedeffect.identity.addresses import LOOPBACK
 
 # Below the range from which Linux and macOS give ports to outgoing connections, so that no
 # connection can take a node's port while that node is down.

@@ -133,12 +133,17 @@ class SiteHome(Home):
         return _word(self.withdrawn_file, 1)
 
     def rejoin(self) -> None:
-        write_file(self.rejoin_file, f"{secrets.token_hex(16)}\n{self._stamp()}".encode())
+        left_at = self.withdrawal()[1] or self.last_left_at()
+        write_file(self.rejoin_file, f"{secrets.token_hex(16)}\n{self._stamp()}\n{left_at}".encode())
         self.withdrawn_file.unlink(missing_ok=True)
 
     def rejoining(self) -> tuple[str | None, int]:
         """The name and the stamp of the last."""
         return _word(self.rejoin_file, 0)
+
+    def last_left_at(self) -> int:
+        """The stamp of the withdrawal that the last rejoining ended."""
+        return _word(self.rejoin_file, 1)[1]
 
     def last_rejoin(self) -> str | None:
         return self.rejoining()[0]

@@ -114,7 +114,8 @@ class SiteNode:
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
-        self._told_alone: Policy | None = None  # the policy last registered while the table is out of reach
+        self._told_alone: tuple[Policy, api.Entry] | None = None  # the last policy sent with no offer
+        self._held = api.Entry()  # the network's latest record, whoever made it
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
         self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
@@ -197,29 +198,31 @@ class SiteNode:
     async def _register(self) -> None:
         async with self._registering:
             await self._register_if_new()
-            if self._troubles.get("tidying") == "table" or self._responder.table_hangs:
+            if self._troubles.get("tidying") == "table" or self._responder.table_hangs or self._is_removed():
                 with suppress(PolicyError, Recalled):
                     await self._register_policy()
             else:
                 self._told_alone = None
 
     async def _register_policy(self) -> None:
-        """No offer can be made without the table, but the network must still keep the latest policy."""
-        told = self._told_alone or (self._told[1] if isinstance(self._told, tuple) else None)
-        if self._home.withdrawn_file.exists() or self._home.policy() == told or self._home.policy_is_fresh():
+        """A site that is removed or lacks its table makes no offer, but the network must keep its policy."""
+        held = self._held
+        is_told = self._told_alone == (self._home.policy(), held)
+        if is_told or self._home.withdrawn_file.exists() or self._home.policy_is_fresh():
             return
         received = await self._enquire(enquiry := api.Enquiry(policy_only=True))
         sealed = await asyncio.to_thread(self._last_word.sealed, policy := self._home.policy())
         is_new = sealed != received.policy and not received.withdrawn
         if is_new and (await self._enquire(replace(enquiry, policy=sealed))).policy == sealed:
             self._events.log("policy_registered")
-        self._told_alone = policy
+        self._told_alone = policy, held
 
     async def _register_if_new(self) -> None:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
             return
         rejoin, at = self._home.rejoining()
-        if self._told == (offer := (replace(self._offer, rejoin=rejoin, rejoined_at=at), self._policy)):
+        registration = replace(self._offer, rejoin=rejoin, rejoined_at=at, left_at=self._home.last_left_at())
+        if self._told == (offer := (registration, self._policy)):
             return
         try:
             may_be_behind = not isinstance(self._told, tuple) or self._told[1] != offer[1]
@@ -285,7 +288,7 @@ class SiteNode:
         return received
 
     def _take(self, work: api.Work, asked_at: float) -> None:
-        self._cursor = work.cursor
+        self._cursor, self._held = work.cursor, work.entry
         if not work.registered or self._is_forgotten(work.entry):
             self._told = None
         if self._ahead != (ahead := work.protocol < api.PROTOCOL):
@@ -317,7 +320,8 @@ class SiteNode:
         elif work.just_removed or (work.removed and not was_away and work.entry.number - 1 == self._seen):
             self._removed_at = (self._home.last_rejoin(),)
             self._events.log("trouble", doing="polling", cause=REMOVED)
-        self._seen = None if was_away else work.entry.number  # the answer may be from before the break
+        # The answer may be from before the break. A removed site's next record may only keep its policy.
+        self._seen = None if was_away or work.removed else work.entry.number
 
     def _is_removed(self) -> bool:
         return self._removed_at == (self._home.last_rejoin(),)

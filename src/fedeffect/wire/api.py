@@ -108,7 +108,7 @@ class Registration(Wire, frozen=True):
     """What a site declares on joining, and again whenever its table or policy changes.
 
     A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before,
-    and `rejoined_at` is no earlier than any of its withdrawals.
+    and `rejoined_at` is no earlier than any of its withdrawals. `left_at` names the one that it ended.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
@@ -121,6 +121,7 @@ class Registration(Wire, frozen=True):
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
     rejoined_at: Stamp = 0
+    left_at: Stamp = 0
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
     policy: SealedPolicy | None = None

@@ -64,6 +64,11 @@ class KeptWithdrawals:
         except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:  # the ledger will refill it
             log.error("cannot read the home's withdrawals", extra={"cause": str(error)})
 
+    def forget(self) -> None:
+        """For a home that founds a new network, which nobody has left."""
+        self._path.unlink(missing_ok=True)
+        self._kept = {}
+
     async def restate(self, ledger: Ledger) -> None:
         """Writes again those that a restored ledger has lost."""
         rank = last_rank(view := await ledger.view_of(records.SITES, MARKS))
@@ -73,7 +78,7 @@ class KeptWithdrawals:
                 key, value = history[-1] if history else (records.site_key(site, 0), records.encode(_UNKNOWN))
                 member = msgspec.json.decode(value, type=SiteMembership)
                 member = replace(member, rejoin=kept.rejoin, left_at=kept.left_at)
-                member = replace(member, withdrawn=True, by_operator=kept.by_operator)
+                member = replace(member, withdrawn=True, by_operator=kept.by_operator, presumed=False)
                 await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
                 log.warning("withdrawn again", extra={"site": site})
 

@@ -64,6 +64,7 @@ class SiteService:
                 for column in registration.columns
             },
             rejoin=registration.rejoin,
+            left_at=registration.left_at,
             most_rows=registration.most_rows,
             table=registration.table,
             policies=(registration.policy,) if registration.policy else (),
@@ -95,10 +96,12 @@ class SiteService:
         def withdrawn() -> SiteMembership:
             member = roster.sites[site]
             if left_at in roster.leavings[site]:  # a repeat, from a machine that may have missed a rejoining
-                return member
+                if member.withdrawn or self._components.presence.doing(site, "", now()) != "offline":
+                    return member
+                return replace(member, withdrawn=True, by_operator=True, presumed=True)
             is_operators = by_operator and not roster.keeps_out(site, None)
             member = replace(member, rejoin=rejoin or member.rejoin, left_at=left_at or member.left_at)
-            return replace(member, withdrawn=True, by_operator=is_operators)
+            return replace(member, withdrawn=True, by_operator=is_operators, presumed=False)
 
         await self._record(site, withdrawn)
         if site not in roster.withdrawn:
@@ -189,7 +192,7 @@ class SiteService:
             member = self._ledger_cache.roster.sites[site]
             if len(records.encode(later := self._with_latest(site, member, policy))) > MAX_VALUE_BYTES:
                 raise Denied(413, f"The policy of {site} is too large to keep.")
-            return member if member.withdrawn else later
+            return member if member.withdrawn and not member.by_operator else later
 
         await self._record(site, with_policy)
 
@@ -281,7 +284,8 @@ class SiteService:
 
     def _work(self, site: str, poll: api.Poll) -> api.Work:
         ledger_cache = self._ledger_cache
-        registered = site in ledger_cache.roster.sites and site not in ledger_cache.roster.withdrawn
+        member = ledger_cache.roster.sites.get(site)
+        registered = member is not None and not member.withdrawn
         wanted = (
             [active for active in ledger_cache.active.values() if site in active.silent] if registered else []
         )
@@ -295,7 +299,7 @@ class SiteService:
             tasks=tasks,
             finished=finished,
             registered=registered,
-            removed=site in ledger_cache.roster.withdrawn and ledger_cache.roster.sites[site].by_operator,
+            removed=member is not None and member.withdrawn and member.by_operator and not member.presumed,
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
