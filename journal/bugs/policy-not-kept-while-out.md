@@ -3,8 +3,7 @@
 Found by a model tester of the fixes to the operator's tools. Script: `denial_while_removed_not_kept`.
 
 - **How it showed.** A standby then joined, and answered for the denied column.
-- **Cause.** A removed node sent no policy, and the network kept none for a site that was out.
-- **Fix.** A removed node sends it in an enquiry, as one without its table does. It stays removed.
-- **Test.** `test_a_column_that_is_denied_while_the_site_is_removed_stays_denied`
-- **Cost.** Two or three calls and one record for each such change.
-- **Still open** for a site that withdrew itself, if it then rejoins from another disk. Such a site is promised to send nothing but its withdrawal, so no fix was tried. `test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied` is expected to fail.
+- **Cause.** A node that was removed or withdrawn sent no policy, and the network kept none for such a site.
+- **Fix.** It sends it in an enquiry, as one without its table does, and stays out. One that withdrew does so only when its policy changes.
+- **Tests.** `test_a_column_that_is_denied_while_the_site_is_removed_stays_denied`, `test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied`
+- **Cost.** Two or three calls and one record for each such change. A withdrawn node does not poll, so it does not send the policy again after a restore, or if it is stopped between sealing and sending.

@@ -6,4 +6,5 @@ Found by a model tester of the fixes to the operator's tools. Script: `denial_wi
 - **Cause.** The fix for [policy-not-kept-without-table](policy-not-kept-without-table.md) sent each policy once.
 - **Fix.** The node asks again whenever the network's record of it changes.
 - **Test.** `test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore`
+- **What failed first.** Noting the policy as kept once it was sent. A restore before the next poll then went unnoticed, so the node now confirms it.
 - **Cost.** One call when the table goes, and one for each new record while it is away.

@@ -248,14 +248,17 @@ def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network,
     eventually(lambda: "early" in (home / "policy.toml").read_text())
 
 
-@pytest.mark.xfail(strict=True, reason="a site that has withdrawn sends nothing, not even its sealed policy")
+def withdraw_county(network):
+    operator.withdraw(home := network.home_of("county"))
+    eventually(SiteHome(home).network_told_file.exists)
+
+
 def test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied(network, tmp_path):
     image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
-    operator.withdraw(home)
+    withdraw_county(network)
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    for _ in range(4):
-        (told := SiteHome(home).network_told_file).unlink()  # so it says it again
-        eventually(told.exists)
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    assert state_of_county(network) == "withdrawn"
     operator.rejoin(image)
     go_back_to(network, image)
     eventually(lambda: state_of_county(network) == "online")
@@ -263,8 +266,8 @@ def test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied(networ
 
 
 def test_a_site_is_not_waited_for_while_only_a_machine_that_missed_its_rejoining_runs(network, tmp_path):
-    operator.withdraw(home := network.home_of("county"))
-    standby = copy_of_home(network, tmp_path / "standby")
+    withdraw_county(network)
+    home, standby = network.home_of("county"), copy_of_home(network, tmp_path / "standby")
     operator.rejoin(home)
     eventually(lambda: state_of_county(network) == "online")
     network.signal("county", signal.SIGSTOP)
@@ -301,7 +304,7 @@ def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(
 def test_a_restore_does_not_let_a_standby_undo_a_rejoining(network, tmp_path):
     home = network.home_of("county")
     with losing_records(network):
-        operator.withdraw(home)
+        withdraw_county(network)
         standby = copy_of_home(network, tmp_path / "standby")
         operator.rejoin(home)
         eventually(lambda: state_of_county(network) == "online")

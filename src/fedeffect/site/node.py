@@ -27,7 +27,7 @@ from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.release.catch_up import LogCatchUp
-from fedeffect.site.release.gate import Envelope, Gate, Withdrawal
+from fedeffect.site.release.gate import EnquiryFromOutside, Envelope, Gate, Withdrawal
 from fedeffect.site.release.link import Link, Recalled, open_gate
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.responder import Responder
@@ -114,7 +114,8 @@ class SiteNode:
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
-        self._told_alone: tuple[Policy, api.Entry] | None = None  # the last policy sent with no offer
+        self._told_alone: tuple[Policy | None, api.Entry] | None = None  # the last policy sent with no offer
+        self._owes_policy = False  # it has changed since the site withdrew
         self._held = api.Entry()  # the network's latest record, whoever made it
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
@@ -207,15 +208,20 @@ class SiteNode:
     async def _register_policy(self) -> None:
         """A site that is removed or lacks its table makes no offer, but the network must keep its policy."""
         held = self._held
-        is_told = self._told_alone == (self._home.policy(), held)
-        if is_told or self._home.withdrawn_file.exists() or self._home.policy_is_fresh():
+        if self._home.withdrawn_file.exists() or self._told_alone == (self._home.policy(), held):
             return
-        received = await self._enquire(enquiry := api.Enquiry(policy_only=True))
+        if not self._home.policy_is_fresh():
+            self._told_alone = await self._send_policy(api.Enquiry(policy_only=True)), held
+
+    async def _send_policy(self, enquiry: api.Enquiry) -> Policy | None:
+        """Returns the policy, unless it has just made a record, which a restore may lose before any poll."""
+        received = await self._enquire(enquiry)
         sealed = await asyncio.to_thread(self._last_word.sealed, policy := self._home.policy())
-        is_new = sealed != received.policy and not received.withdrawn
+        is_new = sealed != received.policy
         if is_new and (await self._enquire(replace(enquiry, policy=sealed))).policy == sealed:
             self._events.log("policy_registered")
-        self._told_alone = policy, held
+            return None
+        return policy
 
     async def _register_if_new(self) -> None:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
@@ -363,6 +369,11 @@ class SiteNode:
         if self._told != Withdrawal():
             self._told, self._cursor = Withdrawal(), ""
             self._events.log("withdrawn")
+        with suppress(PolicyError):
+            self._owes_policy |= self._last_word.has_changed(self._home.policy())
+            if self._owes_policy and not self._home.policy_is_fresh():
+                await self._send_policy(EnquiryFromOutside(policy_only=True))
+                self._owes_policy = False
         await asyncio.sleep(PAUSE_S)
 
     async def _tell(self, message: api.Registration | api.Poll | api.Enquiry | Withdrawal) -> Any:

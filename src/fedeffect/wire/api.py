@@ -231,7 +231,7 @@ class Enquiry(Wire, frozen=True):
     """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
 
     With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
-    So is `policy`, by which a site that cannot read its table has a changed policy kept.
+    So is `policy`, by which a site that is out, or cannot read its table, has a changed policy kept.
     The reply has the latest policy that was sealed under `key`.
     """
 

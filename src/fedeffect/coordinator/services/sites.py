@@ -192,7 +192,7 @@ class SiteService:
             member = self._ledger_cache.roster.sites[site]
             if len(records.encode(later := self._with_latest(site, member, policy))) > MAX_VALUE_BYTES:
                 raise Denied(413, f"The policy of {site} is too large to keep.")
-            return member if member.withdrawn and not member.by_operator else later
+            return later
 
         await self._record(site, with_policy)
 

@@ -81,6 +81,10 @@ class LastWord:
                 self._note(self._seal(self._seen.sealed.number + 1, policy), policy)
             return self._seen.sealed
 
+    def has_changed(self, policy: Policy) -> bool:
+        """Whether this disk last sealed another."""
+        return self._seen.own not in (None, _as_word(policy))
+
     def _is_replaced(self, own: Policy, word: _Word) -> bool:
         """Whether the network once kept this disk's policy, and the hospital has changed it since."""
         if self._seen.own is None:  # it has never run, and may as well have been given the policy afresh

@@ -85,6 +85,10 @@ class Withdrawal:
     left_at: int = 0
 
 
+class EnquiryFromOutside(api.Enquiry, frozen=True):
+    """By this a site that has withdrawn has a changed policy kept."""
+
+
 @dataclass(frozen=True)
 class Envelope:
     """A call that is in the release log. Sending it again sends the same bytes."""
@@ -208,6 +212,9 @@ class Gate:
                 activity = tuple(replace(a, computed_s=coarse_s(a.computed_s)) for a in outgoing.activity)
                 body = msgspec.json.encode(replace(outgoing, activity=activity))
                 return Envelope("poll", api.POLL, body, note)
+            case EnquiryFromOutside():
+                note = "had its changed policy kept"
+                return Envelope("withdrawal", api.ENQUIRE, msgspec.json.encode(outgoing), note)
             case api.Enquiry():
                 note = "asked what the network holds from this site"
                 return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
