@@ -8,3 +8,4 @@ Found by a model tester of the fixes to the operator's tools. Script: `restore_l
 - **Test.** `test_a_restore_does_not_let_a_standby_undo_a_rejoining`
 - **Cost.** One more number in a registration. If a restore loses two withdrawals, a repeat of the earlier still counts as new.
 - **Not chosen.** Ignoring any stamp from before the rejoining. A machine whose clock is behind could then not withdraw.
+- **Still open,** with no fix tried: `test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again`.
