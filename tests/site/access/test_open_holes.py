@@ -81,3 +81,9 @@ def test_a_formula_cannot_make_ten_patients_stand_out():
 
     without = found(0)
     assert abs(np.mean(found(1)) - np.mean(without)) <= 2 * np.std(without)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a column marks no kind of patient")
+def test_a_patient_is_not_hidden_behind_a_column_that_gives_nearly_everyones_value():
+    table = with_columns(status=lambda own: np.where(own["n"] == 17, 2, own["hiv"]))
+    assert answered(in_turn({"outcome": "hiv AND status <> 1"})[:20], table) <= 8
