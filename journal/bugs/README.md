@@ -209,9 +209,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [blanks-outside-the-study-refused](blanks-outside-the-study-refused.md) | The new checks on blanks counted patients whom the study leaves out |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
+| [budget-held-studies-for-a-rare-disposition](budget-held-studies-for-a-rare-disposition.md) | The budget held honest studies of death where one patient had a rare disposition |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
 | [change-score-carried-as-a-ratio](change-score-carried-as-a-ratio.md) | A change score with a discordant site was three to four times too wide |
+| [chart-number-displaces-the-identifier](chart-number-displaces-the-identifier.md) | An admission's `chart_no` was taken for the patient, beside `pid` |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
@@ -259,6 +261,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
 | [fence-cuts-small-divisors](fence-cuts-small-divisors.md) | The fence cut values that a small divisor made large |
 | [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
+| [few-new-codes-excuse-another-system](few-new-codes-excuse-another-system.md) | A few ICD-10 rows excused a site that still writes ICD-9 |
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
@@ -276,11 +279,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
 | [heterogeneity-blind-to-stage](heterogeneity-blind-to-stage.md) | A modifier with a few numbers could only act in a line |
+| [hidden-name-beside-another](hidden-name-beside-another.md) | `--hide-names` printed the variant `nocountyOrMercy` as "nocountyOrSite 2" |
 | [hidden-name-run-together](hidden-name-run-together.md) | `--hide-names` left a variant called `nocounty` beside "Site 3" |
 | [hidden-names-in-order](hidden-names-in-order.md) | `--hide-names` listed chosen sites in the order of their real names |
 | [hidden-names-in-sentences](hidden-names-in-sentences.md) | `--hide-names` kept the real names' order in sentences |
 | [hide-names-leaks](hide-names-leaks.md) | `--hide-names` printed hospitals' names, and dropped a subgroup |
 | [horizon-overflows](horizon-overflows.md) | An absurd horizon failed only after the sites had worked |
+| [hospital-trait-omits-every-site](hospital-trait-omits-every-site.md) | A modifier that is constant within each site was said to leave out every site |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
 | [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
@@ -328,6 +333,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [named-formula-moves-threshold](named-formula-moves-threshold.md) | Naming part of a formula moved a threshold |
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
+| [narrow-cohort-hides-blank-times](narrow-cohort-hides-blank-times.md) | A narrow cohort hid times that were blank for deaths |
 | [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: still open |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
@@ -356,6 +362,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
 | [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
 | [patient-hidden-by-a-formula-or-list](patient-hidden-by-a-formula-or-list.md) | A formula or a list hid a patient from the budget among others who never have the value |
+| [patient-hidden-in-a-band](patient-hidden-in-a-band.md) | A formula hid a patient from the budget among a band of others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
@@ -375,13 +382,15 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [profile-allowance-spread-evenly](profile-allowance-spread-evenly.md) | A profile's allowance for never-treated patients was spread over everyone |
 | [profile-at-a-site-depends-on-neighbours](profile-at-a-site-depends-on-neighbours.md) | A profile's last bits at one site depended on the other profiles |
 | [profile-at-a-site-had-the-networks-mix](profile-at-a-site-had-the-networks-mix.md) | `predict --site` was for the network's share of a subgroup |
+| [profile-at-site-lacking-modifier](profile-at-site-lacking-modifier.md) | `predict --site` was (-1, 1) at a site that lacks a modifier |
+| [profile-at-site-withheld-subgroup](profile-at-site-withheld-subgroup.md) | `predict --site` lost the effect of a subgroup that the site withholds |
 | [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
 | [profiles-and-sites-under-cover](profiles-and-sites-under-cover.md) | Profiles, `borrowed` and `whole_network` can cover too seldom |
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [punctuation-slip-in-list](punctuation-slip-in-list.md) | A list's member with other punctuation or word order dropped its patients |
 | [query-keys-ignored](query-keys-ignored.md) | `?dry_run=true` queued a real study |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
-| [rare-flags-both-ways](rare-flags-both-ways.md) | Rare flags that point both ways: tried, and not mended |
+| [rare-flags-both-ways](rare-flags-both-ways.md) | Rare flags that point both ways: allowed for, but not adjusted for |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [rare-sign-taken-for-a-slip](rare-sign-taken-for-a-slip.md) | A rare `ER-/PR+` or `AB negative` in a list was refused as a misspelling |
 | [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
@@ -439,6 +448,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [share-just-over-the-rule](share-just-over-the-rule.md) | A study whose true share is just over its rule fails |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
+| [site-level-modifier-blows-up-variance](site-level-modifier-blows-up-variance.md) | A modifier whose values belong to sites made every curve many times as wide |
 | [site-passes-memory-limit-before-declining](site-passes-memory-limit-before-declining.md) | A site passed its memory limit before it declined |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
 | [slip-in-a-short-word](slip-in-a-short-word.md) | `died at hospital` passed in a list, for `died in hospital` |
@@ -486,6 +496,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [two-opposed-sites-judge-a-third](two-opposed-sites-judge-a-third.md) | A sound late site was refused by the model of a sound site and a reversed one |
 | [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, was missed |
 | [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
+| [unseen-pairs-of-flags](unseen-pairs-of-flags.md) | Profiles missed the joint effect of two flags that the sums cannot show |
 | [unspent-rejoining-undoes-withdrawal](unspent-rejoining-undoes-withdrawal.md) | A standby's unspent rejoining undid a later withdrawal |
 | [unstarted-standby-undoes-relaxing](unstarted-standby-undoes-relaxing.md) | A standby that had never run undid a relaxing |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
