@@ -270,6 +270,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [forked-worker-outlives-its-test](forked-worker-outlives-its-test.md) | A test of the workers failed now and then |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
+| [found-forgets-a-withdrawal](found-forgets-a-withdrawal.md) | `coordinator found`, given by mistake before a restore, forgot a withdrawal |
 | [fresh-start-exits-short-of-threads](fresh-start-exits-short-of-threads.md) | A coordinator that started afresh for want of memory then exited |
 | [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
@@ -349,6 +350,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
 | [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
+| [old-withdrawal-enters-new-network](old-withdrawal-enters-new-network.md) | A new network inherited a withdrawal from its coordinator's home |
 | [older-site-excused-for-fewer-events](older-site-excused-for-fewer-events.md) | Older patients excused a site that missed most events |
 | [one-long-follow-up-excuses-a-filler](one-long-follow-up-excuses-a-filler.md) | A survival event of all 1s passed if any one site seldom censored |
 | [ones-at-half-the-sites](ones-at-half-the-sites.md) | An outcome of all 1s passed at one site of two |
@@ -356,6 +358,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [ordinary-quotient-far-wider](ordinary-quotient-far-wider.md) | An outcome with a sum, root or absolute value in a quotient was 7 to 48 times too wide |
 | [other-units-excuse-a-shifted-arm](other-units-excuse-a-shifted-arm.md) | A modifier in other units excused a shifted arm, and the interval missed |
 | [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
+| [outage-taken-for-a-withdrawal](outage-taken-for-a-withdrawal.md) | With a standby that had missed a rejoining, every outage counted as a withdrawal |
 | [outcome-flag-of-ones](outcome-flag-of-ones.md) | A `survived` that was 1 for everyone passed |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
@@ -367,7 +370,9 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
+| [policy-not-kept-while-out](policy-not-kept-while-out.md) | A policy that changed while a site was out of the network was not kept |
 | [policy-not-kept-without-table](policy-not-kept-without-table.md) | A policy that changed while the table was out of reach was not kept |
+| [policy-without-table-lost-by-restore](policy-without-table-lost-by-restore.md) | A restore lost a policy that was kept without the table |
 | [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
 | [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
 | [predict-derived-source-unchecked](predict-derived-source-unchecked.md) | `predict` worked out a derived modifier from a value that no patient had |
@@ -413,6 +418,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
 | [renewal-accepted-after-move](renewal-accepted-after-move.md) | A renewal that was accepted after a move cut a coordinator off |
+| [renewal-keeps-dead-port](renewal-keeps-dead-port.md) | A renewal kept a local network's old port |
 | [renewal-overwrites-proxy](renewal-overwrites-proxy.md) | A renewal overwrote the address of a proxy |
 | [renewal-passes-for-newcomer](renewal-passes-for-newcomer.md) | A removed coordinator's renewal passed for a newcomer's |
 | [renewal-readmits-removed-coordinator](renewal-readmits-removed-coordinator.md) | An old copy of the authority let a removed coordinator back in |
@@ -422,6 +428,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away was locked out if 0.3.0 had replaced every coordinator |
 | [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
 | [restore-before-joining-forgets-withdrawal](restore-before-joining-forgets-withdrawal.md) | A restore from before a site joined forgot its withdrawal |
+| [restore-lets-standby-undo-rejoining](restore-lets-standby-undo-rejoining.md) | After a restore, a standby's old withdrawal undid a rejoining |
 | [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
 | [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
 | [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
@@ -513,6 +520,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
 | [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
 | [withdrawal-stops-at-a-link](withdrawal-stops-at-a-link.md) | `site withdraw` left the copies where a folder was a link |
+| [withdrawn-disk-stalls-studies](withdrawn-disk-stalls-studies.md) | Studies wait for a site whose disk is from while it was withdrawn: still open |
 | [withdrawn-old-disk-registers](withdrawn-old-disk-registers.md) | A withdrawn site's old disk registered a new extract |
 | [withdrawn-site-said-to-be-awaited](withdrawn-site-said-to-be-awaited.md) | A pending study said that it waited for a site that had withdrawn |
 | [womens-hospital-under-or](womens-hospital-under-or.md) | A women's hospital was refused where the cohort barred men inside an OR |

@@ -286,7 +286,10 @@ async def test_a_removal_outlasts_restoring_a_later_backup_instead(
     assert cache.roster.sites["north"].withdrawn == is_withdrawn
 
 
-async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_home(authority, tmp_path):
+@pytest.mark.parametrize("is_same", [False, True])
+async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_home(
+    authority, tmp_path, is_same
+):
     coordinator.found((home := machine(authority, tmp_path / "home")).path)
     left = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"), withdrawn=True)
     async with opened(home) as store:
@@ -296,7 +299,8 @@ async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_ho
         await KeptWithdrawals(home).save(cache)
         following.cancel()
     shutil.rmtree(home.data)
+    (home.path / "record" / "networks" / (network_name(home) if is_same else "a pilot's")).touch()
     coordinator.found(home.path)
     async with opened(home) as store:
         await KeptWithdrawals(home).restate(store)
-        assert not (await store.view_of(records.SITES)).scan(records.SITES)
+        assert bool((await store.view_of(records.SITES)).scan(records.SITES)) == is_same

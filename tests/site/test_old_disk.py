@@ -1,7 +1,6 @@
 """A site that comes back with an old copy of its home, among real coordinators."""
 
 import shutil
-import signal
 from contextlib import contextmanager
 
 import pytest
@@ -265,18 +264,23 @@ def test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied(networ
     assert "early" in (home / "policy.toml").read_text()
 
 
-def test_a_site_is_not_waited_for_while_only_a_machine_that_missed_its_rejoining_runs(network, tmp_path):
-    withdraw_county(network)
-    home, standby = network.home_of("county"), copy_of_home(network, tmp_path / "standby")
+def after_two_repeats(network, home):
+    """The site's state, once the node in that home has twice said that it has withdrawn."""
+    for _ in range(2):
+        (told := SiteHome(home).network_told_file).unlink(missing_ok=True)
+        eventually(told.exists)
+    return state_of_county(network)
+
+
+def test_an_outage_is_no_withdrawal_though_a_standby_missed_the_rejoining(network, tmp_path):
+    operator.withdraw(home := network.home_of("county"))
+    standby = copy_of_home(network, tmp_path / "standby")
     operator.rejoin(home)
     eventually(lambda: state_of_county(network) == "online")
-    network.signal("county", signal.SIGSTOP)
+    network.kill("county")
+    eventually(lambda: state_of_county(network) == "offline")
     with running("site", standby):
-        try:
-            eventually(lambda: state_of_county(network) == "withdrawn")
-        finally:
-            network.signal("county", signal.SIGCONT)
-        eventually(lambda: state_of_county(network) == "online")
+        assert after_two_repeats(network, standby) == "offline"
 
 
 @contextmanager

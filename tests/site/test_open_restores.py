@@ -1,4 +1,4 @@
-"""What a coordinator's restore still loses of a hospital's last word."""
+"""What a restore still loses of a hospital's last word."""
 
 import pytest
 
@@ -8,6 +8,7 @@ from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually
 from tests.end_to_end.test_deploying import running
 from tests.site.test_old_disk import (
+    after_two_repeats,
     copy_of_home,
     go_back_to,
     losing_records,
@@ -53,3 +54,14 @@ def test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again
     with running("site", standby):
         eventually(told.exists)
         assert state_of_county(network) == "online"
+
+
+def test_a_site_that_goes_back_to_a_disk_from_its_withdrawal_is_not_waited_for(network, tmp_path):
+    operator.withdraw(home := network.home_of("county"))
+    image = copy_of_home(network, tmp_path / "image")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    network.kill("county")
+    eventually(lambda: state_of_county(network) == "offline")
+    with running("site", image):
+        assert after_two_repeats(network, image) == "withdrawn"

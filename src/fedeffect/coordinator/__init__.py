@@ -19,7 +19,8 @@ def found(home: Path) -> None:
     from fedeffect.identity.home import Home
 
     home_record.found(Home(home))
-    KeptWithdrawals(Home(home)).forget()
+    if not home_record.has_served(Home(home)):
+        KeptWithdrawals(Home(home)).forget()
 
 
 def serve(home: Path) -> None:

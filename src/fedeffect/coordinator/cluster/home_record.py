@@ -51,6 +51,11 @@ def found(home: Home) -> None:
     _networks(home).mkdir(parents=True, exist_ok=True)
 
 
+def has_served(home: Home) -> bool:
+    """Whether this home has served the network of its present authority."""
+    return (home.keys / "coordinators.pem").exists() and (_networks(home) / network_name(home)).exists()
+
+
 def list_prefix(home: Home) -> str:
     return f"network/{network_name(home)}/"
 

@@ -78,7 +78,7 @@ class KeptWithdrawals:
                 key, value = history[-1] if history else (records.site_key(site, 0), records.encode(_UNKNOWN))
                 member = msgspec.json.decode(value, type=SiteMembership)
                 member = replace(member, rejoin=kept.rejoin, left_at=kept.left_at)
-                member = replace(member, withdrawn=True, by_operator=kept.by_operator, presumed=False)
+                member = replace(member, withdrawn=True, by_operator=kept.by_operator)
                 await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
                 log.warning("withdrawn again", extra={"site": site})
 

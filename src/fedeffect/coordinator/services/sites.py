@@ -96,12 +96,10 @@ class SiteService:
         def withdrawn() -> SiteMembership:
             member = roster.sites[site]
             if left_at in roster.leavings[site]:  # a repeat, from a machine that may have missed a rejoining
-                if member.withdrawn or self._components.presence.doing(site, "", now()) != "offline":
-                    return member
-                return replace(member, withdrawn=True, by_operator=True, presumed=True)
+                return member
             is_operators = by_operator and not roster.keeps_out(site, None)
             member = replace(member, rejoin=rejoin or member.rejoin, left_at=left_at or member.left_at)
-            return replace(member, withdrawn=True, by_operator=is_operators, presumed=False)
+            return replace(member, withdrawn=True, by_operator=is_operators)
 
         await self._record(site, withdrawn)
         if site not in roster.withdrawn:
@@ -299,7 +297,7 @@ class SiteService:
             tasks=tasks,
             finished=finished,
             registered=registered,
-            removed=member is not None and member.withdrawn and member.by_operator and not member.presumed,
+            removed=member is not None and member.withdrawn and member.by_operator,
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),

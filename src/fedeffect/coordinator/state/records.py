@@ -51,7 +51,6 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
 
     A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
-    One that is also `presumed` is nobody's order: only a machine that missed a rejoining was running.
     `policies` has the latest sealed under each of the site's secrets, the last used last.
     """
 
@@ -62,7 +61,6 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     pairs: msgspec.Raw = msgspec.Raw(b"null")
     withdrawn: bool = False
     by_operator: bool = False
-    presumed: bool = False
     rejoin: str | None = None
     left_at: int = 0
     most_rows: int | None = None
