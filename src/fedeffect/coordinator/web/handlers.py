@@ -213,7 +213,9 @@ class Handlers:
         is acknowledged."""
         await self._book.try_latest()
         health = await self._network.coordinators()
-        return replace(health, leaving=tuple(sorted({*health.leaving, *self._book.lingering()})))
+        # A restore waits for whoever the home still lists, so `shrink` must too.
+        listed = (replica.name for replica in self._book.network.leaving)
+        return replace(health, leaving=tuple(sorted({*health.leaving, *listed})))
 
     async def _tell(self, call: Call) -> None:
         await self._book.hear(await call.body(api.Tidings))
