@@ -455,6 +455,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [share-just-over-the-rule](share-just-over-the-rule.md) | A study whose true share is just over its rule fails |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
+| [shrink-ends-before-the-home-knows](shrink-ends-before-the-home-knows.md) | A restore just after `shrink` waited for a coordinator that had left |
 | [site-level-modifier-blows-up-variance](site-level-modifier-blows-up-variance.md) | A modifier whose values belong to sites made every curve many times as wide |
 | [site-passes-memory-limit-before-declining](site-passes-memory-limit-before-declining.md) | A site passed its memory limit before it declined |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
