@@ -244,6 +244,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [digit-dates-in-least](digit-dates-in-least.md) | Dates held as 20240131 passed inside LEAST, and their refusal gave no cause |
 | [digit-timestamps-pass](digit-timestamps-pass.md) | Timestamps held as 20240131083000 were subtracted as numbers |
 | [disks-from-before-a-restore](disks-from-before-a-restore.md) | Disks that went back to before the last restore or upgrade told nobody |
+| [divisors-left](divisors-left.md) | A divisor can still be aimed, and an honest one can be far too wide: still open |
 | [doses-ordered-as-letters](doses-ordered-as-letters.md) | `dose >= '40mg'` took in 5mg |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |

@@ -10,4 +10,4 @@
 
 **Test.** `test_coding.py::test_minus_one_is_a_value_in_a_condition_that_names_it`
 
-**Left.** `days_to_drug <= 2` alone is still refused. A -1 for "never given" has the very same values, and would count those patients as treated.
+**Left.** `days_to_drug <= 2` alone is still refused, unless the column has under 32 other values: then -1 is always a value, and a later tester got -0.068 for -0.10 where it meant never (`test_minus_one_for_never_among_few_values`, expected to fail). A -1 for "never given" has the very same values, and would count those patients as treated.

@@ -80,3 +80,15 @@ def test_ones_in_an_outcome_of_several_flags():
     check_harmless(
         sites, "survived", lambda own: 0 * own["died"] + 1, **BINARY | {"outcome": "survived OR moved"}
     )
+
+
+@still_open("Among a month's days, -1 may be a value, as in days free of support.")
+def test_minus_one_for_never_among_few_values():
+    sites = wards(*[3000] * 3)
+    for own in sites.values():
+        own["wait"] = np.where(own["treated"], np.arange(3000) % 3, 3 + np.arange(3000) % 27)
+
+    def never(own):
+        return np.where((own["wait"] > 2) & (np.arange(3000) % 10 < 7), -1, own["wait"])
+
+    check_harmless(sites, "wait", never, treatment="wait <= 2")
