@@ -264,6 +264,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
 | [few-new-codes-excuse-another-system](few-new-codes-excuse-another-system.md) | A few ICD-10 rows excused a site that still writes ICD-9 |
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
+| [flag-allowances-left](flag-allowances-left.md) | What two allowances for flags cost in width: still open |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
 | [floored-quotient-far-wider](floored-quotient-far-wider.md) | A quotient with the floor that the manual advises was 14 to 100,000 times too wide |
@@ -290,6 +291,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [hospital-trait-omits-every-site](hospital-trait-omits-every-site.md) | A modifier that is constant within each site was said to leave out every site |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
 | [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
+| [idle-flags-widen-a-continuous-outcome](idle-flags-widen-a-continuous-outcome.md) | Thirty idle flags made a continuous outcome's interval 10 to 12 times as wide |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
 | [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
@@ -337,6 +339,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
 | [narrow-cohort-hides-blank-times](narrow-cohort-hides-blank-times.md) | A narrow cohort hid times that were blank for deaths |
 | [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: still open |
+| [nested-flags-ruin-profiles](nested-flags-ruin-profiles.md) | Nested or exclusive flags made profiles 6 to 15 times as wide |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
 | [newcomer-folder-stops-lone](newcomer-folder-stops-lone.md) | A newcomer with another network's folder stopped a lone coordinator |

@@ -239,3 +239,13 @@ def both_flags_among_many_modifiers(draw):
 
 def test_a_pair_of_flags_is_mostly_covered_among_many_modifiers():
     assert sum(covers(both_flags_among_many_modifiers(draw), 1) for draw in range(5)) >= 4
+
+
+def test_a_flag_within_another_needs_no_allowance_for_their_product():
+    def flags(random, rows, at):
+        return {"kind": 1.0 * ((draw := random.random(rows)) < 0.3), "other": 1.0 * (draw < 0.1)}
+
+    sites = network([5000] * 4, flags, lambda c: c["kind"] + c["other"])
+    finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
+    (found,) = predicted(finished, kind=[1], other=[1])
+    assert is_near(found, 2, 0.6)

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline.bedside import network, studied
-from tests.estimation.pipeline.wards import covers
+from tests.estimation.pipeline.wards import covers, run
 
 
 def test_rare_flags_that_point_both_ways_are_allowed_for():
@@ -24,3 +25,15 @@ def test_hospitals_own_traits_are_not_taken_for_rare_flags():
         columns |= {f"trait_{kind}": np.full(2000, 1.0 * (at == kind)) for kind in range(4)}
     found = studied(sites, features=4).estimate
     assert found.bias_allowance < 0.3 * found.standard_error
+
+
+def idle_flags(random, rows, at):
+    return {f"rare_{flag}": 1.0 * (random.random(rows) < 0.01) for flag in range(30)}
+
+
+def test_idle_flags_are_allowed_only_the_variation_that_the_models_leave():
+    sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
+    for columns in sites.values():
+        columns["days"] += 8 * columns["age"]
+    found = run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(30))]).estimate
+    assert found.bias_allowance < 6 * found.standard_error

@@ -20,7 +20,7 @@ from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, floats, total
 
 # journal/bugs/rare-flags-both-ways.md has the coverage and width that these give.
-_FLAG_EFFECT = 0.35  # in standard deviations of the outcome
+_FLAG_EFFECT = 0.35  # in standard deviations of the outcome, or of a continuous one's residual
 _LEAST_COEFFICIENT = 0.2  # a shared model with a smaller one is taken not to have the flag
 _LEAST_FLAGS = 3  # of fewer, a site's own correction can learn the coefficients
 
@@ -43,8 +43,11 @@ def unadjusted_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> fl
     shares = np.where(is_usual[:, None], 1 - shares, shares)
     shares *= np.array([each.comparable[flags] for _, each in sent])[:, None]
     noise = matvec(np.array([each.noise[0] for _, each in sent]).T, weights * weights) / 2
-    scale = request.encoding.outcome.scale
-    if request.question.outcome_type != "continuous":
+    if request.question.outcome_type == "continuous":  # a flag that no model has acts within the residual
+        whole = request.encoding.outcome.scale**2
+        left = [site.sensitivity.means[1] if site.sensitivity else whole for site, _ in sent]
+        scale = math.sqrt(min(max(float(dot(weights, floats(left))), 0.0), whole))
+    else:
         scale = math.sqrt(dot(weights, [risk_variance(site) for site, _ in sent]))
     return (
         _FLAG_EFFECT * scale * _summed_gaps(total(weights[:, None, None] * shares, 0), noise, total(arms, 0))

@@ -19,6 +19,8 @@ from fedeffect.exact.maths import Z_95, Floats, normal_quantile, total
 _BY_CHANCE = 0.5
 """A flag's own effect starts to count at the z score that so many of the flags would exceed by chance, and
 counts in full from one more. journal/bugs/unseen-pairs-of-flags.md has the coverage and width."""
+_SURELY_DUE = 5 * SMALLEST_CELL
+"""If unrelated flags would put so many patients in every cell, an empty one is so by logic. A judgement."""
 
 
 def pair_allowance(
@@ -61,4 +63,5 @@ def _unseen_share(basis: Basis, mixes: Floats, pair: Pair) -> float:
     rows, (a, b) = mixes[:, 0], mixes[:, [*pair]].T
     both = mixes[:, 1 + len(basis.terms) + basis.products.index(pair)]
     fewest = np.min([both, a - both, b - both, rows - a - b + both], 0)
-    return float(dot(rows, fewest < SMALLEST_CELL) / total(rows))
+    due = np.minimum(a, rows - a) * np.minimum(b, rows - b) / rows
+    return float(dot(rows, (fewest < SMALLEST_CELL) & (due < _SURELY_DUE)) / total(rows))
