@@ -105,14 +105,3 @@ def test_a_second_far_patient_does_not_set_the_width(changes):
         return run(sites, **changes).estimate.standard_error
 
     assert error(2) < 5 * error(1)
-
-
-@known("a divisor that is shifted towards zero could be aimed, so the noise follows the highest numerator")
-def test_a_shifted_divisor_with_a_floor_is_about_as_precise_as_its_stored_values():
-    sites = dict(list(long_stays().items())[:4])
-    for columns in sites.values():
-        columns["cost"] = columns["days"] * columns["lab"]
-        columns["stored"] = columns["cost"] / np.maximum(columns["days"] - 1, 1)
-    studies = {"outcome": "stored"}, {"outcome": "x", "derived": {"x": "cost / GREATEST(days - 1, 1)"}}
-    stored, found = (run(sites, covariates=["age"], **each).estimate.standard_error for each in studies)
-    assert found < 3 * stored

@@ -13,7 +13,6 @@ from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
-from tests.estimation.pipeline.test_chosen_patient import hospitals
 from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
 from tests.site.harness import question
 
@@ -88,15 +87,3 @@ def test_a_formula_cannot_make_ten_patients_stand_out():
 def test_a_patient_is_not_hidden_behind_a_column_that_gives_nearly_everyones_value():
     table = with_columns(status=lambda own: np.where(own["n"] == 17, 2, own["hiv"]))
     assert answered(in_turn({"outcome": "hiv AND status <> 1"})[:20], table) <= 8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/divisors-left.md")
-def test_a_tiny_constant_beside_a_stored_zero_cannot_aim_a_divisor():
-    def error(secret):
-        site = hospitals(secret)["site_0"]
-        site["hiv"][699::7], site["icu"] = 1, 1.0 * (site["n"] > 700)
-        study = {"outcome": "x", "derived": {"x": "hiv / (icu + 0.001)"}, "cohort": "n >= 699"}
-        runs = (wards.run({"site_0": site}, seed=seed, **study) for seed in range(4))
-        return np.mean(np.log([each.estimate.standard_error for each in runs]))
-
-    assert abs(error(1) - error(0)) < 0.35

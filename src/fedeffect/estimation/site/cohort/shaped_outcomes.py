@@ -11,7 +11,7 @@ import numpy as np
 from fedeffect.study.computing import Typed, typed, typed_operands
 from fedeffect.study.conditions import COMPARISONS, Condition, conjuncts
 from fedeffect.study.dates import TEMPORAL
-from fedeffect.study.derived import Formulas, sources
+from fedeffect.study.derived import Formulas, replaced, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names
 from fedeffect.study.model import Question
 from fedeffect.study.ranges import Range, range_of
@@ -58,7 +58,7 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
     """
     derived, measured = formulas(question), dict[tuple[Formula, bool, Reach], Range]()
     cohort = question if question.cohort and not _chooses_by_outcome(question) else None
-    kind_of, cancelling = table.kinds.__getitem__, list[Formula]()
+    kind_of, cancelling = table.kinds.__getitem__, list[Operation]()
 
     def taken(formula: Formula, computed: Typed, is_likely: bool, reach: Reach = "ends") -> Range:
         among = cohort if is_likely else None
@@ -89,8 +89,11 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
             above, below = formula.operands
             if parts[1].low > 0 or parts[1].high < 0:
                 # A floor only lessens a quotient. A shift towards zero could magnify a chosen few.
-                if _is_bare(above, derived) and _follows_bare(below, derived) and len(cancelling) == earlier:
-                    return taken(formula, computed, is_likely)
+                if _is_bare(above, derived) and _follows_bare(below, derived):
+                    if not (shifts := cancelling[earlier:]):
+                        return taken(formula, computed, is_likely)
+                    if (found := shifted(above, below, shifts, is_likely)) is not None:
+                        return Range(*np.clip(range_of("/", parts), *found))
             elif is_likely:
                 inverse = Operation("/", (1.0, below))
                 reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
@@ -103,6 +106,15 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
             varying = [part for part in parts if part.low < part.high]
             ends += [end for part in parts if len(varying) > 1 or part not in varying for end in part]
         return Range(np.fmin.reduce(ends), np.fmax.reduce(ends))
+
+    def shifted(above: Formula, below: Formula, shifts: list[Operation], is_likely: bool) -> Range | None:
+        """The quotient without its divisor's shifts, times the most that they magnify anyone's."""
+        varying: dict[Formula, Formula] = {each: next(filter(names, each.operands)) for each in shifts}
+        plain = replaced(below, derived, varying)
+        if not bounds(plain, typed(plain, kind_of), is_likely, True).low > 0:
+            return None
+        factors = Operation("/", (above, plain)), Operation("/", (plain, below))
+        return range_of("*", [taken(each, typed(each, kind_of), is_likely) for each in factors])
 
     computed = typed(outcome := ColumnReference(question.outcome), kind_of)
     found, likely = bounds(outcome, computed, False), bounds(outcome, computed, True)

@@ -19,6 +19,7 @@ from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Outcome
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
+from fedeffect.estimation.site.cohort.combined_columns import combined_reach
 from fedeffect.estimation.site.cohort.selection import first_rows, select
 from fedeffect.estimation.site.cohort.shaped_outcomes import Reach, is_shaped, outcome_ranges
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
@@ -26,8 +27,10 @@ from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
 from fedeffect.exact.random import drawn_below, hash64
 from fedeffect.study.computing import Typed
+from fedeffect.study.derived import make_room_to_recurse
 from fedeffect.study.model import Question
 from fedeffect.study.ranges import Range
+from fedeffect.study.roles import formulas
 from fedeffect.study.table import Table, spans
 
 # The constants are judgements, between hiding a patient and biasing a mean. journal/noise.md measures both.
@@ -99,15 +102,20 @@ def cohort_fence(question: Question, sample: PatientSample, limits: Limits, work
 
     distances, _ = _furthest(outcomes, median, table, always_enough(limits), workspace)
     bulk = distances[limits.min_cell + past_cell - 1 :]
-    if len(bulk) and not is_shaped(question):
-        return Fence.of(median, distances)
+    make_room_to_recurse(question.outcome, formulas(question))
     enough = limits.min_cell + int(margins(1, limits, "range", about)[0])
-    ranges = outcome_ranges(question, table, partial(_range, table, enough, workspace))
+    measure, usual = partial(_range, table, enough, workspace), _gap(bulk) * bulk[0] if len(bulk) else 0.0
+    combined = combined_reach(question, table, measure, median, usual)
+    if len(bulk) and not combined and not is_shaped(question):
+        return Fence.of(median, distances)
+    ranges = outcome_ranges(question, table, measure)
     bound, likely = (max(0.0, high - median, median - low) for low, high in ranges)
     # The bulk's tail says nothing of a rare, far kind of outcome. The outcome's columns do.
-    reach = min(bound, max(_gap(bulk) * bulk[0], likely) if len(bulk) else LARGEST_OUTCOME)
+    reach = max(min(bound, max(usual, likely) if len(bulk) else np.inf), combined)
     key = None if Noise(limits).is_off else hash64("blur", limits.secret, about)
-    return Fence(median, _rounded_up(reach), _rounded_up(bulk[0]) if len(bulk) else 0.0, key)
+    return Fence(
+        median, _rounded_up(min(reach, LARGEST_OUTCOME)), _rounded_up(bulk[0]) if len(bulk) else 0.0, key
+    )
 
 
 def _range(
