@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
@@ -13,6 +14,7 @@ from fedeffect.estimation.messages.methods import METHOD
 from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
+PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
 def test_every_kind_of_study_is_stored_for_the_present_method():
@@ -30,12 +32,22 @@ def test_a_stored_bundle_predicts_what_it_first_did(path):
 
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():
-    plain = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
     script = (
         "import sys, pathlib; from fedeffect.estimation.combining.bundle import audit\n"
         "print(len([audit(pathlib.Path(name)) for name in sys.argv[1:]]))"
     )
     done = subprocess.run(
-        [sys.executable, "-c", script, *STORED], env=os.environ | plain, capture_output=True, text=True
+        [sys.executable, "-c", script, *STORED], env=os.environ | PLAIN, capture_output=True, text=True
     )
     assert done.stdout.split() == [str(len(STORED))], done.stderr
+
+
+def test_profiles_from_the_fourier_features_have_the_bits_that_release_0_3_0_gives():
+    folder = FOLDER.with_name("fine_profiles")
+    printed = subprocess.check_output([sys.executable, folder / "predict.py"], env=os.environ | PLAIN)
+    found, stored = json.loads(printed), json.loads((folder / "0.3.0.json").read_text())
+    for name, effects in stored["effects"].items():
+        np.testing.assert_allclose(found["effects"][name], effects, atol=1e-3)
+    if found["build"] != stored["build"]:
+        pytest.skip("the release itself may give other bits with another build of BLAS")
+    assert found == stored

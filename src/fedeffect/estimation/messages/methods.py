@@ -113,3 +113,5 @@ UNSEEN_PAIRS = MethodChange(4)
 """A profile allows for the joint effect of two flags whose product the basis lacks, or sites withhold."""
 SITES_TRAITS = MethodChange(4)
 """A site that has one level of a modifier is not said to be left out of a curve that compares such sites."""
+ROW_BY_ROW = MethodChange(4)
+"""A profile's last bits do not depend on the other profiles that are asked for with it."""

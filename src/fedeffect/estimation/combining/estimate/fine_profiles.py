@@ -24,7 +24,7 @@ from fedeffect.estimation.combining.transfer.curve import fill_unknown
 from fedeffect.estimation.combining.transfer.population import SyntheticPopulation, matching
 from fedeffect.estimation.combining.transfer.spectrum import KernelPosterior, regress
 from fedeffect.estimation.messages.cohort.encoding import Codes
-from fedeffect.estimation.messages.methods import MEASURED_VARIANCE, SITES_OWN_MIX
+from fedeffect.estimation.messages.methods import MEASURED_VARIANCE, ROW_BY_ROW, SITES_OWN_MIX
 from fedeffect.estimation.messages.nuisance.problem import BLANK
 from fedeffect.estimation.messages.score.basis import UNIT
 from fedeffect.estimation.messages.score.modifier_features import REACH, ModifierFeatures
@@ -132,13 +132,17 @@ def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
     return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
 
 
-def _by_row(rows: Floats, matrix: Floats) -> Floats:
+def _product(profiles: Profiles, rows: Floats, factor: Floats) -> Floats:
     """A row at a time, since BLAS rounds a row of a larger product by its place among the others."""
-    return np.asarray((np.ascontiguousarray(rows)[:, None] @ matrix)[:, 0])
+    if not ROW_BY_ROW.applies(profiles.network.request.method):
+        return np.asarray(rows @ factor)
+    if factor.ndim == 1:
+        return np.asarray((rows * factor).sum(axis=1))
+    return np.asarray((np.ascontiguousarray(rows)[:, None] @ factor)[:, 0])
 
 
-def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
-    return np.asarray((_by_row(values, posterior.covariance) * values).sum(axis=1))
+def _errors(profiles: Profiles, values: Floats, posterior: KernelPosterior) -> Floats:
+    return np.asarray((_product(profiles, values, posterior.covariance) * values).sum(axis=1))
 
 
 def _rougher(profiles: Profiles, psi: Floats) -> Floats | float:
@@ -154,8 +158,8 @@ def _rougher(profiles: Profiles, psi: Floats) -> Floats | float:
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
-        variances = _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted
-        gaps = (values * fit.posterior.slope).sum(axis=1)
+        variances = _errors(profiles, values, fit.posterior) * _rougher(profiles, psi) + omitted
+        gaps = _product(profiles, values, fit.posterior.slope)
         return fit.sinusoids.intervals(profiles, profiles.fits(), psi, gaps, variances)
 
     return reading
@@ -179,11 +183,11 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
         unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
         if SITES_OWN_MIX.applies(profiles.network.request.method):
             psi = np.where(is_open, own, psi)
-        (effect, error, _), values = curve.at(psi), values - _by_row(psi[:, columns], explained)
+        (effect, error, _), values = curve.at(psi), values - _product(profiles, psi[:, columns], explained)
         errors = np.sqrt(
-            error**2 + _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
+            error**2 + _errors(profiles, values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
         )
-        effect += (values * fit.posterior.slope).sum(axis=1)
+        effect += _product(profiles, values, fit.posterior.slope)
         return shrunk_intervals(
             effect, errors, profiles.curves[0].at(psi)[2] + unshown, *fits.unshrinking(psi)
         )
