@@ -83,3 +83,7 @@ def test_like_finds_every_matching_level(pattern):
     condition = parse_condition(f"dx LIKE '{pattern}'")
     holds = condition.evaluate({"dx": Labels(np.r_[: len(levels), -1].astype(np.int32), levels)}).holds
     assert [*holds] == [*(fnmatch.fnmatchcase(level, condition.constants[0]) for level in levels), False]
+
+
+def test_a_stored_condition_is_read_however_many_brackets_it_has():
+    assert and_terms("(" * 9000 + "x > 0 AND z > 0" + ")" * 9000) == ("x > 0", "z > 0")

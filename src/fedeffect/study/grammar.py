@@ -189,8 +189,6 @@ def parse_formula(text: str) -> Formula:
     except UnexpectedInput as error:
         raise StudyError(_explain(text, error)) from None
     _check_size(formula)
-    if text.count("(") > MAX_BRACKET_DEPTH and max(_depths(_tokens(text))) > MAX_BRACKET_DEPTH:
-        raise StudyError(f"A condition's brackets may nest at most {MAX_BRACKET_DEPTH} deep.")
     return formula
 
 
@@ -201,10 +199,15 @@ def parse_condition(text: str) -> Condition:
 
 @functools.lru_cache(maxsize=1024)
 def folded_condition(text: str) -> str:
-    """The same condition or formula, with words in capitals and its names and text as tables hold them."""
+    """The same condition or formula, with words in capitals and its names and text as tables hold them.
+
+    Only a new study is folded, so its brackets are limited here: a stored one may have more.
+    """
     parse_formula(text)
+    if max(_depths(tokens := _tokens(text))) > MAX_BRACKET_DEPTH:
+        raise StudyError(f"A condition's brackets may nest at most {MAX_BRACKET_DEPTH} deep.")
     pieces, end = [], 0
-    for token in _tokens(text):
+    for token in tokens:
         if token.type in ("TEXT", "QUOTED_NAME"):
             written = token[0] + fold(token[1:-1]) + token[0]
         else:

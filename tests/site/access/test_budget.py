@@ -548,3 +548,8 @@ def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charg
     new = Database(tmp_path / "site.sqlite")
     Gate("site", ReleaseLog(tmp_path / "log"), new).account_for(api.Received(studies=told), Policy())
     assert charged + answered(campaign[charged:], ledger=Budget(new)) == answered(campaign)
+
+
+def test_an_earlier_releases_study_with_too_many_brackets_for_this_one_stops_no_other():
+    bracketed = {"cohort": "(" * 201 + "n >= 0 AND n < 900" + ")" * 201}
+    assert answered([bracketed, {"seed": 1}]) == 2
