@@ -7,9 +7,11 @@ from scipy.special import expit
 from fedeffect.estimation.messages.nuisance.design import Design
 from fedeffect.estimation.messages.protocol import NotEstimable
 from fedeffect.estimation.site.nuisance import newton
+from fedeffect.site.access.policy import Release
+from fedeffect.site.release.gate import ProposedRefusal, _safe_reason
 from tests.estimation.nuisance.network import make_site, predictions, problem, share
 from tests.estimation.pipeline.bedside import NUMBERS, network, studied
-from tests.estimation.pipeline.wards import covers, run
+from tests.estimation.pipeline.wards import covers, run, study, wards
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -54,6 +56,22 @@ def test_a_fit_that_has_not_converged_is_withheld_and_scores_nobody(monkeypatch)
     assert not Design.of(shared.message).width
     with pytest.raises(NotEstimable, match="'treatment' model did not converge"):
         predictions(shared, site)
+
+
+def test_the_gate_releases_that_a_later_controls_fit_did_not_converge(monkeypatch):
+    def descend(likelihood, used, priors, start, *rest):
+        start = start.copy()
+        start[-1, used[-1]] += 50
+        return real(likelihood, used, priors, start, *rest)
+
+    real, sites = newton._descend, wards(3000)
+    monkeypatch.setattr(newton, "_descend", descend)
+    monkeypatch.setattr(newton, "_MOST_STEPS", 8)
+    sites["site_0"] |= {name: np.roll(sites["site_0"]["sprain"], len(name)) for name in ("a", "bb", "ccc")}
+    asked = {"negative_controls": ["a", "bb", "ccc"]}
+    (refusal,) = run(sites, **asked).non_contributors
+    proposed = ProposedRefusal(None, None, "not_estimable", refusal.reason, study(**asked).question())
+    assert "'control' model did not converge" in _safe_reason(proposed, Release())
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -142,7 +142,8 @@ def _descend(
         if improvable and any(descent.misled for descent in descents):
             return None
     stuck = (model.name for model, each in zip(likelihood.models, descents, strict=True) if not each.sure)
-    raise NotConverged(f"The fit of its '{next(stuck)}' model did not converge.")
+    kind = next(stuck).split()[0]  # the gate withholds a reason that has a number in it, as "control 2" does
+    raise NotConverged(f"The fit of its '{kind}' model did not converge.")
 
 
 def _refresh(
