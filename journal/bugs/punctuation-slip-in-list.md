@@ -7,4 +7,4 @@ Found by a model tester of the clients and connectors. Script: `punctuation_slip
 - **Fix.** Both values are first cut into numbers, runs of letters and signs. The same pieces, run together or in another order, are a slip. This is the fourth change to that test, and the first that does not work on the raw text.
 - **Test.** `tests/study/test_spelling.py`.
 - **Cost.** None.
-- **Limit.** A rare `ward to icu` beside an unlisted `icu to ward` is refused as a slip.
+- **What it caused.** [A rare `ward to icu` was refused](transfer-the-other-way-taken-for-a-slip.md).
