@@ -285,6 +285,16 @@ def test_a_stated_extract_date_outlasts_saving_the_rows_again_with_a_new_mapping
     assert snapshot_of(again, extract_date=stated, scale={"age": 12}).extract_date == stated
 
 
+@pytest.mark.parametrize("added", [0, 1])
+def test_a_stated_extract_date_outlasts_another_separator_and_scale_unless_the_rows_change(tmp_path, added):
+    stated, path = datetime.date(2020, 1, 1), tmp_path / "t.csv"
+    path.write_text("age,lab\n" + "".join(f"{at},{at}.5\n" for at in range(300)))
+    snapshot_of(path, extract_date=stated, separator=",")
+    path.write_text("age;lab\n" + "".join(f"{at + added};{at},5\n" for at in range(300)))
+    found = snapshot_of(path, extract_date=stated, separator=";", decimal=",", scale={"age": 12})
+    assert (found.extract_date == stated) == (not added)
+
+
 def test_rows_that_the_old_mapping_cannot_read_are_other_rows(tmp_path):
     stated, path = datetime.date(2020, 1, 1), tmp_path / "t.parquet"
     snapshot_of(write_parquet(path, {"old": np.arange(300)}), extract_date=stated, columns={"n": "old"})

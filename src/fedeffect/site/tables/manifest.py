@@ -15,6 +15,8 @@ from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.sources.files import last_change
 from fedeffect.sources.source import Source
 
+_FORMAT = "encoding", "separator", "decimal", "date_order", "skip_lines"  # which follow how a file was saved
+
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
     layout: Literal[1, 2, 3, 4] = 1
@@ -63,7 +65,9 @@ def redated(
             return is_same
         mapping = msgspec.json.decode(old.mapping, type=Source)
         place = {"path": source.path, "postgres": source.postgres, "query": source.query}
-        return version_of(structs.replace(mapping, **place)) == name
+        moved = structs.replace(mapping, **place)
+        resaved = structs.replace(moved, **{each: getattr(source, each) for each in _FORMAT})
+        return version_of(moved) == name or (resaved != moved and version_of(resaved) == name)
 
     if any(map(is_other, dated.values())) or not all(starmap(reads_as, dated.items())):
         return structs.replace(new, extract_date=last_change(source))
