@@ -217,8 +217,3 @@ def test_a_few_of_the_usual_codes_do_not_excuse_another_system(convention):
 def test_a_site_that_lacks_a_value_and_has_no_other_is_never_refused():
     sizes = range(10, 300, 20)
     assert not any(is_refused([WARDS], {"north": n}, limits) for n in sizes for limits in SECRETS[:30])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a hospital with other patients")
-def test_a_site_that_is_midway_between_two_systems_of_codes_is_refused():
-    assert is_refused([DIAGNOSES], {"i50": 200, "j18": 800, "428": 600, "486": 2400}, SECRETS[0])

@@ -132,6 +132,30 @@ def test_a_code_that_a_left_join_leaves_blank_for_most_is_ambiguous(study):
     assert list(found) == ["site_0"] and "never happened" in found["site_0"]
 
 
+@pytest.mark.parametrize(
+    ("column", "test", "blank", "is_refused"),
+    [
+        ("days_to_readmit", "<= 90", 0.3, True),
+        ("time_until_death", "<= 90", 0.3, True),
+        ("readmit_days", "<= 90", 0.7, True),
+        ("readmit_dx", "IN (4280, 4281)", 0.7, True),
+        ("days_to_readmit", "<= 90", 0.05, False),
+        ("stay_days", "<= 90", 0.3, False),
+        ("score_at_90_days", "<= 90", 0.7, False),
+        ("viral_load", "< 200", 0.7, False),
+        ("grade", "IN (0, 1, 2)", 0.7, False),
+    ],
+)
+def test_a_wait_or_a_numbered_code_that_is_blank_for_many_is_ambiguous(column, test, blank, is_refused):
+    sites, random = followed(), np.random.default_rng(0)
+    for site in sites.values():
+        coded = random.integers(0, 6, ROWS) + 4280 * ("4280" in test)
+        site[column] = np.where(random.random(ROWS) < blank, np.nan, coded if "IN" in test else site["time"])
+    found = run(sites, outcome=f"{column} {test}", outcome_type="binary").non_contributors
+    assert ["never happened" in each.reason for each in found] == [True] * 2 * is_refused
+    assert not refusals(sites, outcome=f"{column} IS NOT NULL AND {column} {test}", outcome_type="binary")
+
+
 @known("a blank number of days is as a measurement that is missing")
 def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing():
     sites = followed(3)

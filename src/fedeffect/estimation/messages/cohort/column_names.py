@@ -9,6 +9,8 @@ LEAST_TIME_FACTOR = 5.0  # weeks are 7 days, and one site may well follow its pa
 
 _AGE = re.compile(r"(.*[^a-z])?age(|[^a-z].*)")
 _SEX = re.compile(r"((is|sex|gender|patient)_)?(male|female|man|woman|sex|gender)|(sex|gender)_[mf]")
+_WAIT = re.compile(r"(.*[^a-z])?(time|minutes|hours|days|weeks|months|years)[^a-z](to|until|till)[^a-z].+")
+_DURATION = re.compile(r"(hours|days)[^a-z0-9]\D*|\D*[^a-z0-9](hours|days)")  # but no score_at_90_days
 
 
 def least_factor(column: str) -> float:
@@ -19,3 +21,12 @@ def least_factor(column: str) -> float:
 def is_sex(column: str) -> bool:
     """Every hospital records it, and some treat only one."""
     return bool(_SEX.fullmatch(column))
+
+
+def is_wait(column: str) -> bool:
+    """The time to an event, which whoever never had that event lacks."""
+    return bool(_WAIT.fullmatch(column))
+
+
+def is_duration(column: str) -> bool:
+    return bool(_DURATION.fullmatch(column))

@@ -11,6 +11,7 @@ journal/coding.md and journal/miscodings.md give the evidence for the limits on 
 """
 
 import math
+import re
 from collections.abc import Collection, Iterable
 from fnmatch import fnmatchcase
 from typing import NamedTuple
@@ -29,6 +30,10 @@ _LEAST_TIGHT_FACTOR, _TIGHT_SPREADS = 1.15, 2.5
 """For a measurement that varies little between patients: the least ratio of medians, and the least gap
 between them in standard deviations, that count as other units."""
 _HELD = {"date": "dates, whose differences are days", "time": "times of day, whose differences are hours"}
+_NUMBERED = re.compile(r"(?!(\d)\1+$)\d{3}(\d|\.\d\d?)?")
+_LETTERED = re.compile(r"[a-df-uw-z]\d\d(\d|\.\w{1,4})?")
+"""Codes that are surely shaped as ICD-9's or ICD-10's. Both have codes in E and V, 999 may be a filler, and
+one system of procedures has both 99213 and J1745."""
 NAMEABLE = 33  # expected patients at which a site surely names a level: 3 times the default smallest cell
 
 
@@ -206,6 +211,26 @@ class Prefix(Struct, frozen=True, tag=True):
         return self.codes.fault(own, leeway, "a code that the study's LIKE matches")
 
 
+class System(Struct, frozen=True, tag=True):
+    """Says that the study, and at least half of the sites, have only one revision of ICD in a column.
+
+    A study may leave out a site's earlier years, so `site.vetting.code_systems` checks its cohort.
+    """
+
+    column: str
+    lettered: bool
+
+    def is_usual(self, code: str) -> bool:
+        return bool((_LETTERED if self.lettered else _NUMBERED).fullmatch(code))
+
+    def is_other(self, code: str) -> bool:
+        return bool((_NUMBERED if self.lettered else _LETTERED).fullmatch(code))
+
+    def is_alone_in(self, own: Description) -> bool:
+        usual, other = ([*filter(test, own.levels)] for test in (self.is_usual, self.is_other))
+        return len(usual) > 1 and _patients(own, other) < _patients(own, usual) / 50
+
+
 class Majority(Struct, frozen=True, tag=True):
     """The far commoner of an outcome's two values. A site where it is rare has reversed the flag."""
 
@@ -236,7 +261,9 @@ class Prescribing(Struct, frozen=True, tag=True):
     column: str
 
 
-Convention = Units | Clock | Codes | Prefix | Majority | Prescribing | Recorded | Filled | Varied | Positive
+Convention = (
+    Units | Clock | Codes | Prefix | System | Majority | Prescribing | Recorded | Filled | Varied | Positive
+)
 
 
 def reversed_flag(column: str) -> str:

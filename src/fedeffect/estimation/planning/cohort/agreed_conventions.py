@@ -23,6 +23,7 @@ from fedeffect.estimation.messages.cohort.conventions import (
     Majority,
     Prefix,
     Prescribing,
+    System,
     Units,
 )
 from fedeffect.estimation.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
@@ -90,6 +91,7 @@ def agree_conventions(
             found += _units(column, voters, tests[column], measured.get(column), shares)
         found += _words(column, voters, tests[column])
         found += _prefixes(column, voters, tests[column])
+        found += _system(column, voters, tests[column])
         as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
         found += _numbered(column, numbers, tests[column] or as_flag)
         if any(role in events for role, _ in tests[column]):
@@ -240,6 +242,20 @@ def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
         for codes in _words(column, sites, [(role, Test(column, "=", (level,))) for role, _ in likes]):
             if isinstance(codes, Codes):
                 yield Prefix(column, patterns, codes)
+
+
+def _system(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+    """A convention where all the codes that a study names begin with a letter, or all with a digit."""
+    starts = [str(code)[:1] for _, test in tests for code in test.constants]
+    lettered = all(map(str.isalpha, starts))
+    if (
+        any(role != "subgroup" for role, _ in tests)
+        and starts
+        and (lettered or all(map(str.isdigit, starts)))
+    ):
+        system, texts = System(column, lettered), [site for site in sites.values() if site.kind == Kind.TEXT]
+        if texts and 2 * sum(map(system.is_alone_in, texts)) >= len(texts):
+            yield system
 
 
 def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:

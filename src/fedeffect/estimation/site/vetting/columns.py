@@ -12,7 +12,7 @@ from functools import partial
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import are_enough, is_enough, lowered, margins, patients_among
-from fedeffect.estimation.messages.cohort.conventions import Convention
+from fedeffect.estimation.messages.cohort.conventions import Convention, System
 from fedeffect.estimation.messages.cohort.fillers import (
     LEAST_EXPECTED,
     SURELY_EXPECTED,
@@ -29,6 +29,7 @@ from fedeffect.estimation.site.memo import Memo
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.vetting import (
     blank_columns,
+    code_systems,
     constant_outcome,
     deciding_blanks,
     digit_dates,
@@ -72,6 +73,8 @@ def _vet(question: Question, conventions: Sequence[Convention], table: Table, li
     lost_text.check(question, table, limits)
     digit_dates.check(question, sample, limits)
     deciding_blanks.check(question, table, limits)
+    for system in (each for each in conventions if isinstance(each, System)):
+        code_systems.check(question, system, table, limits)
     positive = {each.column for each in conventions if isinstance(each, Positive)}
     missing_codes.check(question, table, positive, limits)
     if question.follow_up:

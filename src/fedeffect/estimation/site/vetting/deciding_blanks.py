@@ -10,23 +10,26 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import is_enough, lowered, patients_among
+from fedeffect.estimation.messages.cohort.column_names import is_duration, is_wait
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.exact.random import Keys
+from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import All, Condition, Mask, conjuncts
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import behind, sources, written_out
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
 from fedeffect.study.implication import cannot_fail
 from fedeffect.study.model import FollowUp, Question
-from fedeffect.study.roles import Role, condition_of, conditions, formulas
+from fedeffect.study.roles import Role, condition_of, conditions, every_test, formulas
 from fedeffect.study.table import Table, Values, is_blank, read_columns, spans
 
 _LOST_SHARE = 0.02
 """The share of one answer's patients that may be unknown for this cause. An effect is wrong by about that
 share of itself at most. It is a judgement."""
-_JOINED_SHARES = {**dict.fromkeys(TEMPORAL, 0.1), "text": 0.5}
+_DATE_SHARE, _CODE_SHARE = 0.1, 0.5
 """With more of the cohort unknown for want of such a column, it is likely an event's own. Judgements."""
+_LEAST_CODE = 100  # a number that is tested for a lower value may be a grade
 _UNTIMED_GAP = 0.1  # between the shares with no time; a judgement
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
@@ -64,13 +67,11 @@ def _remedy(column: str) -> str:
 
 def _check_joined(role: Role, event: Condition, question: Question, table: Table, limits: Limits) -> None:
     """A left join gives no date, code or time to those who had no event, as in `died_on - admitted <= 30`."""
-    kinds = {name: table.kinds.get(name, "") for name in sorted(sources(names(event), formulas(question)))}
-    shares = {name: _JOINED_SHARES[kind] for name, kind in kinds.items() if kind in _JOINED_SHARES}
+    read = sorted(sources(names(event), formulas(question)))
+    shares = {name: share for name in read if (share := _joined_share(name, question, table))}
     times = [question.follow_up.time] if question.follow_up and role == "outcome" else []
     lost, rows = Counter[str](), 0
-    for keys, columns, cohort in (
-        _batches(question, table, {*shares, *times, *names(event)}) if shares else ()
-    ):
+    for keys, columns, cohort in batches(question, table, {*shares, *times, *names(event)}) if shares else ():
         unknown = np.all(
             [cohort, _is_unknown(event, columns), *(is_blank(columns[each]) for each in times)], 0
         )
@@ -85,6 +86,21 @@ def _check_joined(role: Role, event: Condition, question: Question, table: Table
             )
 
 
+def _joined_share(column: str, question: Question, table: Table) -> float | None:
+    """None for a number that may be a measurement, as any is unless its name or its tests say otherwise."""
+    kind = table.kinds.get(column)
+    if kind in TEMPORAL or (kind == "number" and is_wait(column)):
+        return _DATE_SHARE
+    sought = [
+        as_number(str(constant))
+        for _, test in every_test(question)
+        if test.column == column and test.operator in ("=", "in")
+        for constant in test.constants
+    ]
+    is_coded = bool(sought) and all(each >= _LEAST_CODE for each in sought)
+    return _CODE_SHARE if kind == "text" or (kind == "number" and (is_coded or is_duration(column))) else None
+
+
 def _check_endings(
     event: Condition, question: Question, plan: FollowUp, table: Table, limits: Limits
 ) -> None:
@@ -92,7 +108,7 @@ def _check_endings(
     competing = plan.competing and condition_of(question, plan.competing)
     wanted = {plan.time, *names(event), *(names(competing) if competing else ())}
     ended, blank, blanks = 0, 0, Counter[str]()
-    for keys, columns, cohort in _batches(question, table, wanted):
+    for keys, columns, cohort in batches(question, table, wanted):
         if not isinstance(time := columns[plan.time], np.ndarray):  # which is refused elsewhere
             return
         known = event.evaluate(columns).known
@@ -115,7 +131,7 @@ def _check_times(event: Condition, question: Question, plan: FollowUp, table: Ta
     competing = condition_of(question, plan.competing) if plan.competing else None
     wanted = {plan.time, *names(event), *(names(competing) if competing else ())}
     counts = np.zeros((2, 4), int)
-    for keys, columns, cohort in _batches(question, table, wanted):
+    for keys, columns, cohort in batches(question, table, wanted):
         holds, blank = event.evaluate(columns).holds, cohort & is_blank(columns[plan.time])
         other = competing.evaluate(columns).holds & ~holds if competing else np.zeros_like(holds)
         counts += [
@@ -139,7 +155,7 @@ def _deciding(join: All, event: Formula, question: Question, table: Table, limit
     if not (parts := _parts_that_can_fail(join, question)):
         return None
     lost, kept, blanks = 0, 0, Counter[str]()
-    for keys, columns, cohort in _batches(question, table, {*join.columns(), *names(event)}):
+    for keys, columns, cohort in batches(question, table, {*join.columns(), *names(event)}):
         holds, known = join.evaluate(columns)
         marked = cohort & ~known & _is_unknown(event, columns) & _has_a_known_part(parts, columns)
         lost, kept = lost + patients_among(marked, keys), kept + patients_among(cohort & holds, keys)
@@ -156,7 +172,7 @@ def _parts_that_can_fail(join: All, question: Question) -> list[Condition]:
     return [part for part in join.operands if not cannot_fail(written_out(part, derived), criteria)]
 
 
-def _batches(
+def batches(
     question: Question, table: Table, wanted: set[str]
 ) -> Iterator[tuple[Keys, Mapping[str, Values], Mask]]:
     """The keys, the columns and who is in the cohort, until enough of it has been read."""

@@ -1,0 +1,77 @@
+"""A site that changed from one revision of ICD to the next, while the study names codes of one."""
+
+import numpy as np
+import pytest
+
+from tests.estimation.pipeline.test_constant_outcomes import refusals
+from tests.estimation.pipeline.test_open_biases import known
+from tests.estimation.pipeline.wards import run, wards
+
+ROWS = 4000
+NINTH, TENTH = ("428", "486", "599.0"), ("i50", "j18", "n39.0")
+
+
+def coded(usual, other, share, count=3, changed=1):
+    """The first sites have the other codes for an early `share` of their patients."""
+    sites, random = wards(*[ROWS] * count), np.random.default_rng(0)
+    for at, site in enumerate(sites.values()):
+        site["early"] = 1.0 * (random.random(ROWS) < share)
+        illness = random.choice(3, ROWS, p=[0.2, 0.5, 0.3])
+        site["dx"] = np.array([usual, other], object)[site["early"].astype(int) * (at < changed), illness]
+    return sites
+
+
+def refused(sites, outcome="dx = 'i50'", **study):
+    return refusals(sites, outcome=outcome, outcome_type="binary", **study)
+
+
+@pytest.mark.parametrize(
+    ("sites", "study"),
+    [
+        ((TENTH, NINTH, 0.75), {}),
+        ((TENTH, NINTH, 0.15), {"outcome": "dx LIKE 'I5%'"}),
+        ((TENTH, NINTH, 0.5, 2), {}),
+        ((NINTH, TENTH, 0.5), {"outcome": "dx = '428'"}),
+        ((TENTH, NINTH, 0.5), {"outcome": "died", "cohort": "dx <> 'i50'"}),
+        ((TENTH, NINTH, 0.15), {"outcome": "failing", "derived": {"failing": "dx IN ('i50', 'j18')"}}),
+    ],
+)
+def test_a_site_that_is_midway_between_two_systems_of_codes_is_refused(sites, study):
+    found = refused(coded(*sites), **study)
+    assert list(found) == ["site_0"] and "another system" in found["site_0"]
+
+
+@pytest.mark.parametrize(
+    "study",
+    [
+        {"cohort": "early = 0"},
+        {"outcome": "dx IN ('i50', '428')"},
+        {"outcome": "dx = 'i50' OR dx LIKE '428%'"},
+        {"outcome": "died", "cohort": "dx LIKE 'J%'"},
+        {"outcome": "died", "subgroups": {"failing": "dx = 'i50'"}},
+        {"outcome": "died", "covariates": ["age", "dx"]},
+    ],
+    ids=repr,
+)
+def test_it_stays_in_a_study_that_allows_for_the_change(study):
+    assert not refused(coded(TENTH, NINTH, 0.3), **study)
+
+
+@pytest.mark.parametrize(
+    ("usual", "other"),
+    [
+        (TENTH, ("i50", "c50", "o80")),
+        (TENTH, ("i50", "999", "000")),
+        (TENTH, ("i50", "none", "n/k")),
+        (NINTH, ("428", "v27.0", "e888")),
+        (("99213", "99214", "27447"), ("99213", "j1745", "g0439")),
+    ],
+)
+def test_other_patients_and_fillers_are_no_other_system(usual, other):
+    assert not refused(coded(usual, other, 0.5), f"dx = '{usual[0]}'")
+
+
+@known("codes of both shapes at most sites may be one system's, as the names of wards are")
+def test_a_change_of_system_at_every_site_is_found():
+    sites = coded(TENTH, NINTH, 0.5, changed=3)
+    assert run(sites, outcome="dx = 'i50'", outcome_type="binary").non_contributors
