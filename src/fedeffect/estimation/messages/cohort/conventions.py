@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.estimation.messages.cohort.column_names import LEAST_TIME_FACTOR
 from fedeffect.estimation.messages.cohort.description import Description, Kind
@@ -141,6 +141,7 @@ class Codes(Struct, frozen=True, tag=True):
     covered: float  # the usual share of patients with a known value
     text: bool
     instead: tuple[str, ...] = ()  # words that the condition lists too, and those sites do not use
+    or_more: str | UnsetType = UNSET  # the highest code, if the study treats any higher number alike
 
     def fault(self, own: Description, leeway: Leeway = _NONE, called: str = "") -> str | None:
         """`called` stands for a needed value that the analyst did not write, which no refusal may quote."""
@@ -168,15 +169,20 @@ class Codes(Struct, frozen=True, tag=True):
         is_rare = has <= self.needed[value] * own.filled / 10 + leeway.spare
         return is_rare and _patients(own, self.known) < self.covered * own.filled / 10 + leeway.either_way
 
+    def _is_shifted(self, own: Description, by: int, leeway: Leeway) -> bool:
+        """Whether some have the code that this shift brings in, and it explains every common one."""
+        codes = {float(code) for code in self.known}
+        shifted, found = {code + by for code in codes}, {float(level): n for level, n in own.levels.items()}
+        common = {code for code, patients in found.items() if patients > own.filled / 100 + leeway.spare}
+        return common <= shifted and sum(found.get(code, 0) for code in shifted - codes) > leeway.short
+
     def _replaced(self, own: Description, value: str, leeway: Leeway) -> bool:
         filled, (spare, short), give = own.filled, leeway, leeway.either_way
         has, usual, known = own.levels.get(value, 0), self.needed[value] * filled, _patients(own, self.known)
-        if not self.text and len(self.known) > 2:  # among several codes, only a shift by one is a sure sign
-            common = {
-                float(level) for level, patients in own.levels.items() if patients > filled / 100 + spare
-            }
-            if not any(common <= {float(code) + shift for code in self.known} for shift in (-1, 1)):
-                return False
+        # Among several codes, or where they may be a count's start, only a shift by one is a sure sign.
+        may_be_count = not self.text and (len(self.known) > 2 or value == self.or_more)
+        if may_be_count and not any(self._is_shifted(own, by, leeway) for by in (-1, 1)):
+            return False
         is_foreign = self.is_foreign(own, value, has, leeway)
         if self.covered < 0.9:  # of many codes, such as diagnoses, a site may lack any, but not nearly all
             return is_foreign and self.covered * (filled + give) >= NAMEABLE

@@ -93,7 +93,7 @@ def agree_conventions(
         found += _prefixes(column, voters, tests[column])
         found += _system(column, voters, tests[column])
         as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
-        found += _numbered(column, numbers, tests[column] or as_flag)
+        found += _numbered(column, numbers, tests[column] or as_flag, column in measured)
         if any(role in events for role, _ in tests[column]):
             found += _majority(column, numbers)
         is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
@@ -258,7 +258,9 @@ def _system(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> I
             yield system
 
 
-def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
+def _numbered(
+    column: str, sites: Voters, tests: Sequence[tuple[Role, Test]], is_measured: bool
+) -> Iterator[Convention]:
     """A convention for small codes, such as 0 and 1 or 1 and 2. A shift alters each, so all are needed."""
     sites = {
         name: site
@@ -272,7 +274,15 @@ def _numbered(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
     if len(known := _in_general_use(users, ties=False)) < 2:
         raise _split(column, voters, [name for name in voters if _used(voters[name]) != _used(users[0])])
     if max(map(float, known)) - min(map(float, known)) < len(known):
-        yield _codes(column, users, known, known, text=False)
+        codes, highest = _codes(column, users, known, known, text=False), max(known, key=float)
+        is_open = not is_measured and all(_ends_by(float(highest), role, test) for role, test in tests)
+        yield replace(codes, or_more=highest) if is_open and len(known) == 2 else codes
+
+
+def _ends_by(code: float, role: Role, test: Test) -> bool:
+    """Whether the test gives this code the same answer as any higher number."""
+    last = max(_numbers([(role, test)]), default=math.inf)
+    return test.operator != "like" and (last < code or (last == code and test.operator in (">=", "<")))
 
 
 def _majority(column: str, sites: Voters) -> Iterator[Convention]:
