@@ -67,10 +67,10 @@ _INTERVALS = (
     Measure("studies with a warning", m.warned),
 )
 _SHARPNESS = (
-    Measure("median world's width / oracle's", m.median_world(m.width(m.headline)), at_most=2.5),
-    replace(_NETWORK, at_least=0.94),
-    _covers("subgroup", m.subgroups),
-    _covers("site effect", m.sites("effect")),
+    Measure("median world's width / oracle's", m.median_world(m.width(m.headline)), at_most=1.5),
+    replace(_NETWORK, at_least=0.94, at_most=0.985),
+    replace(_covers("subgroup", m.subgroups), at_most=0.985),
+    replace(_covers("site effect", m.sites("effect")), at_most=0.985),
     _covers("site borrowed", m.sites("borrowed")),
 )
 

@@ -112,7 +112,7 @@ def references(data: Path) -> Iterator[Figure]:
             name,
             "width / reference's",
             (high - low) / 3.92,
-            at_most=1.3 if name == "ist" else None,
+            at_most=1.3 if name in ("ist", "rhc") else None,
         )
         yield Figure("real", name, "sites contributing", len(result.transfer.sites))
 

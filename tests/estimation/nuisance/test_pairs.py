@@ -64,8 +64,7 @@ def test_the_few_treated_patients_with_a_flag_cannot_be_counted(request_):
         return (sums(request, flag, ROW % 7 < 3, limits)[0, 2] + 60) / 2
 
     assert [treated(few, UNPROTECTED) for few in (1, 10)] == pytest.approx([1, 10], abs=0.3)
-    assert [treated(few) for few in (1, 10)] == pytest.approx([0, 0], abs=0.3)
-    # Learned terms may have small cells of their own, whose mending blurs the larger ones.
+    assert [treated(few) for few in (1, 10, 11)] == pytest.approx([0, 0, 11], abs=0.3)
     plain = next(rounds(problem("identity", features=4), make_sites([3000, 3000]))).request
     assert [treated(few, request=plain) for few in (1, 10, 11)] == pytest.approx([0, 0, 11], abs=0.3)
 

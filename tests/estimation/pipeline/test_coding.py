@@ -379,14 +379,26 @@ def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():
     assert {*sites["site_1"]["payer"]} <= {*header_of(late.request).encoding.columns[-1].levels}
 
 
-def test_minus_one_is_a_value_in_a_condition_that_names_it():
+def treated_a_day_early():
     sites = network()
     for at, columns in enumerate(sites.values()):
         random = np.random.default_rng([8, at])
         early = random.choice([-1, 0, 1, 2], 1500, p=[0.1, 0.3, 0.3, 0.3])
         columns["wait"] = 1.0 * np.where(columns["treated"], early, 2 + random.geometric(0.1, 1500))
+    return sites
+
+
+def test_minus_one_is_a_value_in_a_condition_that_names_it():
+    sites = treated_a_day_early()
     found = run(sites, treatment="wait >= -1 AND wait <= 2").estimate
     assert not refused(found)
     assert found.effect.estimate == pytest.approx(run(sites).estimate.effect.estimate, abs=0.05)
+
+
+def test_minus_one_for_never_is_refused_in_a_condition_that_does_not_name_it():
+    sites = treated_a_day_early()
+    for columns in sites.values():
+        never = (columns["treated"] == 0) & (np.arange(1500) % 15 == 0)
+        columns["wait"] = np.where(never, -1, np.maximum(columns["wait"], 0))
     unnamed = run(sites, treatment="wait <= 2").non_contributors
     assert len(unnamed) == 4 and all("code for 'unknown'" in each.reason for each in unnamed)

@@ -154,8 +154,8 @@ def test_a_subgroup_or_a_curve_lists_the_sites_that_lack_its_column(condition):
     assert "modifiers.age" not in omissions
 
 
-def with_controls(*, knew=True, hidden=0.0, below=np.inf):
-    """Creatinine confounds five controls far more than death, and two of six sites lack it `below` an age."""
+def with_controls(*, knew=True, hidden=0.0, late=(), below=None):
+    """Creatinine confounds five controls far more than death. Two of six sites lack it, or `below` an age."""
     sites, names = network([], count=6, rows=12_000), [f"control_{at}" for at in range(5)]
     for at, columns in enumerate(sites.values()):
         rng, creatinine = np.random.default_rng([at, 1]), np.log(columns["creatinine"]) / 0.35
@@ -164,21 +164,29 @@ def with_controls(*, knew=True, hidden=0.0, below=np.inf):
         for name, slope in slopes.items():
             chance = expit(slope * creatinine + frailty - 1.2 * (name != "treated"))
             columns[name] = 1.0 * (rng.random(12_000) < chance)
-        if at < 2:
+        if at < 2 and below:
             columns["creatinine"][columns["age"] < below] = np.nan
-    cohort = f"age < {min(below, 200)}"
-    return study(sites, cohort=cohort, covariates=["age", "creatinine"], negative_controls=names).estimate
+        elif at < 2:
+            del columns["creatinine"]
+    changes = {"cohort": below and f"age < {below}", "covariates": ["age", "creatinine"]}
+    return study(sites, late, negative_controls=names, **changes).estimate
 
 
+@pytest.mark.parametrize("below", [None, 200], ids=["absent", "blank"])
 @pytest.mark.parametrize("knew", [True, False])
-def test_negative_controls_allow_for_a_lacking_covariate_as_the_estimate_does(knew):
-    estimate = with_controls(knew=knew)
+def test_negative_controls_allow_for_a_lacking_covariate_as_the_estimate_does(knew, below):
+    estimate = with_controls(knew=knew, below=below)
     assert not set_aside(estimate) and check(estimate, "negative_controls").verdict == "pass"
     assert all(
         covers(each, 0) for each in (*estimate.negative_controls.values(), estimate.sensitivity.calibrated)
     )
 
 
-def test_that_allowance_does_not_hide_confounding_that_every_site_has():
-    estimate = with_controls(hidden=0.35)
+def test_negative_controls_allow_for_a_covariate_that_only_late_sites_lack():
+    assert check(with_controls(late=["site_0", "site_1"]), "negative_controls").verdict == "pass"
+
+
+@pytest.mark.parametrize("below", [None, 200], ids=["absent", "blank"])
+def test_that_allowance_does_not_hide_confounding_that_every_site_has(below):
+    estimate = with_controls(hidden=0.35, below=below)
     assert check(estimate, "negative_controls").verdict == "fail" and covers(estimate.effect, 0)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.test_coding import refused, treated_a_day_early
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import BINARY, run, wards
 
@@ -29,3 +29,8 @@ def test_an_infants_hospital_is_not_told_that_its_ages_are_in_other_units():
     sites = wards(*[2000] * 5)
     sites["site_0"]["age"] = np.random.default_rng(0).integers(0, 3, 2000) * 1.0
     assert not any("other units" in warning for warning in run(sites, **BINARY).estimate.warnings)
+
+
+@known("a -1 below values that are never negative is as a code for never")
+def test_a_true_minus_one_is_a_value_in_a_condition_that_does_not_name_it():
+    assert not run(treated_a_day_early(), treatment="wait <= 2").non_contributors

@@ -107,7 +107,8 @@ def test_separation_in_both_models_gives_the_right_effect_for_every_population(s
     assert miss(estimate.estimands.treated, tilted(sites, lambda e: e)) < 3
     overlap = estimate.estimands.overlap
     assert miss(overlap, tilted(sites, lambda e: e * (1 - e))) < 3
-    exact = run(sites, EXACT, **STUDY).estimate.estimands.overlap  # a draw of the noise can double the width
+    assert overlap.high - overlap.low < 12 / np.sqrt(estimate.rows)
+    exact = run(sites, EXACT, **STUDY).estimate.estimands.overlap
     assert exact.high - exact.low < 11 / np.sqrt(estimate.rows)
     assert overlap.high - overlap.low < 3 * (exact.high - exact.low)
     again = [run(sites, **STUDY, seed=seed).estimate.estimands.overlap for seed in (1, 2)]
@@ -125,12 +126,15 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
         < estimate.subgroups["old"].high
     )
     assert miss(estimate.estimands.overlap, -0.04) < 3
-    again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in range(1, 15))
+    seeds = range(1, 41 if rule == "band" else 5)  # there a third of the draws are over the limit
+    again = (run(sites, **STUDY, subgroups={"old": "age >= 60"}, seed=seed).estimate for seed in seeds)
     overlaps = [each.estimands.overlap for each in (estimate, *again)]
-    assert np.median([each.high - each.low for each in overlaps]) < 0.05  # a draw of the noise can double one
+    widths = [each.high - each.low for each in overlaps]
+    assert np.median(widths) < 0.045 and max(widths) < 0.07
+    assert widths[0] < 0.045 or rule == "band"
     exact = run(sites, EXACT, **STUDY, subgroups={"old": "age >= 60"}).estimate.estimands.overlap
     assert exact.high - exact.low < 0.045
-    assert all(miss(each, -0.04) < 3 for each in overlaps[:5])
+    assert all(miss(each, -0.04) < 3 for each in overlaps)
     assert any("widened" in warning for warning in estimate.warnings)
 
 

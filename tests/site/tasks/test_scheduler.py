@@ -177,6 +177,16 @@ def test_long_tasks_share_the_threads_with_another_analyst_and_then_take_them_ba
     assert run_for(scheduler, in_hand[:-1], 213, 214, threads) == {"ann": threads}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an analyst's long tasks pause together")
+def test_no_thread_is_idle_while_two_analysts_share_a_site():
+    scheduler, in_hand, long = Scheduler(), [], [task(f"a{i}") for i in range(5)]
+    scheduler.update(long, 0)
+    run_for(scheduler, in_hand, 0, 10, 2)
+    scheduler.update([*long, task("b", "bob")], 10)
+    run_for(scheduler, in_hand, 10, 11, 2)
+    assert sum(run_for(scheduler, in_hand, 11, 211, 2).values()) == 400
+
+
 @pytest.mark.xfail(strict=True, reason="a paused task keeps its memory, so a large one is never paused")
 def test_a_long_task_that_needs_most_of_the_memory_gives_way_to_another_analyst():
     scheduler, in_hand = Scheduler(), []
