@@ -24,6 +24,21 @@ def followed(count=2):
     return sites
 
 
+UNLESS_TOLD = known("blanks for no event are as blanks that hide one, so the study must say which they are")
+
+
+@pytest.mark.parametrize(
+    "outcome", ["dx IS NOT NULL AND dx = 'i50'", pytest.param("dx = 'i50'", marks=UNLESS_TOLD)]
+)
+def test_a_blank_code_ends_follow_up_at_its_own_time(outcome):
+    study = SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
+    blank, filled = (run(followed(), outcome=each, **study) for each in (outcome, "filled = 'i50'"))
+    assert not blank.non_contributors
+    assert blank.estimate.arms.control.outcome.estimate == pytest.approx(
+        filled.estimate.arms.control.outcome.estimate, abs=0.01
+    )
+
+
 def test_a_competing_event_counts_where_the_events_code_is_blank():
     sites, study = followed(), SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
     for site in sites.values():
@@ -37,8 +52,10 @@ def test_a_competing_event_counts_where_the_events_code_is_blank():
 @pytest.mark.parametrize("competing", ["other", "dx <> 'i50'"])
 def test_a_code_that_may_be_blank_for_the_censored_or_at_random_is_ambiguous(competing):
     sites, study = followed(3), SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": competing}}
-    for name in ("site_1", "site_2"):
-        sites[name]["dx"] = sites[name]["filled"]
+    for site in sites.values():
+        site["dx"] = np.where(site["event"] == 1, "i50", "j18").astype(object)
+        site["other"] = 1 - site["event"]
+    sites["site_0"]["dx"][::3] = None
     assert list(refusals(sites, outcome="dx = 'i50'", **study)) == ["site_0"]
     assert not refusals(sites, outcome="dx IS NOT NULL AND dx = 'i50'", **study)
 
@@ -163,6 +180,19 @@ def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing(
         site["back_after"] = np.where(site["event"], site["time"], np.nan)
     finished = run(sites, outcome="back_after <= 90", outcome_type="binary")
     assert finished.non_contributors or finished.estimate.arms.control.outcome.low < 0.08
+
+
+@known("so few blanks are as values that are missing")
+@pytest.mark.parametrize(("outcome", "share"), [("dx = 'i50'", 0.3), ("back - left <= 30", 0.08)])
+def test_a_common_code_or_date_that_a_left_join_leaves_blank_is_not_taken_as_missing(outcome, share):
+    sites, random = wards(*[ROWS] * 3), np.random.default_rng(0)
+    for site in sites.values():
+        never, has_it = random.random((2, ROWS)) < [[share], [0.8]]
+        site["dx"] = np.where(never, None, np.where(has_it, "i50", "j18"))
+        site["left"] = np.datetime64("2021-01-01") + random.integers(0, 700, ROWS)
+        site["back"] = np.where(never, np.datetime64("NaT"), site["left"] + np.where(has_it, 10, 50))
+    finished = run(sites, outcome=outcome, outcome_type="binary")
+    assert finished.non_contributors or finished.estimate.arms.control.outcome.low < 0.8 * (1 - share)
 
 
 def test_blank_times_are_found_in_a_narrow_cohort_of_a_large_table():

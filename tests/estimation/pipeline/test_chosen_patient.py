@@ -113,11 +113,11 @@ def test_the_size_of_the_noise_does_not_show_one_patient(changes):
     assert abs(found.mean() - without.mean()) < 0.35
 
 
-@pytest.mark.parametrize("first", [699, 670])
-def test_neighbours_whose_values_are_known_do_not_let_a_divisor_aim(first):
+@pytest.mark.parametrize(("first", "step"), [(699, 1000), (699, 7), (670, 7)])
+def test_neighbours_whose_values_are_known_do_not_let_a_divisor_aim(first, step):
     def error(secret):
         site = hospitals(secret)["site_0"]
-        site["hiv"][670:700], site["hiv"][699::7] = 0, 1
+        site["hiv"][670:700], site["hiv"][699::step] = 0, 1
         study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort=f"n >= {first}")
         return np.log(
             [run({"site_0": site}, seed=seed, **study).estimate.standard_error for seed in range(6)]
@@ -208,8 +208,8 @@ def long_stays():
 )
 def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
     found = [run(long_stays(), seed=seed, **changes).estimate.effect for seed in range(5)]
-    assert covers(found[0], -0.4)
-    assert np.median([each.high - each.low for each in found]) < 0.8  # a draw of the noise can double one
+    assert covers(found[0], -0.4) and found[0].high - found[0].low < 0.8
+    assert np.median([each.high - each.low for each in found]) < 0.8
 
 
 @pytest.mark.parametrize(

@@ -31,10 +31,11 @@ def headline(columns, outcome_type, options):
 
 
 @pytest.mark.parametrize(
-    ("law", "outcome_type", "widest"),
-    [(common, "binary", 1.15), (rare, "binary", 1.6), (costs, "continuous", 1.3)],
+    ("law", "outcome_type", "widest", "spread"),
+    [(common, "binary", 1.15, 0.0468), (rare, "binary", 1.6, None), (costs, "continuous", 1.3, None)],
 )
-def test_coverage_and_width(law, outcome_type, widest):
+def test_coverage_and_width(law, outcome_type, widest, spread):
+    """A `spread` is that of 0.3.0's errors on these draws, where the cap is within chance of the width."""
     errors, reaches, sampling, noise = np.zeros((4, DRAWS))
     for seed in range(DRAWS):
         random = np.random.default_rng(seed)
@@ -46,6 +47,7 @@ def test_coverage_and_width(law, outcome_type, widest):
         sampling[seed], noise[seed] = exact.estimate - truth, effect.noise_variance
         errors[seed], reaches[seed] = effect.estimate - truth, reach(effect)
     assert np.mean(np.abs(errors) < reaches) >= 0.91  # two Monte Carlo errors under 95%
+    assert np.median(reaches) < widest * 1.96 * (spread or errors.std())
     assert np.median(reaches) < widest * 1.96 * np.sqrt(sampling.var() + noise.mean())
     assert noise.mean() < 1.6 * np.mean(
         (errors - sampling) ** 2
