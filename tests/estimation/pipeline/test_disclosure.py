@@ -57,6 +57,11 @@ def test_without_noise_eleven_in_each_arm_are_enough_in_a_subgroup_or_outside():
     assert released(EXACT, a=range(1978), b=[*range(0, 1980, 2), *range(1, 1800, 2)]) == {"a"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the threshold has noise of 0 to 10")
+def test_with_noise_eleven_in_each_arm_are_enough_in_a_subgroup():
+    assert released(a=range(22), b=range(100, 121)) == {"a"}
+
+
 def test_a_subgroup_that_leaves_out_three_patients_has_just_the_cohorts_sums():
     sites, subgroups = with_groups(a=range(3, 2000))
     sums = sums_of(run(sites, EXACT, subgroups=subgroups))
