@@ -27,7 +27,8 @@ Each cell is before and after, over 4 to 16 draws, in an oracle's SE and width.
 A tail for every skewed number raised the last row to 2.3. Leaving the whole tail out at large sites too raised their bias from 0.35 to 0.7.
 We guessed that the pooled search's one dispersion played a part, but this outcome's variance is even.
 
-**Test.** `test_main_effects.py::test_a_skewed_confounder_leaves_little_bias_at_many_small_sites`. It is one draw, held to 0.5 SE. The first four are 0.4, 0.7, -0.1 and 1.3.
+**Test.** `test_main_effects.py::test_a_skewed_confounder_leaves_little_bias_at_many_small_sites`. It was one draw, held to 0.5 SE, and passed by luck: 16 draws ran from -1.2 to 1.3, with a mean of 0.3, and 4 were past the limit.
+It now holds the mean of eight to that limit, which is 0.4. That every draw is within it is an expected failure in `test_open_biases.py`.
 
 **Cost.** One more column for each such covariate, and 4 to 13% more width where the labs act through their logs.
 

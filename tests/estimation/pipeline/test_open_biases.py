@@ -56,6 +56,25 @@ def test_a_skewed_confounder_leaves_little_bias_at_tiny_sites():
     assert abs(np.mean([skewed_bias(seed, 3000, 0.1, count=20) for seed in range(4)])) < 0.5
 
 
+@known("the mean distance is about a quarter, but one study's varies by about a half")
+def test_a_skewed_confounder_leaves_every_study_of_many_small_sites_near_the_oracle():
+    assert all(abs(skewed_bias(seed, 136_000, 0.1, count=40)) < 0.5 for seed in range(4))
+
+
+@known("chance can look like an effect that the basis misses, and a higher bar would miss real ones")
+def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide():
+    def width(seed):
+        sites, random = wards(*[4000] * 4, seed=seed), np.random.default_rng(seed)
+        for own in sites.values():
+            has_cost = random.random(4000) < expit(np.log(0.3 / 0.7) + 0.5 * own["risk"])
+            own["days"] = (has_cost * random.lognormal(8, 1, 4000)).round()
+        curve = run(sites, modifiers=["age", "diabetes"], features=None).estimate.modifiers["age"]
+        return np.median([point.effect.high - point.effect.low for point in curve])
+
+    widths = list(map(width, range(5)))
+    assert max(widths) < 2 * np.median(widths)
+
+
 @known("sites measure what a gap does to the controls only if it was known when the study was planned")
 def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohort():
     assert check(with_controls(below=80), "negative_controls").verdict == "pass"
