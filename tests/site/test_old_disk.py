@@ -283,16 +283,25 @@ def test_an_outage_is_no_withdrawal_though_a_standby_missed_the_rejoining(networ
         assert after_two_repeats(network, standby) == "offline"
 
 
-@contextmanager
-def losing_records(network):
-    """The coordinator goes back to before the block."""
-    name, backup = network.names("coordinator")[0], network.home.parent / "backup"
+def backed_up(network, file="backup"):
+    name, backup = network.names("coordinator")[0], network.home.parent / file
     fedeffect("coordinator", "backup", "--home", network.home_of(name), "--out", backup)
-    yield
-    network.kill(name)
+    return backup
+
+
+def restore(network, backup):
+    network.kill(name := network.names("coordinator")[0])
     shutil.rmtree(network.home_of(name) / "data")
     fedeffect("coordinator", "restore", backup, "--home", network.home_of(name))
     network.restart(name)
+
+
+@contextmanager
+def losing_records(network):
+    """The coordinator goes back to before the block."""
+    backup = backed_up(network)
+    yield
+    restore(network, backup)
 
 
 def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(network, tmp_path):
@@ -318,3 +327,99 @@ def test_a_restore_does_not_let_a_standby_undo_a_rejoining(network, tmp_path):
     with running("site", standby):
         eventually(told.exists)
         assert state_of_county(network) == "online"
+
+
+@pytest.mark.parametrize("keeper", ["both", "the node", "the coordinator's home"])
+def test_a_restore_keeps_a_denial_from_while_the_site_was_withdrawn(network, tmp_path, keeper):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    withdraw_county(network)
+    with losing_records(network):
+        (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+        eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+        after_two_repeats(network, home)
+        if keeper == "the node":
+            (network.home_of(network.names("coordinator")[0]) / "record" / "withdrawals.json").unlink()
+        elif keeper == "the coordinator's home":
+            network.kill("county")
+    for _ in range(0 if keeper == "the coordinator's home" else 3):
+        (told := SiteHome(home).network_told_file).unlink()  # so it says it again
+        eventually(told.exists)
+    operator.rejoin(image)
+    go_back_to(network, image)
+    eventually(lambda: state_of_county(network) == "online")
+    assert "early" in (home / "policy.toml").read_text()
+
+
+def test_a_withdrawn_site_that_has_never_sealed_a_policy_has_its_denial_kept_once(network, tmp_path):
+    """So is one that withdrew under 0.3.0."""
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    withdraw_county(network)
+    network.kill("county")
+    (home / "policy.seen").unlink()
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    network.restart("county")
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    after_two_repeats(network, home)
+    logged = operator.release_log(home)
+    assert after_two_repeats(network, home) == "withdrawn"
+    assert operator.release_log(home) == logged
+    operator.rejoin(image)
+    go_back_to(network, image)
+    eventually(lambda: state_of_county(network) == "online")
+    assert "early" in (home / "policy.toml").read_text()
+
+
+def test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again(network, tmp_path):
+    with losing_records(network):
+        for turn in range(2):
+            withdraw_county(network)
+            copy_of_home(network, tmp_path / f"standby{turn}")
+            operator.rejoin(network.home_of("county"))
+            network.json("submit", write_study(tmp_path / "s.toml", seed=turn), "--wait")
+            eventually(lambda: state_of_county(network) == "online")
+    eventually(lambda: state_of_county(network) == "online")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
+    (told := SiteHome(standby := tmp_path / "standby0").network_told_file).unlink()
+    with running("site", standby):
+        eventually(told.exists)
+        assert state_of_county(network) == "online"
+
+
+def test_a_rejoining_names_every_withdrawal_that_its_machine_has_known(tmp_path):
+    home = SiteHome(tmp_path)
+    for stamps in ([1], [], [2, 3, 3], [0]):
+        for stamp in stamps:
+            home.withdraw(stamp)
+        home.rejoin()
+    home.withdraw(4)
+    assert home.ended_withdrawals() == [3, 2, 1]
+
+
+def test_two_restores_do_not_replay_a_removal_that_the_site_has_returned_from(network, tmp_path):
+    def publish(seed):
+        return network.json("submit", write_study(tmp_path / "s.toml", seed=seed), "--wait")
+
+    def remove():
+        fedeffect("network", "remove", "county", "--home", network.home / "operator")
+        eventually(lambda: removals() > before)
+
+    def removals():
+        return (network.home_of("county") / "node.log").read_text().count("has removed this site")
+
+    publish(1)
+    member, before = backed_up(network, "member"), 0
+    remove()
+    removed = backed_up(network, "removed")
+    network.kill("county")
+    network.restart("county")
+    eventually(lambda: state_of_county(network) == "online")
+    publish(2)
+    restore(network, member)
+    publish(3)
+    before = removals()
+    restore(network, removed)
+    eventually(lambda: state_of_county(network) == "online" or removals() > before)
+    assert state_of_county(network) == "online"
+    publish(4)
+    remove()
+    assert state_of_county(network) == "withdrawn"

@@ -14,6 +14,7 @@ from fedeffect.identity.home import Home, write_file, write_toml
 from fedeffect.site.access.policy import Policy, read_policy, write_policy
 from fedeffect.sources.source import Source
 from fedeffect.study.strict import read_settings
+from fedeffect.wire.api import MAX_LEAVINGS
 
 _SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
 
@@ -126,24 +127,25 @@ class SiteHome(Home):
         for answer in (self.copies_gone_file, self.network_told_file):
             answer.unlink(missing_ok=True)
         note = f"This site has withdrawn. `fedeffect site rejoin` undoes that.\n{self.last_rejoin() or ''}"
-        write_file(self.withdrawn_file, f"{note}\n{self._stamp() if left_at is None else left_at}".encode())
+        stamps = self._stamp() if left_at is None else left_at, *_leavings(self.withdrawn_file)
+        write_file(self.withdrawn_file, "\n".join(map(str, (note, *stamps))).encode())
 
     def withdrawal(self) -> tuple[str | None, int]:
         """The rejoining that it ended, as `last_rejoin` may already be the next, and its stamp."""
         return _word(self.withdrawn_file, 1)
 
     def rejoin(self) -> None:
-        left_at = self.withdrawal()[1] or self.last_left_at()
-        write_file(self.rejoin_file, f"{secrets.token_hex(16)}\n{self._stamp()}\n{left_at}".encode())
+        lines = secrets.token_hex(16), self._stamp(), *_leavings(self.withdrawn_file, self.rejoin_file)
+        write_file(self.rejoin_file, "\n".join(map(str, lines)).encode())
         self.withdrawn_file.unlink(missing_ok=True)
 
     def rejoining(self) -> tuple[str | None, int]:
         """The name and the stamp of the last."""
         return _word(self.rejoin_file, 0)
 
-    def last_left_at(self) -> int:
-        """The stamp of the withdrawal that the last rejoining ended."""
-        return _word(self.rejoin_file, 1)[1]
+    def ended_withdrawals(self) -> list[int]:
+        """The stamps of those that this machine's rejoinings have ended, the latest first."""
+        return _leavings(self.rejoin_file)
 
     def last_rejoin(self) -> str | None:
         return self.rejoining()[0]
@@ -160,8 +162,18 @@ class SiteHome(Home):
 
 
 def _word(path: Path, skipped_lines: int) -> tuple[str | None, int]:
-    try:
-        name, stamp, *_ = *path.read_text(errors="replace").splitlines()[skipped_lines:], "", ""
-    except FileNotFoundError:
-        return None, 0
+    name, stamp, *_ = *_lines(path)[skipped_lines:], "", ""
     return name[:32] or None, int(stamp) if stamp.isdecimal() else 0
+
+
+def _leavings(*paths: Path) -> list[int]:
+    """The stamps of withdrawals, which both files list from their third line."""
+    stamps = (int(line) for path in paths for line in _lines(path)[2:] if line.isdecimal())
+    return [*dict.fromkeys(filter(None, stamps))][:MAX_LEAVINGS]
+
+
+def _lines(path: Path) -> list[str]:
+    try:
+        return path.read_text(errors="replace").splitlines()
+    except FileNotFoundError:
+        return []

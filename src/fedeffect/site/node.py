@@ -115,7 +115,7 @@ class SiteNode:
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._told_alone: tuple[Policy | None, api.Entry] | None = None  # the last policy sent with no offer
-        self._owes_policy = False  # it has changed since the site withdrew
+        self._kept: tuple[str, ...] | None = None  # the network's policies, as its last withdrawal found them
         self._held = api.Entry()  # the network's latest record, whoever made it
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
@@ -227,7 +227,10 @@ class SiteNode:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
             return
         rejoin, at = self._home.rejoining()
-        registration = replace(self._offer, rejoin=rejoin, rejoined_at=at, left_at=self._home.last_left_at())
+        last, *before = self._home.ended_withdrawals() or [0]
+        registration = replace(
+            self._offer, rejoin=rejoin, rejoined_at=at, left_at=last, left_before=tuple(before)
+        )
         if self._told == (offer := (registration, self._policy)):
             return
         try:
@@ -321,9 +324,10 @@ class SiteNode:
 
     def _note_removal(self, work: api.Work, was_away: bool) -> None:
         """A site that was taken for gone comes back. So does one whose return a restore has undone."""
+        follows = not (was_away or work.removed_long_ago) and work.entry.number - 1 == self._seen
         if work.entry.number and not work.removed:
             self._removed_at = None
-        elif work.just_removed or (work.removed and not was_away and work.entry.number - 1 == self._seen):
+        elif work.just_removed or (work.removed and follows):
             self._removed_at = (self._home.last_rejoin(),)
             self._events.log("trouble", doing="polling", cause=REMOVED)
         # The answer may be from before the break. A removed site's next record may only keep its policy.
@@ -363,17 +367,18 @@ class SiteNode:
         if not self._home.copies_gone_file.exists():
             self._must_tidy.set()
         if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at or not told.exists():
-            await self._tell(Withdrawal(*self._home.withdrawal()))
+            self._kept = (await self._tell(Withdrawal(*self._home.withdrawal()))).policies
             told.touch()
             self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
         if self._told != Withdrawal():
             self._told, self._cursor = Withdrawal(), ""
             self._events.log("withdrawn")
         with suppress(PolicyError):
-            self._owes_policy |= self._last_word.has_changed(self._home.policy())
-            if self._owes_policy and not self._home.policy_is_fresh():
+            is_lost = self._kept is not None and not self._last_word.is_among(self._kept)
+            is_owed = self._last_word.has_changed(self._home.policy()) or is_lost
+            if is_owed and not self._home.policy_is_fresh():
                 await self._send_policy(EnquiryFromOutside(policy_only=True))
-                self._owes_policy = False
+                self._kept = None
         await asyncio.sleep(PAUSE_S)
 
     async def _tell(self, message: api.Registration | api.Poll | api.Enquiry | Withdrawal) -> Any:

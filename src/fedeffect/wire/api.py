@@ -34,6 +34,7 @@ MAX_PENDING_STUDIES_EACH = 400
 MAX_DELAYS = 20
 MAX_TASKS = 256
 MAX_HELD_TASKS = 1000
+MAX_LEAVINGS = 64
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 10.0
@@ -108,7 +109,8 @@ class Registration(Wire, frozen=True):
     """What a site declares on joining, and again whenever its table or policy changes.
 
     A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before,
-    and `rejoined_at` is no earlier than any of its withdrawals. `left_at` names the one that it ended.
+    and `rejoined_at` is no earlier than any of its withdrawals. `left_at` names the one that it ended,
+    and `left_before` the earlier ones that this machine knows of.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
@@ -122,6 +124,7 @@ class Registration(Wire, frozen=True):
     rejoin: Annotated[str, Meta(max_length=64)] | None = None
     rejoined_at: Stamp = 0
     left_at: Stamp = 0
+    left_before: Annotated[tuple[Stamp, ...], Meta(max_length=MAX_LEAVINGS)] = ()
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
     policy: SealedPolicy | None = None
@@ -141,6 +144,12 @@ class Registered(Wire, frozen=True):
     withdrawn: bool = False
     left_at: Stamp = 0
     entry: Entry = Entry()
+
+
+class Withdrawn(Wire, frozen=True):
+    """`policies` has the SHA-256 of each sealed policy that is kept, so a site can send a lost one again."""
+
+    policies: tuple[str, ...] | None = None
 
 
 class Activity(Wire, frozen=True):
@@ -207,7 +216,8 @@ class Work(Wire, frozen=True):
     `registered` is false if the network has no registration for the site, which should then send one.
     So should a site whose `entry` is not the one that it was given, as after the network is restored.
     `removed` says that an operator took it out. A node that was in contact then waits to be restarted.
-    `just_removed` says that this happened while the poll was held.
+    `just_removed` says that this happened while the poll was held, and `removed_long_ago` that it was
+    before the last restore.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
     `last_ended` is the newest study that is not pending. A standby may have answered it in the site's place.
@@ -220,6 +230,7 @@ class Work(Wire, frozen=True):
     registered: bool = True
     removed: bool = False
     just_removed: bool = False
+    removed_long_ago: bool = False
     entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None
@@ -575,7 +586,7 @@ REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with
                Refusal, Receipt, ("pin", "table", "extract_date"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
                  "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
-                 "operator, until it next registers.", query=("rejoin", "left_at"))
+                 "operator, until it next registers.", None, Withdrawn, ("rejoin", "left_at"))
 
 SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
                "Queue a study. The same key with another study gets 409.", Submission, Status)

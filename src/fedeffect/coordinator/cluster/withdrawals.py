@@ -18,6 +18,8 @@ from fedeffect.coordinator.state.records import SiteMembership
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import Home, write_file
 from fedeffect.ledger import Ledger, View
+from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.wire.api import SealedPolicy
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ class _Withdrawal(msgspec.Struct, frozen=True):
     rank: int = 0
     """That of the era in which this home learned of it."""
     left_at: int = 0
+    policies: tuple[SealedPolicy, ...] = ()
 
     def is_lost_from(self, history: list[tuple[str, bytes]], rank: int) -> bool:
         """`history` has the site's records, in a ledger whose last era has this rank."""
@@ -79,6 +82,8 @@ class KeptWithdrawals:
                 member = msgspec.json.decode(value, type=SiteMembership)
                 member = replace(member, rejoin=kept.rejoin, left_at=kept.left_at)
                 member = replace(member, withdrawn=True, by_operator=kept.by_operator)
+                if len(records.encode(later := member.keeping(*kept.policies))) <= MAX_VALUE_BYTES:
+                    member = later
                 await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
                 log.warning("withdrawn again", extra={"site": site})
 
@@ -105,10 +110,10 @@ class KeptWithdrawals:
         digest, rank = _digest(*history[-1]), last_rank(view)
         if before := self._kept.get(site):  # a later restore may be of the history that the last one left
             follows, rank = follows | (before.follows - {digest}), max(rank, before.rank)
-        number = _number(history[-1][0])
+        number, left_at = _number(history[-1][0]), max(left_at, last.left_at)
         return {
             site: _Withdrawal(
-                number, last.rejoin, last.by_operator, follows, digest, rank, max(left_at, last.left_at)
+                number, last.rejoin, last.by_operator, follows, digest, rank, left_at, last.policies
             )
         }
 

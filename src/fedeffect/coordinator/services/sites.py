@@ -23,6 +23,7 @@ from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.estimation.messages.cohort.pairs import Pairs
 from fedeffect.estimation.messages.cohort.standing import ColumnProfile
 from fedeffect.estimation.messages.protocol import BadSummary
+from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.ledger.tasks import for_each
@@ -32,9 +33,8 @@ log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
 CLOSED = api.Receipt(outcome="closed")
-CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next three are judgements
+CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next two are judgements
 FENCES_AT_ONCE = 8
-SECRETS_KEPT = 4
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
 would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
@@ -65,6 +65,7 @@ class SiteService:
             },
             rejoin=registration.rejoin,
             left_at=registration.left_at,
+            left_before=registration.left_before,
             most_rows=registration.most_rows,
             table=registration.table,
             policies=(registration.policy,) if registration.policy else (),
@@ -88,7 +89,7 @@ class SiteService:
 
     async def withdraw(
         self, site: str, rejoin: str | None = None, left_at: int = 0, *, by_operator: bool = False
-    ) -> None:
+    ) -> api.Withdrawn:
         await self._ledger_cache.sync()
         if site not in (roster := self._ledger_cache.roster).sites:
             raise Denied(404, f"No site named {site!r} has registered.")
@@ -99,13 +100,14 @@ class SiteService:
                 return member
             is_operators = by_operator and not roster.keeps_out(site, None)
             member = replace(member, rejoin=rejoin or member.rejoin, left_at=left_at or member.left_at)
-            return replace(member, withdrawn=True, by_operator=is_operators)
+            era = member.era if member.withdrawn else self._components.ledger.era
+            return replace(member, withdrawn=True, by_operator=is_operators, era=era)
 
         await self._record(site, withdrawn)
-        if site not in roster.withdrawn:
-            return
-        self.work_changed.wake(site)
-        await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
+        if site in roster.withdrawn:
+            self.work_changed.wake(site)
+            await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
+        return api.Withdrawn(policies=tuple(sha256(each.content) for each in roster.sites[site].policies))
 
     async def _fence_versions(self, key: str) -> None:
         """A coordinator may have read the register just before a withdrawal, and be about to publish.
@@ -197,11 +199,8 @@ class SiteService:
     def _with_latest(
         self, site: str, member: SiteMembership, policy: api.SealedPolicy | None
     ) -> SiteMembership:
-        policies = self._policies(site)
-        if policy:
-            held = policies.pop(policy.key, policy)
-            policies[policy.key] = max(policy, held, key=lambda each: each.number)
-        return replace(member, policies=(*policies.values(),)[-SECRETS_KEPT:])
+        member = replace(member, policies=(*self._policies(site).values(),))
+        return member.keeping(policy) if policy else member
 
     def _policies(self, site: str) -> dict[str, api.SealedPolicy]:
         member = self._ledger_cache.roster.sites.get(site)
@@ -290,7 +289,7 @@ class SiteService:
         wanted = [active for active in wanted if active.stage.format == poll.protocol]
         tasks = tuple(active.task(site) for active in _listed(wanted, poll))
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
-        entry = ledger_cache.roster.entry(site)
+        entry, era = ledger_cache.roster.entry(site), self._components.ledger.era
         cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered, entry))).hexdigest()[:16]
         return api.Work(
             cursor=cursor,
@@ -298,6 +297,7 @@ class SiteService:
             finished=finished,
             registered=registered,
             removed=member is not None and member.withdrawn and member.by_operator,
+            removed_long_ago=member is not None and member.by_operator and member.era != era,
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),

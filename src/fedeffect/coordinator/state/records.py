@@ -27,6 +27,7 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
+SECRETS_KEPT = 4  # for each site; a judgement
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""
 
@@ -51,6 +52,7 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
 
     A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
+    `era` is that of the ledger when the site was taken out.
     `policies` has the latest sealed under each of the site's secrets, the last used last.
     """
 
@@ -61,11 +63,20 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     pairs: msgspec.Raw = msgspec.Raw(b"null")
     withdrawn: bool = False
     by_operator: bool = False
+    era: str | None = None
     rejoin: str | None = None
     left_at: int = 0
+    left_before: tuple[int, ...] = ()
     most_rows: int | None = None
     table: str | None = None
     policies: tuple[SealedPolicy, ...] = ()
+
+    def keeping(self, *offered: SealedPolicy) -> "SiteMembership":
+        policies = {each.key: each for each in self.policies}
+        for policy in offered:
+            held = policies.pop(policy.key, policy)
+            policies[policy.key] = max(policy, held, key=lambda each: each.number)
+        return msgspec.structs.replace(self, policies=(*policies.values(),)[-SECRETS_KEPT:])
 
 
 class Submitted(StoredRecord, frozen=True, kw_only=True):

@@ -152,8 +152,7 @@ class Roster:
         _, site, number = key.split("/")
         member = msgspec.json.decode(value, type=SiteMembership)
         self._rejoins.add((site, member.rejoin))
-        if member.left_at:
-            self.leavings[site].add(member.left_at)
+        self.leavings[site].update(filter(None, (member.left_at, *member.left_before)))
         self._tables[site, member.table] = max(key, self._tables.get((site, member.table), key))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)

@@ -148,15 +148,16 @@ class Handlers:
             call.caller.name, call.round, refusal, call.query("pin"), _extract(call)
         )
 
-    async def _withdraw(self, call: Call) -> None:
+    async def _withdraw(self, call: Call) -> api.Withdrawn:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
         if call.caller.role == "operator":
-            await self._sites.withdraw(site, call.query("rejoin"), by_operator=True)
+            withdrawn = await self._sites.withdraw(site, call.query("rejoin"), by_operator=True)
         else:
-            await self._sites.withdraw(site, call.query("rejoin"), call.query("left_at", 0))
+            withdrawn = await self._sites.withdraw(site, call.query("rejoin"), call.query("left_at", 0))
         await self._record.save()
+        return withdrawn
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(

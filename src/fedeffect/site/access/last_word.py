@@ -85,6 +85,10 @@ class LastWord:
         """Whether this disk last sealed another."""
         return self._seen.own not in (None, _as_word(policy))
 
+    def is_among(self, kept: tuple[str, ...]) -> bool:
+        """Whether the last that this disk knows has one of these hashes."""
+        return hashlib.sha256(self._seen.sealed.content).hexdigest() in kept
+
     def _is_replaced(self, own: Policy, word: _Word) -> bool:
         """Whether the network once kept this disk's policy, and the hospital has changed it since."""
         if self._seen.own is None:  # it has never run, and may as well have been given the policy afresh
