@@ -1,5 +1,6 @@
 """A member's side of joining a network. Its private key is made here, and never leaves."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
@@ -9,6 +10,7 @@ from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, Failure
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import moment
+from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import Grant, Home, read_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.site.access.policy import POLICY_TEMPLATE
@@ -43,7 +45,10 @@ def enrol() -> None:
 def request(role: Role, name: str, home: Path, out: Path) -> None:
     """Make a private key in the home, and write a request to join as NAME."""
     member, identity = Home(home), Identity(role, name)
-    if _is_enrolled(member) and (current := member.credential().identity) != identity:
+    current = identity
+    with suppress(HomeError):  # it is not enrolled, or enrolling mends its certificate
+        current = member.credential().identity
+    if current != identity:
         raise Failure(
             f"{home} belongs to the {current.role} {current.name!r}. Choose another folder.", BAD_INPUT
         )

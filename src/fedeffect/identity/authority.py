@@ -12,7 +12,7 @@ from pathlib import Path
 
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
-from fedeffect.identity.home import Grant, Home, read_toml, write_file, write_toml
+from fedeffect.identity.home import Grant, Home, read_certificate, read_key, read_toml, write_file, write_toml
 from fedeffect.identity.revocations import generation_mark, is_revoked, next_generation, revocation_of
 from fedeffect.wire.api import Revocation
 
@@ -83,7 +83,7 @@ class Authority:
         write_toml(self.path / "network.toml", network)
 
     def is_that_of(self, member: Home) -> bool:
-        return (member.keys / "coordinators.pem").read_text() == self._root("coordinators")
+        return read_certificate(member.keys / "coordinators.pem") == self._root("coordinators")
 
     def enrol(self, path: Path, identity: pki.Identity) -> Home:
         """Request, sign and accept in one step, for a home on the authority's own machine."""
@@ -92,7 +92,9 @@ class Authority:
         return home
 
     def issued(self) -> list[pki.Credential]:
-        credentials = (pki.credential(path.read_text()) for path in (self.path / "issued").glob("*.pem"))
+        credentials = (
+            pki.credential(read_certificate(path)) for path in (self.path / "issued").glob("*.pem")
+        )
         return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
 
     def signed_until(self) -> int:
@@ -122,13 +124,13 @@ class Authority:
         Home(self.path).keep_revoked(serials)
 
     def _certificate(self, held: pki.Credential) -> str:
-        return (self.path / "issued" / f"{held.serial}.pem").read_text()
+        return read_certificate(self.path / "issued" / f"{held.serial}.pem")
 
     def _issuer(self) -> str:
         return pki.issuer_name(self._root("members"))
 
     def _key(self, root: str) -> pki.Key:
-        return pki.key_from_pem((self.path / f"{root}.key").read_bytes())
+        return read_key(self.path / f"{root}.key")
 
     def _root(self, root: str) -> str:
-        return (self.path / f"{root}.pem").read_text()
+        return read_certificate(self.path / f"{root}.pem")

@@ -86,7 +86,7 @@ class Home:
 
     def credential(self) -> pki.Credential:
         self._require_enrolment()
-        return pki.credential((self.keys / "certificate.pem").read_text())
+        return pki.credential(read_certificate(self.keys / "certificate.pem"))
 
     def request_enrolment(self, identity: pki.Identity) -> str:
         """Make a key, and return the request for the authority to sign. Renewal starts the same way.
@@ -104,10 +104,13 @@ class Home:
 
     def accept(self, grant: Grant) -> pki.Credential:
         """Install a grant. After a crash part-way, accepting it again finishes the job."""
-        key_files = [*self.keys.glob("next-key*.pem"), *self.keys.glob("key.pem")]
-        matching = [
-            p for p in key_files if pki.certifies(grant.certificate, pki.key_from_pem(p.read_bytes()))
-        ]
+        for certificate in (grant.certificate, grant.coordinators_root, grant.members_root):
+            pki.to_der(certificate)  # so that a damaged grant replaces nothing
+        matching = []
+        for path in (*self.keys.glob("next-key*.pem"), *self.keys.glob("key.pem")):
+            with suppress(HomeError):  # a damaged key is mended by enrolling
+                if pki.certifies(grant.certificate, read_key(path)):
+                    matching.append(path)
         if not matching:
             raise HomeError(f"this grant answers a request that was not made in {self.path}")
         granted, own = pki.credential(grant.certificate), self._own_list_for(grant)
@@ -154,7 +157,7 @@ class Home:
     def _own_list_for(self, grant: Grant) -> Network | None:
         """This home's list of coordinators, if it is already in the grant's network."""
         try:
-            is_ours = (self.keys / "coordinators.pem").read_text() == grant.coordinators_root
+            is_ours = read_certificate(self.keys / "coordinators.pem") == grant.coordinators_root
             return self.network() if is_ours else None
         except (FileNotFoundError, HomeError):
             return None
@@ -175,14 +178,40 @@ class Home:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_cert_chain(self.keys / "certificate.pem", self.keys / "key.pem")
-        for root in roots:
-            context.load_verify_locations(self.keys / root)
+        try:
+            context.load_cert_chain(self.keys / "certificate.pem", self.keys / "key.pem")
+            for root in roots:
+                context.load_verify_locations(self.keys / root)
+        except ssl.SSLError:  # which names no file
+            for name in ("certificate.pem", *roots):
+                read_certificate(self.keys / name)
+            read_key(self.keys / "key.pem")
+            raise
         return context
 
     def _require_enrolment(self) -> None:
         if not (self.keys / "key.pem").exists():
             raise HomeError(f"{self.path} is not the home of an enrolled member: it has no keys/key.pem")
+
+
+def read_certificate(path: Path) -> str:
+    try:
+        pki.to_der(text := path.read_text(encoding="utf-8"))
+    except ValueError as error:
+        raise _damaged(path) from error
+    return text
+
+
+def read_key(path: Path) -> pki.Key:
+    try:
+        return pki.key_from_pem(path.read_bytes())
+    except ValueError as error:
+        raise _damaged(path) from error
+
+
+def _damaged(path: Path) -> HomeError:
+    enrol = ", or enrol again with `fedeffect enrol request`" * (path.parent.name == "keys")
+    return HomeError(f"{path} is damaged. Put back a sound copy{enrol}")
 
 
 def _read_serials(path: Path) -> list[str]:

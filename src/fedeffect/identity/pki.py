@@ -83,7 +83,10 @@ def key_to_pem(key: Key) -> bytes:
 
 
 def key_from_pem(pem: bytes) -> Key:
-    key = serialization.load_pem_private_key(pem, password=None)
+    try:
+        key = serialization.load_pem_private_key(pem, password=None)
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise CertificateError("the private key cannot be read") from error
     if not isinstance(key, Key):
         raise CertificateError("the private key is not an elliptic-curve key")
     return key
@@ -126,7 +129,7 @@ def member_certificate(
 
 def moved_certificate(certificate_pem: str, root_pem: str, root_key: Key, host: str) -> str:
     """A coordinator's certificate for a new host, with the same key, expiry and generation."""
-    old = x509.load_pem_x509_certificate(certificate_pem.encode())
+    old = _load_certificate(certificate_pem)
     days = (old.not_valid_after_utc - dt.datetime.now(dt.UTC)) / dt.timedelta(days=1)
     held = credential(certificate_pem)
     return _certify(old, root_pem, root_key, days, host, held.generation, held.enrolled)
@@ -145,7 +148,7 @@ def _certify(
     purposes = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if identity.role == "coordinator":
         purposes.append(ExtendedKeyUsageOID.SERVER_AUTH)
-    issuer = x509.load_pem_x509_certificate(root_pem.encode()).subject
+    issuer = _load_certificate(root_pem).subject
     builder = (
         _builder(_subject(identity, generation, enrolled), request.public_key(), issuer, root_key, days)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
@@ -160,7 +163,7 @@ def _certify(
 def credential(certificate: str | bytes) -> Credential:
     """Read a certificate: PEM text from a file, or DER bytes from a TLS handshake."""
     if isinstance(certificate, str):
-        parsed = x509.load_pem_x509_certificate(certificate.encode())
+        parsed = _load_certificate(certificate)
     else:
         parsed = x509.load_der_x509_certificate(certificate)
     return Credential(
@@ -175,12 +178,12 @@ def credential(certificate: str | bytes) -> Credential:
 
 
 def valid_from(certificate_pem: str) -> float:
-    return x509.load_pem_x509_certificate(certificate_pem.encode()).not_valid_before_utc.timestamp()
+    return _load_certificate(certificate_pem).not_valid_before_utc.timestamp()
 
 
 def issuer_name(root_pem: str) -> str:
     """The `issuer` of whatever this root signs."""
-    return _short_name(x509.load_pem_x509_certificate(root_pem.encode()).subject)
+    return _short_name(_load_certificate(root_pem).subject)
 
 
 def _short_name(root: x509.Name) -> str:
@@ -188,16 +191,16 @@ def _short_name(root: x509.Name) -> str:
 
 
 def certifies(certificate_pem: str, key: Key) -> bool:
-    return x509.load_pem_x509_certificate(certificate_pem.encode()).public_key() == key.public_key()
+    return _load_certificate(certificate_pem).public_key() == key.public_key()
 
 
 def has_key_of(certificate_pem: str, request_pem: str) -> bool:
-    certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
+    certificate = _load_certificate(certificate_pem)
     return certificate.public_key() == _load_request(request_pem).public_key()
 
 
 def to_der(certificate_pem: str) -> bytes:
-    return x509.load_pem_x509_certificate(certificate_pem.encode()).public_bytes(serialization.Encoding.DER)
+    return _load_certificate(certificate_pem).public_bytes(serialization.Encoding.DER)
 
 
 def signature(content: bytes, key: Key) -> bytes:
@@ -208,7 +211,7 @@ def signer(content: bytes, signed: bytes, certificate_der: bytes, root_pem: str)
     """The certificate's holder, if it has signed the content and the root has signed it, however long ago."""
     try:
         certificate = x509.load_der_x509_certificate(certificate_der)
-        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(root_pem.encode()))
+        certificate.verify_directly_issued_by(_load_certificate(root_pem))
         if not isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
             return None
         key.verify(signed, content, ec.ECDSA(hashes.SHA256()))
@@ -249,6 +252,15 @@ def _identity(subject: x509.Name) -> Identity:
         raise CertificateError("the subject must hold one role (OU) and one name (CN)")
     role: Any = roles[0].value
     return Identity(role, str(names[0].value))
+
+
+def _load_certificate(pem: str) -> x509.Certificate:
+    try:
+        certificate = x509.load_pem_x509_certificate(pem.encode())
+        _ = certificate.subject, certificate.issuer, certificate.public_key()  # these are parsed on demand
+    except (ValueError, TypeError, KeyError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise CertificateError("the certificate is damaged") from error
+    return certificate
 
 
 def _load_request(pem: str) -> x509.CertificateSigningRequest:

@@ -30,7 +30,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
-from fedeffect.identity.home import Home, write_file, write_toml
+from fedeffect.identity.home import Home, read_key, write_file, write_toml
 from fedeffect.ledger.epoch import majority
 from fedeffect.ledger.membership import SILENCE_S, Greet
 from fedeffect.wire import api
@@ -70,6 +70,7 @@ def _peer(network: Network, name: str) -> ledger.Peer:
 
 def check_certificate(home: Home) -> None:
     home.check_generation(home.credential())
+    read_key(home.keys / "key.pem")  # the ledger would not say which file is damaged
 
 
 def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:

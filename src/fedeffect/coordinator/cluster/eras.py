@@ -20,7 +20,7 @@ from msgspec import DecodeError, msgpack
 
 from fedeffect.exact.message import sha256
 from fedeffect.identity import pki
-from fedeffect.identity.home import Home, write_file
+from fedeffect.identity.home import Home, read_certificate, read_key, write_file
 from fedeffect.ledger import View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.timeline import FIRST_ERA
@@ -72,9 +72,9 @@ class Eras:
         self, home: Home, has_removed: Callable[[pki.Credential], bool], calendar: Callable[[], float]
     ) -> None:
         self._served, self._has_removed, self._calendar = home.path / "record" / "eras", has_removed, calendar
-        self._key = pki.key_from_pem((home.keys / "key.pem").read_bytes())
-        self._certificate = pki.to_der((home.keys / "certificate.pem").read_text())
-        self._root = (home.keys / "coordinators.pem").read_text()
+        self._key = read_key(home.keys / "key.pem")
+        self._certificate = pki.to_der(read_certificate(home.keys / "certificate.pem"))
+        self._root = read_certificate(home.keys / "coordinators.pem")
 
     def announce(self, name: str, voters: int, earlier: Iterable[bytes]) -> bytes:
         """The notice of an era that has just begun, after those of the `earlier` notices."""

@@ -10,7 +10,6 @@ import asyncio
 import hashlib
 import logging
 import math
-import ssl
 from pathlib import Path
 
 from msgspec import json
@@ -24,7 +23,7 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import Network
-from fedeffect.identity.home import Home, write_file
+from fedeffect.identity.home import Home, read_certificate, write_file
 from fedeffect.identity.revocations import marks_of, revocation_of
 from fedeffect.ledger.tasks import pages
 from fedeffect.wire import api
@@ -42,7 +41,7 @@ def ledger_folder(home: Home) -> Path:
 
 def network_name(home: Home) -> str:
     """A hash of the authority's root, since staging and production often share every other name."""
-    root = ssl.PEM_cert_to_DER_cert((home.keys / "coordinators.pem").read_text())
+    root = pki.to_der(read_certificate(home.keys / "coordinators.pem"))
     return hashlib.sha256(root).hexdigest()[:16]
 
 
@@ -103,7 +102,7 @@ def _may_be_ours(home: Home, view: ledger.View) -> bool:
     values = (view.get(key) or b"" for key in studies)
     if firsts and studies:
         return any(sha256(value) in firsts for value in values)
-    began = pki.valid_from((home.keys / "coordinators.pem").read_text())
+    began = pki.valid_from(read_certificate(home.keys / "coordinators.pem"))
     return all(records.decode_submitted(value).time >= began for value in values)
 
 
