@@ -87,3 +87,11 @@ async def test_a_removal_holds_when_it_comes_during_the_first_poll_after_an_outa
     site.script.silent |= {0, 1}
     await asyncio.sleep(2)
     assert await heard(site, **removal(6), told={"just_removed": True}, silent=set()) == before
+
+
+async def test_a_site_that_was_removed_during_an_outage_comes_back(site):
+    site.start("import fedeffect.site.node as node; node.BREAK_S = 1")
+    before = await heard(site)
+    site.script.silent |= {0, 1}
+    await asyncio.sleep(2)
+    assert await heard(site, **removal(6), silent=set()) > before
