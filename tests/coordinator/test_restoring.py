@@ -250,6 +250,7 @@ async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
 
 MONDAY = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
 TUESDAY, REMOVED = replace(MONDAY, rows=200), replace(MONDAY, withdrawn=True, by_operator=True)
+LEFT = replace(MONDAY, withdrawn=True, left_at=7)
 
 
 @pytest.mark.parametrize(
@@ -259,15 +260,20 @@ TUESDAY, REMOVED = replace(MONDAY, rows=200), replace(MONDAY, withdrawn=True, by
         (REMOVED, [TUESDAY], 1000, True),
         (REMOVED, [TUESDAY], 2000, True),
         (replace(MONDAY, withdrawn=True), [TUESDAY], 1000, True),
+        (LEFT, [replace(TUESDAY, rejoin="earlier", left_at=5)], 1000, True),
+        (LEFT, [replace(TUESDAY, withdrawn=True, left_at=5)], 1000, True),
         (replace(MONDAY, withdrawn=True), [replace(TUESDAY, rejoin="back")], 2000, False),
         (REMOVED, [REMOVED, TUESDAY], 2000, False),
         (REMOVED, [TUESDAY], 3000, False),
+        (LEFT, [replace(TUESDAY, rejoin="back", left_at=7)], 1000, False),
+        (LEFT, [replace(TUESDAY, rejoin="back", left_at=9, left_before=(7,))], 1000, False),
+        (LEFT, [replace(TUESDAY, rejoin="back")], 3000, False),
     ],
 )
 async def test_a_removal_outlasts_restoring_a_later_backup_instead(
     authority, tmp_path, left, later, era_time, is_withdrawn
 ):
-    """The site left in an era that began at 2000. In the last three cases the home has missed its return."""
+    """The site left in an era that began at 2000. In the last six cases the home has missed its return."""
     home = machine(authority, tmp_path / "home")
     for members, began in (([left], 2000), (later, era_time)):
         shutil.rmtree(home.data, ignore_errors=True)
@@ -284,6 +290,7 @@ async def test_a_removal_outlasts_restoring_a_later_backup_instead(
             await kept.save(cache)
             following.cancel()
     assert cache.roster.sites["north"].withdrawn == is_withdrawn
+    assert cache.roster.left_at("north") >= left.left_at * is_withdrawn
 
 
 @pytest.mark.parametrize("is_same", [False, True])

@@ -45,9 +45,12 @@ class _Withdrawal(msgspec.Struct, frozen=True):
             return True
         if rank > self.rank or any(_digest(*record) == self.digest for record in history):
             return False
-        last = msgspec.json.decode(history[-1][1], type=SiteMembership)
+        members = [msgspec.json.decode(value, type=SiteMembership) for _, value in history]
+        last = members[-1]
         if self.by_operator:
             return not last.withdrawn
+        if self.left_at and not any(self.left_at in (each.left_at, *each.left_before) for each in members):
+            return True  # so no rejoining there has ended it
         has_left = last.withdrawn and not last.by_operator
         return not has_left and last.rejoin in (None, self.rejoin)
 
