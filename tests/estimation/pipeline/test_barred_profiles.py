@@ -37,3 +37,18 @@ def test_the_allowance_is_whole_just_past_a_step_into_barred_patients():
         young, old = (finished.predict(MemoryTable.of({"age": np.array([x])}), site)[0] for x in (-0.5, 1.7))
         assert covers(old, 0.3 * (IF_TREATED - RISK))
         assert covers(young, 0.0) and young.high - young.low < 0.15
+
+
+def test_a_flag_that_decides_who_is_barred_has_no_step_to_allow_for():
+    sites = {f"site_{at}": hospital(at, share=lambda age: 0.3 * (age > 0.8)) for at in range(4)}
+    for columns in sites.values():
+        columns["frail"] = 1.0 * (columns["age"] > 0.8)
+    study = {"covariates": ["age", "frail", "bleed"], "subgroups": {"same": "frail = 1"}} | BINARY
+    alone, with_age = (run(sites, modifiers=each, **study) for each in (["frail"], ["frail", "age"]))
+    same = alone.estimate.subgroups["same"]
+    for found in (
+        alone.predict(MemoryTable.of({"frail": [1.0]}))[0],
+        with_age.estimate.modifiers["frail"][1].effect,
+    ):
+        assert covers(found, 0.3 * (IF_TREATED - RISK))
+        assert found.high - found.low < 1.2 * (same.high - same.low)

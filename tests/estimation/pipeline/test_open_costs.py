@@ -7,8 +7,10 @@ from scipy.special import expit
 from benchmarks.accuracy import real
 from fedeffect.estimation.messages.protocol import Limits
 from tests.estimation.pipeline import test_misfit as misfit
+from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.test_open_biases import known
+from tests.estimation.pipeline.test_unadjusted_flags import idle_flags
 from tests.estimation.pipeline.wards import entry, joined, run, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
@@ -53,3 +55,13 @@ def test_sites_with_eleven_patients_in_each_arm_contribute():
         sites[name]["treated"][:] = np.arange(22) < 11
     estimate = run(sites).estimate
     assert {entry(estimate, name).status for name in sites} == {"included"}
+
+
+@known("Table 1's noise is far more than a rare flag's gap, so idle flags look like confounders")
+def test_many_idle_rare_flags_widen_an_interval_by_under_a_half():
+    sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
+    without, listed = (
+        run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(count))]).estimate.effect
+        for count in (0, 30)
+    )
+    assert width(listed) < 1.5 * width(without)

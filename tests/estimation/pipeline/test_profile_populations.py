@@ -78,3 +78,16 @@ def test_a_profile_has_a_useful_interval_at_a_site_that_lacks_a_modifier():
     del sites["site_0"]["other"]
     finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
     assert is_near(finished.predict(MemoryTable.of({"kind": [1.0], "other": [0.0]}), "site_0")[0], 1, 4.0)
+
+
+@pytest.mark.parametrize("times", [0.0, 0.05], ids=["nobody", "a few"])
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+def test_a_profile_is_covered_at_a_site_with_next_to_nobody_in_a_subgroup(modifiers, times):
+    def flags(random, rows, at):
+        kind = 1.0 * (random.random(rows) < 0.2)
+        return {"kind": kind, "ill": kind * (random.random(rows) < 0.6 * (1 if at else times))}
+
+    sites = network([3000] + [20_000] * 3, flags, lambda c: c["ill"])
+    finished = by_kind(sites, modifiers=modifiers, subgroups={"ill": "ill = 1"})
+    (found,) = finished.predict(MemoryTable.of({"kind": [1.0], "age": [0.0]}), "site_0")
+    assert found.low < 0.6 * times < found.high < found.low + 1

@@ -37,3 +37,10 @@ def test_idle_flags_are_allowed_only_the_variation_that_the_models_leave():
         columns["days"] += 8 * columns["age"]
     found = run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(30))]).estimate
     assert found.bias_allowance < 6 * found.standard_error
+
+
+def test_a_warning_says_when_rare_flags_are_what_widens_the_interval():
+    sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
+    for count in (30, 3):
+        found = run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(count))]).estimate
+        assert any("rare flags" in each for each in found.warnings) == (count == 30)

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import reduce
 
 from msgspec import UNSET, structs
 from threadpoolctl import threadpool_limits
@@ -156,9 +157,12 @@ def effects_or_causes(
     place = None if site is None else network.names.index(site)
     if place is not None and (off_scale := network.sums[place].off_scale):
         return [f"Column {off_scale[0]!r} is not on the network's scale at this site."] * len(psi)
-    with threadpool_limits(1):  # on a busy machine, BLAS's threads can wait for one another for minutes
-        finer = refined(function, psi, network.request.basis.codes(profiles), place)
-    effects = [fine or coarse for fine, coarse in zip(finer, function.at(psi, place), strict=True)]
+    codes, readings = network.request.basis.codes(profiles), []
+    for each in function.readings(place):
+        with threadpool_limits(1):  # on a busy machine, BLAS's threads can wait for one another for minutes
+            finer = refined(each, psi, codes, place)
+        readings.append([fine or coarse for fine, coarse in zip(finer, each.at(psi, place), strict=True)])
+    effects = [reduce(spanning, found) for found in zip(*readings, strict=True)]
     if not UNSEEN_PROFILES.applies(network.request.method):
         return [*effects]
     causes = unseen(network, profiles, psi, function.sums.gram)

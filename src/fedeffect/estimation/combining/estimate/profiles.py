@@ -36,8 +36,9 @@ from fedeffect.estimation.messages.methods import (
     SITES_OWN_MIX,
     UNSEEN_PAIRS,
 )
+from fedeffect.estimation.messages.score.basis import Basis
 from fedeffect.estimation.messages.score.off_basis_grids import ROWS
-from fedeffect.exact.linalg import dot, matmul, matvec
+from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
 from fedeffect.study.grammar import parse_condition
 
@@ -46,6 +47,9 @@ _LEAST_Z, _CHANCE = 1.5, 0.25
 false alarm in any grid to the second. It counts in full from one standard error more."""
 _UNSEEN = 1.6  # enlarges the largest grid's variance, for the variation that no one grid can show
 _LENT_PATIENTS = 200.0  # the network's part in how a site's columns go together
+_EDGE = 0.03
+"""The bound on unseen outcomes may have a step if the best category leaves this share of its variance. From
+twice the share, it is allowed for in full."""
 
 
 @dataclass(frozen=True)
@@ -75,6 +79,8 @@ class Profiles:
     """The sum of psi psi' over the patients whose mix fills in what a profile does not specify."""
     loose: Curve | None
     """The first curve, with its named terms hardly shrunk."""
+    by_share: bool = False
+    """Whether a subgroup that a site withholds is taken to be as rare there as its rough share says."""
 
     @classmethod
     def of(cls, network: Contributors, headline: Interval) -> "Profiles | None":
@@ -102,6 +108,7 @@ class Profiles:
         if network.discordant.any():
             level = _on_scale(network, network.everyone.estimate, own)
             curves.append(pooled_curve(everyone).through(mixes / mixes[0], level))
+        curves = [_with_steps_in_numbers(network.request.basis, each, agreeing.gram) for each in curves]
         arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
         regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
         population = everyone if EVERYONES_CURVES.applies(network.request.method) else agreeing
@@ -130,8 +137,15 @@ class Profiles:
 
     def on_basis(self) -> "Profiles":
         """For means over all who have a flag of the basis."""
-        curves = tuple(replace(curve, averages_out=True) for curve in self.curves)
+        curves = tuple(replace(curve, averages_out=True, at_a_step=None) for curve in self.curves)
         return replace(self, curves=curves, loose=self.loose and replace(self.loose, averages_out=True))
+
+    def readings(self, site: int | None) -> list["Profiles"]:
+        """A site with next to nobody in a subgroup looks like one that lacks its column, so both count."""
+        sums, rarer = None if site is None else self.network.sums[site], replace(self, by_share=True)
+        if sums is None or sums.basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
+            return [self]
+        return [self] if np.array_equal(self._restoring(sums), rarer._restoring(sums)) else [self, rarer]
 
     def population_at(self, site: int | None) -> Floats:
         """As `population`, with one site's means. With few patients, columns vary as in the network."""
@@ -147,6 +161,7 @@ class Profiles:
         """A map of the site's psi, which gives each subgroup that it withholds the network's slopes.
 
         The flag keeps the site's rough share, unless that is nil because the site may lack its columns.
+        With `by_share` it always does, and its slopes are less as it varies less than in the network.
         """
         assert site.basis is not None
         request, mean = self.network.request, site.basis.mix / site.basis.mix[0]
@@ -163,7 +178,14 @@ class Profiles:
             points[:, open_columns] = np.nan
             filled = fill_unknown(points, self.population)[:, open_columns].T
             slopes, shares = filled - filled[:, :1], mean[open_columns]
-            slopes[:, 0] = np.where(shares > 0, shares, filled[:, 0]) - matvec(slopes, mean)
+            if self.by_share:
+                usual = self.population[0, open_columns] / self.population[0, 0]
+                slopes *= np.clip(shares * (1 - shares) / np.maximum(usual * (1 - usual), 1e-9), 0, 1)[
+                    :, None
+                ]
+            else:
+                shares = np.where(shares > 0, shares, filled[:, 0])
+            slopes[:, 0] = shares - matvec(slopes, mean)
             restoring[open_columns] = slopes
         return restoring
 
@@ -206,6 +228,22 @@ def _on_scale(network: Contributors, mean: float, effects: Floats) -> float:
     """The network's mean effect, less the part of the sites that have a modifier on a scale of their own."""
     apart = np.array([site.rows * bool(site.off_scale) for site in network.sums]) / network.everyone.rows
     return float((mean - dot(apart, effects)) / (1 - total(apart))) if apart.any() else mean
+
+
+def _with_steps_in_numbers(basis: Basis, curve: Curve, gram: Floats) -> Curve:
+    """Where one category or subgroup decides who is barred, the fit has no edge to smooth."""
+    if curve.at_a_step is None or not curve.at_a_step.any():
+        return curve
+    moments, groups = curve.scaling.products(gram) / gram[0, 0], dict[object, list[int]]()
+    for at in basis.flag_columns:
+        term = basis.terms[at - 1]
+        groups.setdefault((term.kind == "subgroup", term.source), []).append(at)
+    along = matvec(moments, curve.at_a_step)
+    whole = left = float(dot(along, curve.at_a_step))
+    for own in groups.values():
+        slopes = solve(moments[np.ix_(own, own)] + 1e-6 * np.eye(len(own)), along[own, None])[:, 0]
+        left = min(left, whole - float(dot(along[own], slopes)))
+    return replace(curve, at_a_step=curve.at_a_step * min(max(left / max(_EDGE * whole, 1e-300) - 1, 0), 1))
 
 
 def _pointing(found: Interval, point: float) -> Interval:

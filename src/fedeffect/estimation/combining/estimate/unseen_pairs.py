@@ -4,8 +4,9 @@ The basis may have no room for their product, or sites may withhold it. An effec
 passes for a smaller one of each. So each flag's own effect says how large the joint one could be.
 """
 
-from collections.abc import Sequence
-from itertools import combinations
+import math
+from collections.abc import Collection, Sequence
+from itertools import combinations, compress
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.curve import Curve
 from fedeffect.estimation.messages.protocol import SMALLEST_CELL
 from fedeffect.estimation.messages.score.basis import Basis, Pair
-from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, normal_quantile, total
 
 _BY_CHANCE = 0.5
@@ -21,47 +22,109 @@ _BY_CHANCE = 0.5
 counts in full from one more. journal/bugs/unseen-pairs-of-flags.md has the coverage and width."""
 _SURELY_DUE = 5 * SMALLEST_CELL
 """If unrelated flags would put so many patients in every cell, an empty one is so by logic. A judgement."""
+_CLOSE = 0.15
+"""From this correlation one flag's effect may hide in the other's, so both count if either does. They do in
+full from twice as much."""
+_CORRELATION_ERROR = 2.0  # over the root of the rows; about its standard error, with the noise
+_RIDGE = 1e-3  # of a column's variance, for columns that are nearly alike
 
 
 def pair_allowance(
     basis: Basis, sites: Sequence[SiteSums], curve: Curve, gram: Floats, psi: Floats
 ) -> Floats:
     """Each profile's largest allowance for one pair. A pair that it leaves unspecified needs none."""
-    shares, allowance = gram[0] / gram[0, 0], np.zeros(len(psi))
+    allowance = np.zeros(len(psi))
     sources = {
         at: term.source
         for at, term in enumerate(basis.terms, 1)
         if term.kind == "level" and min(gram[0, at], gram[0, 0] - gram[0, at]) >= SMALLEST_CELL
     }
-    if len({*sources.values()}) < 2:
+    if len({source for at, source in sources.items() if not np.isnan(psi[:, at]).all()}) < 2:
         return allowance
-    own = dict(zip(sources, _own_effects(curve, gram, [*sources]).tolist(), strict=True))
-    rarer = np.minimum(shares, 1 - shares)
+    sizes, sure = (
+        dict(zip(sources, each, strict=True)) for each in _own_effects(basis, curve, gram, sources)
+    )
     mixes = np.array([site.basis.mix for site in sites if site.basis and site.basis.gram is not None])
+    slack = _CORRELATION_ERROR / math.sqrt(gram[0, 0])
     for a, b in combinations(sources, 2):
-        if sources[a] != sources[b] and own[a] and own[b]:
-            joint = min(own[a] / rarer[b], own[b] / rarer[a], curve.scaling.unit)
-            off_the_sum = np.abs(np.nan_to_num((psi[:, a] - shares[a]) * (psi[:, b] - shares[b])))
-            allowance = np.maximum(allowance, _unseen_share(basis, mixes, (a, b)) * joint * off_the_sum)
+        if sources[a] == sources[b] or not (sure[a] or sure[b]):
+            continue
+        correlation = _correlation(gram, (a, b))
+        lent = max(sure[a], sure[b]) * min(max(abs(correlation) / _CLOSE - 1, 0.0), 1.0)
+        own = np.maximum([sure[a], sure[b]], lent) * [sizes[a], sizes[b]]
+        if not own.all():
+            continue
+        has_a, has_b = (psi[:, [a, b]] > 0.5).astype(int).T
+        unseen = _unseen_share(basis, mixes, (a, b)) * ~np.isnan(psi[:, a] + psi[:, b])
+        for each in (correlation - slack, correlation + slack):
+            misses = _misses(gram, (a, b), each)
+            joint = min(own[0] / total(misses, 0).min(), own[1] / total(misses).min(), curve.scaling.unit)
+            allowance = np.maximum(allowance, unseen * joint * misses[has_a, has_b])
     return allowance
 
 
-def _own_effects(curve: Curve, gram: Floats, flags: list[int]) -> Floats:
-    """The most by which the effect differs with each flag, or 0 if chance explains the difference."""
-    inside, outside = gram[flags], gram[0] - gram[flags]
-    gaps = curve.scaling.columns(inside / inside[:, :1]) - curve.scaling.columns(outside / outside[:, :1])
+def _own_effects(basis: Basis, curve: Curve, gram: Floats, flags: Collection[int]) -> tuple[Floats, Floats]:
+    """The most by which the effect differs with each flag among like patients, and how far that counts."""
+    moments, gaps = curve.scaling.products(gram) / gram[0, 0], np.zeros((len(flags), len(gram)))
+    for row, flag in enumerate(flags):
+        others, rest = _without(basis, basis.terms[flag - 1].source), moments[flag]
+        block = moments[np.ix_(others, others)] + _RIDGE * np.eye(len(others))
+        rest = rest - matvec(moments[:, others], solve(block, rest[others, None])[:, 0])
+        gaps[row] = rest * curve.scaling.scale[flag] / max(rest[flag], 1e-100)
     sizes, errors = np.abs(dot(gaps, curve.slope)), np.sqrt(dot(matmul(gaps, curve.covariance), gaps))
     least = float(normal_quantile(1 - _BY_CHANCE / len(flags)))
     sure = np.clip(sizes / np.maximum(errors, 1e-100) - least, 0.0, 1.0)
-    return curve.scaling.unit * sure * (sizes + Z_95 * errors)
+    return curve.scaling.unit * (sizes + Z_95 * errors), sure
+
+
+def _without(basis: Basis, source: int) -> list[int]:
+    """The columns that read other modifiers only. A subgroup may stand for this one."""
+    terms = [
+        at for at, term in enumerate(basis.terms, 1) if term.kind != "subgroup" and term.source != source
+    ]
+    is_apart = [{*pair} <= {*terms} for pair in basis.products]
+    is_apart += [not each.flag or each.flag in terms for each in basis.sinusoids]
+    return [0, *terms, *compress(range(1 + len(basis.terms), basis.size), is_apart)]
+
+
+def _correlation(gram: Floats, pair: Pair) -> float:
+    """Noise shrinks the covariances in `gram`, but leaves their ratios."""
+    moments = gram[np.ix_([0, *pair], [0, *pair])] / gram[0, 0]
+    spread = moments[1:, 1:] - moments[1:, :1] * moments[0, 1:]
+    return float(spread[0, 1] / math.sqrt(max(spread[0, 0] * spread[1, 1], 1e-100)))
+
+
+def _misses(gram: Floats, pair: Pair, correlation: float) -> Floats:
+    """The part of a joint effect that a fit with no product misses, by the first flag and the second.
+
+    It goes as one over the cell's share. So an empty cell takes it all, and nested flags leave none.
+    """
+    a, b = gram[0, [*pair]] / gram[0, 0]
+    both = min(max(a * b + correlation * math.sqrt(a * (1 - a) * b * (1 - b)), a + b - 1, 0.0), a, b)
+    misses = 1 / np.maximum(_cells(1.0, a, b, both), SMALLEST_CELL / gram[0, 0])
+    return np.reshape(misses / total(misses), (2, 2))
+
+
+def _cells(rows: Floats | float, a: Floats, b: Floats, both: Floats | float) -> Floats:
+    return np.array([rows - a - b + both, b - both, a - both, both])
 
 
 def _unseen_share(basis: Basis, mixes: Floats, pair: Pair) -> float:
-    """The share of the patients whose site says nothing of the pair's product."""
+    """The share of the patients whose site says nothing of the pair's product.
+
+    A site at which a flag is constant hides nothing, if the other sites fill the cells that it lacks.
+    """
     if pair not in basis.products:
         return 1.0
     rows, (a, b) = mixes[:, 0], mixes[:, [*pair]].T
-    both = mixes[:, 1 + len(basis.terms) + basis.products.index(pair)]
-    fewest = np.min([both, a - both, b - both, rows - a - b + both], 0)
-    due = np.minimum(a, rows - a) * np.minimum(b, rows - b) / rows
-    return float(dot(rows, (fewest < SMALLEST_CELL) & (due < _SURELY_DUE)) / total(rows))
+    cells = _cells(rows, a, b, mixes[:, 1 + len(basis.terms) + basis.products.index(pair)])
+    due = _due(rows, a, b)
+    is_unseen = (cells.min(0) < SMALLEST_CELL) & (due < _SURELY_DUE)
+    if 2 * total(cells).min() > max(_due(total(rows), total(a), total(b)), _SURELY_DUE):
+        is_unseen &= due > 1e-6
+    return float(dot(rows, is_unseen) / total(rows))
+
+
+def _due(rows: Floats, a: Floats, b: Floats) -> Floats:
+    """The patients that unrelated flags would put in the smallest cell."""
+    return np.asarray(np.minimum(a, rows - a) * np.minimum(b, rows - b) / rows)

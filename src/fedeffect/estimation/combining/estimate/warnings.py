@@ -11,8 +11,9 @@ from fedeffect.estimation.combining.estimate.intervals import reach
 from fedeffect.estimation.combining.estimate.model_bias import HIDDEN, may_hide_bias
 from fedeffect.estimation.combining.estimate.omissions import holds_much
 from fedeffect.estimation.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
+from fedeffect.estimation.combining.estimate.unadjusted_flags import unadjusted_allowance
 from fedeffect.estimation.combining.transfer.evidence import median
-from fedeffect.estimation.messages.methods import FEWER_WARNINGS, UNASSIGNED
+from fedeffect.estimation.messages.methods import BIAS_ONLY_WIDENS, FEWER_WARNINGS, UNASSIGNED
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 12
@@ -38,6 +39,7 @@ def warnings(
         *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_hidden_bias(network),
+        *_rare_flags(network),
         *_calibration(spanned),
         *_failed_at_sites(network, sites, checks),
         *_withheld(network, subgroups),
@@ -137,6 +139,18 @@ def _hidden_bias(network: Contributors) -> Iterator[str]:
             "The study is too small to find every interaction among the confounders. One that it missed "
             f"could move the effect by {hidden:.2g}, which would bring zero into the interval."
         )
+
+
+def _rare_flags(network: Contributors) -> Iterator[str]:
+    """Warns if the allowance for flags that no model can use about doubles the interval."""
+    if BIAS_ONLY_WIDENS.applies(network.request.method):
+        allowance = unadjusted_allowance(network.request, network.sums)
+        if allowance > 2 * network.everyone.standard_error:
+            yield (
+                f"The interval allows {allowance:.2g} for flags that too few of a site's patients have to be "
+                "adjusted for. To narrow it, join rare flags of one kind, or leave out those that cannot "
+                "confound."
+            )
 
 
 def _calibration(spanned: Interval | None) -> Iterator[str]:
