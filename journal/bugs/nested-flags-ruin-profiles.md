@@ -6,4 +6,4 @@ Found by a model tester of the last fixes to estimates. Script: `nested_flags_pr
 - **Cause.** [The allowance for unseen pairs](unseen-pairs-of-flags.md) took a cell that is empty by logic for one that sites had withheld.
 - **Fix.** A cell counts as unseen only where unrelated flags would give a site under 55 patients in some cell. That draw is (-0.16, -0.10) again.
 - **Test.** `test_a_flag_within_another_needs_no_allowance_for_their_product`.
-- **Cost.** At smaller sites nested flags are still as wide.
+- **Cost.** At smaller sites nested flags were as wide, until [a later fix](nested-flags-at-small-sites.md).

@@ -6,12 +6,14 @@ from scipy.special import expit
 
 from benchmarks.accuracy import real
 from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import test_misfit as misfit
 from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline import test_small_worlds as small
+from tests.estimation.pipeline.test_barred_profiles import hospital
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.test_unadjusted_flags import idle_flags
-from tests.estimation.pipeline.wards import entry, joined, run, wards
+from tests.estimation.pipeline.wards import BINARY, entry, joined, run, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 
@@ -65,3 +67,16 @@ def test_many_idle_rare_flags_widen_an_interval_by_under_a_half():
         for count in (0, 30)
     )
     assert width(listed) < 1.5 * width(without)
+
+
+@known("noise in the bound's slopes on a number looks like a step")
+def test_noise_is_not_taken_for_a_step_among_barred_patients():
+    sites = {f"site_{at}": hospital(at, share=lambda age: 0.1 * (np.arange(8000) % 2)) for at in range(4)}
+    for columns in sites.values():
+        columns["frail"] = np.arange(8000) % 2.0
+    for seed in range(4):
+        finished = run(
+            sites, covariates=["age", "frail", "bleed"], modifiers=["frail", "age"], seed=seed, **BINARY
+        )
+        (found,) = finished.predict(MemoryTable.of({"frail": [1.0], "age": [0.0]}))
+        assert width(found) < 1.25 * width(finished.estimate.modifiers["frail"][1].effect)
