@@ -8,6 +8,7 @@ import pytest
 from fedeffect.identity.addresses import Network as Addresses
 from fedeffect.identity.addresses import Replica
 from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
 from fedeffect.site import operator
 from fedeffect.site.access.last_word import LastWord
 from fedeffect.site.home import SiteHome
@@ -423,3 +424,32 @@ def test_two_restores_do_not_replay_a_removal_that_the_site_has_returned_from(ne
     publish(4)
     remove()
     assert state_of_county(network) == "withdrawn"
+
+
+def test_a_site_that_enrolled_again_does_not_show_as_revoked_after_a_restore(network, tmp_path):
+    authority, home = network.home / "authority", network.home_of("county")
+    with losing_records(network):
+        revoke = ("network", "revoke", "site", "county", "--authority", authority)
+        fedeffect(*revoke, "--home", network.home / "operator")
+        network.kill("county")
+        Authority(authority).enrol(home, Identity("site", "county"))
+        network.restart("county")
+        eventually(lambda: state_of_county(network) == "online")
+        network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
+    assert state_of_county(network) == "online"
+
+
+def test_a_disk_from_a_withdrawal_stays_out_though_the_network_last_heard_a_rejoining(network, tmp_path):
+    """The hospital has withdrawn again, while the network was down."""
+    home, coordinator = network.home_of("county"), network.names("coordinator")[0]
+    withdraw_county(network)
+    image = copy_of_home(network, tmp_path / "image")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    network.kill(coordinator)
+    assert not operator.withdraw(home)
+    go_back_to(network, image)
+    network.restart(coordinator)
+    after_two_repeats(network, home)
+    assert (home / "withdrawn").exists()

@@ -3,13 +3,16 @@
 import pytest
 
 from fedeffect.site import operator
-from tests.end_to_end.hospitals import write_sites
+from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually
 from tests.end_to_end.test_deploying import running
 from tests.site.test_old_disk import (
     after_two_repeats,
     copy_of_home,
+    go_back_to,
+    losing_records,
     state_of_county,
+    withdraw_county,
 )
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
@@ -30,3 +33,17 @@ def test_a_site_that_goes_back_to_a_disk_from_its_withdrawal_is_not_waited_for(n
     eventually(lambda: state_of_county(network) == "offline")
     with running("site", image):
         assert after_two_repeats(network, image) == "withdrawn"
+
+
+def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_go_back(network, tmp_path):
+    home, image = network.home_of("county"), copy_of_home(network, tmp_path / "image")
+    with losing_records(network):
+        withdraw_county(network)
+        standby = copy_of_home(network, tmp_path / "standby")
+        operator.rejoin(home)
+        eventually(lambda: state_of_county(network) == "online")
+        go_back_to(network, image)
+        network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
+    with running("site", standby):
+        assert after_two_repeats(network, standby) == "online"

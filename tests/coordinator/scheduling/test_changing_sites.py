@@ -346,3 +346,35 @@ def test_a_withdrawal_that_is_repeated_writes_nothing_and_a_fence_counts_no_answ
         net.sites["s3"].start()
         await net.analyst.until(study)
         assert statuses(await net.analyst.result(study)) == {"s4": "declined"}
+
+
+@pytest.mark.parametrize(
+    ("study", "outcome"),
+    [
+        ({"coverage": LENIENT | {"required": ["s1"]}}, "it requires s1"),
+        ({"sites": {"only": ["s1"]}}, "no site can contribute"),
+        ({"sites": {"only": ["s1", "s2"]}, "coverage": {"min_patient_share": 0.1}}, None),
+    ],
+)
+def test_a_site_that_leaves_while_a_study_is_checked_is_not_dropped_silently(
+    simulated, monkeypatch, study, outcome
+):
+    first = ToyCompute.first
+
+    async def slow(*arguments, **options):
+        await asyncio.sleep(2)
+        return await first(*arguments, **options)
+
+    monkeypatch.setattr(ToyCompute, "first", slow)
+
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE)
+        submitting = asyncio.create_task(net.analyst.submit("k", **study))
+        await asyncio.sleep(1)
+        await withdraw(net, "s1")
+        status = await net.analyst.until(await submitting)
+        if outcome:
+            assert outcome in (status.reason or "")
+        else:
+            assert statuses(await net.analyst.result(status.study)) == {"s1": "declined"}

@@ -103,7 +103,8 @@ class NetworkService:
 
     async def note_certificate(self, site: str, serial: str, generation: int = 0, issuer: str = "") -> None:
         key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}/{issuer}" * bool(issuer)
-        await self._components.ledger.create(key, b"")
+        if self._ledger_cache.view.get(key) is None:
+            await self._components.ledger.create(key, b"")
 
     def _revoked_sites(self, view: View) -> set[str]:
         """The sites all of whose known certificates are revoked."""

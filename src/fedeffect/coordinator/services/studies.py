@@ -219,11 +219,9 @@ class StudyService:
     async def _queue(
         self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
     ) -> None:
+        # Taken first, so that a site which leaves during the check is listed as having left.
+        participants = self._ledger_cache.roster.participants(study.question())
         await self.check(owner, study)
-        participants, definition = (
-            self._ledger_cache.roster.participants(study.question()),
-            canonical_json(study),
-        )
         self._check_room(id, owner)
         place = (len(self._ledger_cache.lines) << 20) + int(id[:5], 16)
         self._submitting[id] = owner
@@ -234,7 +232,7 @@ class StudyService:
             submitted = Submitted(
                 owner=owner,
                 title=study.title,
-                study=msgspec.Raw(definition),
+                study=msgspec.Raw(canonical_json(study)),
                 dry_run=dry_run,
                 participant_list=participant_list,
                 place=place,

@@ -111,6 +111,11 @@ class Handlers:
         A poll never queues for the link, though. If that is busy, the site asks for the request apart.
         """
         poll = await call.body(api.Poll)
+        if self._components.ledger_cache.roster.revoked:  # a restore may have lost the note of a new one
+            with suppress(Unavailable):
+                await self._network.note_certificate(
+                    call.caller.name, call.serial, call.generation, call.issuer
+                )
         work = await self._sites.poll(call.caller.name, poll)
         known, room = {(each.study, each.round) for each in poll.activity}, CARRIED_BYTES
         fresh = [task for task in work.tasks if (task.study, task.round) not in known]
