@@ -6,6 +6,6 @@ Found by a model tester of the fixes to the operator's tools. Script: `restore_l
 - **Cause.** The restored ledger lacked that withdrawal's stamp, so took the repeat for a new one.
 - **Fix.** A registration names the withdrawal that the last rejoining ended.
 - **Test.** `test_a_restore_does_not_let_a_standby_undo_a_rejoining`
-- **Cost.** One more number in a registration. If a restore loses two withdrawals, a repeat of the earlier still counts as new.
+- **Cost.** One more number in a registration.
 - **Not chosen.** Ignoring any stamp from before the rejoining. A machine whose clock is behind could then not withdraw.
-- **Still open,** with no fix tried: `test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again`.
+- **What it missed.** [A restore that loses two](restore-loses-two-withdrawals.md).

@@ -7,4 +7,4 @@ Found by a model tester of the operator's tools. Script: `running_standby_has_ow
 - **Fix.** Each poll names the last study to end. A node asks about any that ended without its own estimate, and catches up if the network has one that it was not charged for. The script now gets 5.
 - **Test.** `test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate`
 - **Cost.** Up to one call, and one line of the log, for each study that a site takes no part in.
-- **What remains.** By reading, studies that the two machines answer at the same time count at the other only once they end.
+- **What remains.** Studies that the two machines answer at the same time count at the other only once they end: `test_a_standbys_estimate_is_charged_while_its_study_is_still_pending`, expected to fail. Asking before each estimate would add a call to every study, and still miss two that are computed at once.
