@@ -4,9 +4,12 @@ import numpy as np
 import pytest
 
 from tests.estimation.pipeline.test_chosen_patient import hospitals, long_stays
-from tests.estimation.pipeline.wards import run, wards
+from tests.estimation.pipeline.wards import EXACT, run, wards
 
 LAST_TWO_OUTSIDE_ICU = "n >= 699"
+HIGHEST_OVER_LOWEST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its constant could aim it"
+)
 
 
 def site(secret):
@@ -14,6 +17,7 @@ def site(secret):
     columns, random = hospitals(secret)["site_0"], np.random.default_rng(5)
     columns["hiv"][699::7], columns["hiv"][:699:9] = 1, 1
     icu = 1.0 * (columns["n"] > 700)
+    egfr = np.where(columns["n"] % 7, 60 + columns["n"] % 61, 5 + columns["n"] % 55)
     return columns | {
         "icu": icu,
         "icu_or_blank": np.where(icu, 1, np.nan),
@@ -22,6 +26,11 @@ def site(secret):
         "fee": np.where(icu, 1, 1000) + random.random(1000),
         "weight": random.normal(70, 10, 1000),
         "spare": 1.0 * (columns["n"] > 800) * (1 - columns["hiv"]),
+        "dose": np.isin(columns["n"], [699, 700]) * columns["n"] / 7,
+        "ckd": 1.0 * (columns["n"] % 7 == 0),
+        "egfr": np.where(columns["n"] == 700, 58 - 50 * secret, egfr),
+        "bedside": np.where(columns["n"] >= 699, 1.0 + random.random(1000), np.nan),
+        "only": secret * (columns["n"] == 700) * 1.0,
         "hers": 1.0 * (columns["n"] == 700),
         "theirs": 1.0 * np.isin(columns["n"], [699, 700]),
     }
@@ -47,6 +56,8 @@ def shown(formula, **changes):
         "weight + 1e4 * GREATEST(1 - (icu + hiv), 0)",
         "weight + 1e4 * hiv * (1 - COALESCE(icu_or_blank, 0))",
         "load * fee",
+        "hiv / (icu + 0.001) + 0 * SQRT(n - 699)",
+        "COALESCE(icu_or_blank * stay, 100 * load)",
     ],
 )
 def test_a_cohort_that_leaves_two_patients_cannot_aim_a_formula(formula):
@@ -57,9 +68,39 @@ def test_a_cohort_in_which_two_patients_have_a_flag_cannot_aim_its_weight():
     assert shown("weight + 1e4 * hiv", cohort="n BETWEEN 697 AND 705 OR spare = 1") < 0.35
 
 
-@pytest.mark.parametrize("formula", ["hiv * hers", "load * hers", "weight + 1e4 * hiv * theirs"])
+@pytest.mark.parametrize(
+    "formula", ["hiv * hers", "load * hers", "weight + 1e4 * hiv * theirs", "weight + 100 * hiv * dose"]
+)
 def test_a_stored_flag_that_few_have_cannot_aim_a_formula(formula):
     assert shown(formula) < 0.35
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "weight + 1e4 * only",
+        "weight + 1e4 * GREATEST(only, 0)",
+        pytest.param("1e4 * only", marks=pytest.mark.xfail(strict=True, reason="a rare cost must count")),
+    ],
+)
+def test_the_noise_does_not_show_whether_a_site_has_one_patient_with_a_flag(formula):
+    assert shown(formula) < 0.35
+
+
+def test_rows_without_a_treatment_cannot_aim_a_formula():
+    assert shown("load * fee", treatment="treated / (n >= 699) = 1") < 0.35
+
+
+@pytest.mark.parametrize(
+    "formula", ["1e6 * weight / (egfr * egfr * egfr)", "weight + 1e4 * GREATEST(30 - egfr, 0)"]
+)
+def test_the_noise_does_not_follow_the_one_patient_at_a_columns_end_in_the_cohort(formula):
+    assert shown(formula, cohort="ckd = 0 OR n = 700") < 0.35
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in the whole table, only two could have it")
+def test_a_stored_column_that_leaves_two_patients_cannot_aim_a_formula():
+    assert shown("load * fee * bedside") < 0.35
 
 
 @pytest.mark.xfail(
@@ -74,15 +115,27 @@ def test_a_second_far_patient_does_not_show_whether_the_first_is_far_in_a_stored
     assert error(1) < 1.5 * error(0)
 
 
-def against_stored(sites, formula, **changes):
+def against_stored(sites, formula, covariates=("age",), **changes):
     for columns in sites.values():
-        columns["stored"] = eval(formula, {"GREATEST": np.maximum}, columns)
+        columns["stored"] = eval(
+            formula, {"GREATEST": np.maximum, "FLOOR": np.floor, "COALESCE": lambda a, _: a}, columns
+        )
     studies = {"outcome": "stored"}, {"outcome": "x", "derived": {"x": formula}}
-    stored, found = (run(sites, covariates=["age"], **each, **changes).estimate for each in studies)
+    stored, found = (run(sites, covariates=[*covariates], **each, **changes).estimate for each in studies)
     return found.standard_error / stored.standard_error
 
 
-@pytest.mark.parametrize("formula", ["cost / GREATEST(days - 1, 1)", "cost / (days - 0.5)"])
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "cost / GREATEST(days - 1, 1)",
+        "cost / (days - 0.5)",
+        "(cost - 10) / GREATEST(days - 1, 1)",
+        "cost / GREATEST(FLOOR(days) - 1, 1)",
+        "cost / GREATEST(COALESCE(days, 1) - 1, 1)",
+        pytest.param("cost / GREATEST(days - 1 + years, 1)", marks=HIGHEST_OVER_LOWEST),
+    ],
+)
 def test_a_shifted_divisor_is_about_as_precise_as_its_stored_values(formula):
     sites = dict(list(long_stays().items())[:4])
     for columns in sites.values():
@@ -96,6 +149,39 @@ def test_the_noise_on_a_cheap_kind_of_care_does_not_follow_the_dear_kind(changes
     for columns in sites.values():
         columns["cost"] = columns["days"] * np.where(columns["diabetes"], 1, 1000)
     assert against_stored(sites, "diabetes * cost", **changes) < 1.5
+
+
+@pytest.mark.parametrize(
+    "formula",
+    ["(day_case + clinic) * cost", "clinic * cost + 5 * rare", "cost / nights + a + b + c + d + e + f"],
+)
+def test_flags_in_a_formula_do_not_widen_it(formula):
+    sites, random = wards(3000, 3000), np.random.default_rng(0)
+    for columns in sites.values():
+        kind = random.integers(0, 3, 3000)
+        columns |= {"day_case": 1.0 * (kind == 0), "clinic": 1.0 * (kind == 1)}
+        columns |= {flag: 1.0 * (random.random(3000) < 0.3) for flag in "abcdef"}
+        columns |= {"rare": 1.0 * (random.random(3000) < 0.002), "nights": np.where(kind == 2, 1000.0, 1.0)}
+        columns["cost"] = columns["days"] * columns["nights"]
+    assert against_stored(sites, formula) < 1.5
+
+
+def test_a_later_body_mass_index_can_be_adjusted_for_the_first():
+    sites, random = wards(1000, 1000), np.random.default_rng(0)
+    for columns in sites.values():
+        columns["height"] = height = random.normal(1.7, 0.09, 1000)
+        columns["weight"] = random.lognormal(3.35, 0.22, 1000) * height**2
+        columns["later"] = columns["weight"] + random.normal(0, 2.5, 1000)
+    assert against_stored(sites, "later / (height * height)", ["age", "weight", "height"]) < 1.5
+
+
+def test_rare_long_stays_count_in_full_in_a_cohort():
+    study = {"outcome": "x", "derived": {"x": "days / GREATEST(years, 0.01)"}, "cohort": "diabetes = 0"}
+    found, stored = (
+        run(long_stays(), EXACT, **each).estimate.arms.control.outcome.estimate
+        for each in (study, {"cohort": "diabetes = 0"})
+    )
+    assert found == pytest.approx(stored, rel=0.015)
 
 
 def test_the_longest_chain_of_derived_columns_can_be_an_outcome():

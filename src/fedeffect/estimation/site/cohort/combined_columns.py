@@ -1,94 +1,84 @@
-"""How far out an outcome's formula could put a patient by combining columns in which she is not unusual.
+"""How far out an outcome's formula could put one of a cohort's patients, by combining its columns.
 
 `hiv / (icu + 0.001)` is far out for anyone with HIV who is not in intensive care, and a cohort can leave just
-two who are not. If the noise followed only the values that occur, it would show whether both have HIV. So it
-follows what the cohort's columns could give together, as far as many of the table's patients would reach.
+two who are not. If the noise followed the values that the cohort has, it would show whether both have HIV.
+So only single columns are measured in a cohort, each without its furthest patient.
 """
 
-import math
-from itertools import product
-
-import numpy as np
-
-from fedeffect.estimation.site.cohort.shaped_outcomes import Measure
-from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS
-from fedeffect.exact.maths import Floats
+from fedeffect.estimation.site.cohort.shaped_outcomes import (
+    Measure,
+    Reach,
+    chooses_by_outcome,
+    has_rare_product,
+)
 from fedeffect.study.computing import Typed, typed, typed_operands
 from fedeffect.study.conditions import COMPARISONS, Condition
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import replaced, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, nodes
 from fedeffect.study.model import Question
-from fedeffect.study.ranges import Range, range_of
+from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.roles import formulas
 from fedeffect.study.table import Table
 
-_MOST_WAYS = 32  # to set the flags, each of which takes a pass over the table
+
+def combines_columns(question: Question) -> bool:
+    """Whether the outcome reads several columns, and does more than add or subtract them."""
+    return len(sources([question.outcome], formulas(question))) > 1 and not _is_sum(_outcome(question))
 
 
-def combined_reach(question: Question, table: Table, measure: Measure, median: float, usual: float) -> float:
-    """That distance from the median, or 0 if it is within the `usual` reach of the cohort's own tail."""
-    derived = formulas(question)
-    outcome, kind_of = replaced(ColumnReference(question.outcome), derived, {}), table.kinds.__getitem__
-    operators = {node.operator for node in nodes(outcome) if isinstance(node, Operation)}
-    if operators <= {"+", "-", "coalesce"} or len(sources([question.outcome], derived)) < 2:
-        return 0.0  # nothing in it magnifies one column against another
-    cohort, measured = question if question.cohort else None, dict[Formula, Range]()
+def common_range(question: Question, table: Table, measure: Measure) -> Range:
+    """As far as enough of the table's patients reach, so that a cohort could leave a chosen few of them."""
 
-    def apart(formula: Formula, computed: Typed) -> Range:
-        """By interval arithmetic, in which a span between dates counts as one column."""
-        if isinstance(formula, Condition):
-            return Range(0.0, 1.0)
-        if isinstance(formula, int | float):
-            return Range(float(formula), float(formula))
-        if isinstance(formula, Operation):
-            operands = typed_operands(formula, kind_of)
-            if formula.operator in COMPARISONS:
-                return Range(0.0, 1.0)
-            if formula.operator != "-" or operands[1].kind not in TEMPORAL:
-                parts = [apart(*each) for each in zip(formula.operands, operands, strict=True)]
-                return range_of(formula.operator, parts)
+    def taken(formula: Formula, reach: Reach = "either side") -> Range:
+        return measure(typed(formula, table.kinds.__getitem__), False, reach)
+
+    outcome = ColumnReference(question.outcome)
+    return ANYTHING if has_rare_product(outcome, formulas(question), taken) else taken(outcome, "bulk")
+
+
+def cohort_range(question: Question, table: Table, measure: Measure) -> Range:
+    """By interval arithmetic, in which a span between dates, or an outcome that is a sum, is one column."""
+    if chooses_by_outcome(question):
+        return ANYTHING
+    outcome, kind_of, measured = _outcome(question), table.kinds.__getitem__, dict[Formula, Range]()
+
+    def column(formula: Formula, computed: Typed) -> Range:
         if formula not in measured:
-            measured[formula] = measure(computed, cohort, "ends")
+            measured[formula] = measure(computed, True, "second ends")
         return measured[formula]
 
-    def distance(ends: Range) -> float:
-        return float(np.fmax.reduce([0.0, ends.high - median, median - ends.low]))
+    def bounds(formula: Formula, computed: Typed) -> Range:
+        if isinstance(formula, int | float):
+            return Range(float(formula), float(formula))
+        if isinstance(formula, Condition):
+            return Range(0.0, 1.0)
+        if not isinstance(formula, Operation):
+            return column(formula, computed)
+        operator, operands = formula.operator, typed_operands(formula, kind_of)
+        if operator in COMPARISONS:
+            return Range(0.0, 1.0)
+        if operator == "-" and operands[1].kind in TEMPORAL:
+            return column(formula, computed)
+        parts = [bounds(*each) for each in zip(formula.operands, operands, strict=True)]
+        if operator == "/" and parts[1].straddles(0) and formula.operands[1] in measured:
+            inverse = Operation("/", (1.0, formula.operands[1]))
+            operator, parts[1] = "*", column(inverse, typed(inverse, kind_of))
+        return range_of(operator, parts)
 
-    flags = _flags(outcome, table, measure)
-    if not cohort and not flags:
-        return 0.0
-    low, high = apart(outcome, typed(outcome, kind_of))
-    if distance(Range(low, high)) <= usual:
-        return 0.0
-    is_few = math.prod(map(len, flags.values())) <= _MOST_WAYS
-    if is_few or not np.isfinite([low, high]).all():
-        # The table does not show what a mix of flags gives if few have it, so everyone is given that mix.
-        ways = [dict(zip(flags, way, strict=True)) for way in product(*flags.values())] if is_few else []
-        rare = [way for way in ways if way and not (usual and _is_common(way, measure))]
-        tried = (typed(replaced(outcome, derived, way), kind_of) for way in ({}, *rare))
-        lows, highs = zip(*(measure(each, None, "bulk") for each in tried), strict=True)
-        low, high = np.fmax(low, min(lows)), np.fmin(high, max(highs))
-    return reach if (reach := distance(Range(low, high))) > usual else 0.0
-
-
-def _flags(outcome: Formula, table: Table, measure: Measure) -> dict[Formula, list[float]]:
-    """The columns of up to two numbers that it reads, with their values, blank included."""
-    found: dict[Formula, list[float]] = {}
-    for column in dict.fromkeys(node for node in nodes(outcome) if isinstance(node, ColumnReference)):
-        if (computed := typed(column, table.kinds.__getitem__)).kind == "number":
-            leading = np.unique(computed.values(table, 0, CHECKED_PATIENTS))
-            if np.count_nonzero(~np.isnan(leading)) <= 2:
-                found[column] = np.unique([*leading, *measure(computed, None, "ends")]).tolist()
-    return found
+    return (column if _is_sum(outcome) else bounds)(outcome, typed(outcome, kind_of))
 
 
-def _is_common(way: dict[Formula, float], measure: Measure) -> bool:
-    """Whether enough of the table's patients have these values of the flags, and enough have others."""
+def _outcome(question: Question) -> Formula:
+    return replaced(ColumnReference(question.outcome), formulas(question), {})
 
-    def has(table: Table, start: int, stop: int) -> Floats:
-        values = (typed(flag, table.kinds.__getitem__).values(table, start, stop) for flag in way)
-        same = [np.isclose(*each, atol=0, equal_nan=True) for each in zip(values, way.values(), strict=True)]
-        return np.where(np.all(same, axis=0), 1.0, 0.0)
 
-    return bool(np.isfinite(measure(Typed("number", has), None, "either side")).all())
+def _is_sum(formula: Formula) -> bool:
+    """Whether it only adds and subtracts, in any units."""
+    match formula:
+        case Operation("*" | "/", (inner, int() | float())) | Operation("*", (int() | float(), inner)):
+            return _is_sum(inner)
+    return not any(
+        isinstance(node, Condition) or (isinstance(node, Operation) and node.operator not in ("+", "-"))
+        for node in nodes(formula)
+    )

@@ -20,24 +20,31 @@ from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
 
-Reach = Literal["ends", "either side", "bulk"]
-"""How far a measured range goes: to the lowest and highest values; as far as the further of them on either
-side of the median, or NaN if too few patients differ; or as far on either side as enough patients lie."""
-Measure = Callable[[Typed, Question | None, Reach], Range]
-"""Gives a formula's range over the whole table, or over a study's cohort."""
+Reach = Literal["ends", "second ends", "either side", "bulk"]
+"""How far a measured range goes: to the lowest and highest values; to the next patient's at each end; as far
+as the further end on either side of the median, or NaN if too few patients differ; or as far on either side
+as enough patients lie."""
+Measure = Callable[[Typed, bool, Reach], Range]
+"""Gives a formula's range over the study's cohort if asked, and otherwise over the whole table."""
 
 
-def is_shaped(question: Question) -> bool:
+def is_shaped(question: Question, table: Table, measure: Measure) -> bool:
     """Whether the outcome's formula could pick out a patient, or the rest of the study could leave one
     patient as the only one whose outcome the models do not foresee."""
     derived = formulas(question)
     own, degree = sources([question.outcome], derived), _degree(ColumnReference(question.outcome), derived)
     covariates = [sources([name], derived) for name in question.described]
-    others = [each for each in covariates if len(each) > 1 or degree > 1]
-    return degree > _MOST_DEGREE or _chooses_by_outcome(question) or any(own & each for each in others)
+    if degree > _MOST_DEGREE or chooses_by_outcome(question):
+        return True
+    if not any(own & each for each in covariates if len(each) > 1 or degree > 1):
+        return False
+    # No model foresees a bare formula's column that no covariate reads, if many patients' differ.
+    unread = own.difference(*covariates) if _is_bare(ColumnReference(question.outcome), derived) else set()
+    columns = (typed(ColumnReference(name), table.kinds.__getitem__) for name in sorted(unread))
+    return not any(np.isfinite(measure(each, True, "either side")).all() for each in columns)
 
 
-def _chooses_by_outcome(question: Question) -> bool:
+def chooses_by_outcome(question: Question) -> bool:
     """Whether the treatment reads one of the outcome's columns, or a criterion mixes one with another."""
     derived = formulas(question)
     cohort = conjuncts(condition_of(question, question.cohort)) if question.cohort else ()
@@ -49,28 +56,33 @@ def _chooses_by_outcome(question: Question) -> bool:
 def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[Range, Range]:
     """Bounds on the outcome for any patient, and the range that its columns make likely, or NaN if unknown.
 
-    The likely range is the cohort's, unless that could be aimed, with no operand blank. A formula with no
-    bounds, such as a quotient of differences, is given those of its largest part, or its likely range.
+    Both are the whole table's, and the likely range has no operand blank. A formula with no bounds, such as
+    a quotient of differences, is given those of its largest part, or its likely range.
 
     A range's end is one patient's value, which a function or a division around it could magnify. So there
     only bare parts are measured to their ends. A span between choices of dates is measured to either side,
-    and the inverse of a divisor that may be zero by its bulk. All else is interval arithmetic.
+    and the inverse of a divisor that may be zero by its bulk. All else is interval arithmetic, and so is a
+    product that only a few patients have, since they would decide its range.
     """
-    derived, measured = formulas(question), dict[tuple[Formula, bool, Reach], Range]()
-    cohort = question if question.cohort and not _chooses_by_outcome(question) else None
+    derived, measured = formulas(question), dict[tuple[Formula, Reach], Range]()
     kind_of, cancelling = table.kinds.__getitem__, list[Operation]()
 
-    def taken(formula: Formula, computed: Typed, is_likely: bool, reach: Reach = "ends") -> Range:
-        among = cohort if is_likely else None
-        if (key := (formula, among is None, reach)) not in measured:
-            measured[key] = measure(computed, among, reach)
-        return measured[key]
+    def taken(formula: Formula, computed: Typed, reach: Reach = "ends") -> Range:
+        if (formula, reach) not in measured:
+            measured[formula, reach] = measure(computed, False, reach)
+        return measured[formula, reach]
+
+    def is_rare(formula: Formula) -> bool:
+        return has_rare_product(
+            formula, derived, lambda part: taken(part, typed(part, kind_of), "either side")
+        )
 
     def bounds(formula: Formula, computed: Typed, is_likely: bool, is_inner: bool = False) -> Range:
         if isinstance(formula, Condition):
             return Range(0.0, 1.0)
-        if _is_bare(formula, derived) or (not is_inner and _degree(formula, derived) <= _MOST_DEGREE):
-            return taken(formula, computed, is_likely)
+        is_whole = _is_bare(formula, derived) or (not is_inner and _degree(formula, derived) <= _MOST_DEGREE)
+        if is_whole and not is_rare(formula):
+            return taken(formula, computed)
         if isinstance(formula, ColumnReference):
             return bounds(derived[formula.name], computed, is_likely, is_inner)
         assert isinstance(formula, Operation)
@@ -78,26 +90,30 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
         if operator in COMPARISONS:
             return Range(0.0, 1.0)
         is_span = operator == "-" and operands[1].kind in TEMPORAL and _is_choice(formula.operands, derived)
-        if is_span and is_likely and np.isfinite(span := taken(formula, computed, True, "either side")).all():
+        if is_span and is_likely and np.isfinite(span := taken(formula, computed, "either side")).all():
             return span
         is_inner |= operator not in ("+", "-")
         earlier = len(cancelling)
         parts = [bounds(*each, is_likely, is_inner) for each in zip(formula.operands, operands, strict=True)]
-        if operator in ("+", "-") and _may_cancel(operator, *parts):
+        if operator == "floor" or (operator in ("+", "-") and _may_cancel(operator, *parts)):
             cancelling.append(formula)
         if operator == "/":
             above, below = formula.operands
             if parts[1].low > 0 or parts[1].high < 0:
                 # A floor only lessens a quotient. A shift towards zero could magnify a chosen few.
-                if _is_bare(above, derived) and _follows_bare(below, derived):
+                if _is_bare(above, derived) and _follows_bare(below, derived) and not is_rare(above):
                     if not (shifts := cancelling[earlier:]):
-                        return taken(formula, computed, is_likely)
+                        return taken(formula, computed)
                     if (found := shifted(above, below, shifts, is_likely)) is not None:
                         return Range(*np.clip(range_of("/", parts), *found))
+                elif (top := _as_shift(above, derived)) and _follows_bare(below, derived):
+                    terms = [Operation("/", (each, below)) for each in top.operands]
+                    ranges = [bounds(each, typed(each, kind_of), is_likely, True) for each in terms]
+                    return Range(*np.clip(range_of("/", parts), *range_of(top.operator, ranges)))
             elif is_likely:
                 inverse = Operation("/", (1.0, below))
                 reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
-                operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), True, reach)
+                operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), reach)
         if operator == "sqrt":
             return Range(*np.sqrt(np.maximum(parts[0], 0.0)))
         ends = [*range_of(operator, parts)]
@@ -114,13 +130,22 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
         if not bounds(plain, typed(plain, kind_of), is_likely, True).low > 0:
             return None
         factors = Operation("/", (above, plain)), Operation("/", (plain, below))
-        return range_of("*", [taken(each, typed(each, kind_of), is_likely) for each in factors])
+        return range_of("*", [taken(each, typed(each, kind_of)) for each in factors])
 
     computed = typed(outcome := ColumnReference(question.outcome), kind_of)
     found, likely = bounds(outcome, computed, False), bounds(outcome, computed, True)
     likely = likely if np.isfinite(likely).all() else Range(np.nan, np.nan)
     largest = np.fmax.reduce(np.abs([0.0, *likely, *(end for ends in measured.values() for end in ends)]))
     return found if np.isfinite(found).all() else Range(-largest, largest), likely
+
+
+def has_rare_product(formula: Formula, derived: Formulas, either_side: Callable[[Formula], Range]) -> bool:
+    """Whether it multiplies columns whose product is the same for all but a few of the table's patients."""
+    if not isinstance(formula := _defined(formula, derived), Operation):
+        return False
+    if formula.operator == "*" and all(map(names, formula.operands)):
+        return bool(np.isnan(either_side(formula).low))
+    return any(has_rare_product(each, derived, either_side) for each in formula.operands)
 
 
 def _may_cancel(operator: str, first: Range, second: Range) -> bool:
@@ -164,15 +189,23 @@ def _addends(formula: Formula, derived: Formulas) -> float:
 
 
 def _follows_bare(formula: Formula, derived: Formulas) -> bool:
-    """Whether it is a bare formula, but for being shifted, scaled or capped by constants."""
+    """Whether it is a bare formula, but for `FLOOR` and constants that shift, scale, cap or fill it."""
     match _defined(formula, derived):
         case Operation("/", (above, below)) if not names(below):
             return _follows_bare(above, derived)
-        case Operation("+" | "-" | "*" | "least" | "greatest", operands):
+        case Operation("+" | "-" | "*" | "least" | "greatest" | "coalesce" | "floor", operands):
             varying = [each for each in operands if names(each)]
             if len(varying) == 1 and _follows_bare(varying[0], derived):
                 return True
     return _is_bare(formula, derived)
+
+
+def _as_shift(formula: Formula, derived: Formulas) -> Operation | None:
+    """Its operation, if that adds a constant to a bare formula or takes one from the other."""
+    match _defined(formula, derived):
+        case Operation("+" | "-", operands) as shift if not all(map(names, operands)):
+            return shift if all(_is_bare(each, derived) for each in operands) else None
+    return None
 
 
 def _is_choice(dates: tuple[Formula, ...], derived: Formulas) -> bool:

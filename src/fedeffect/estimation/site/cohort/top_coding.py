@@ -10,18 +10,19 @@ for them. There the fence is *fixed*: its reach is set without those patients, a
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.estimation.disclosure.decisions import always_enough, counted_by, margins, patients_among
 from fedeffect.estimation.disclosure.noise import Noise
 from fedeffect.estimation.messages.cohort.encoding import LARGEST_OUTCOME, Outcome
 from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.estimation.site import blocks
-from fedeffect.estimation.site.cohort.combined_columns import combined_reach
+from fedeffect.estimation.site.cohort.combined_columns import cohort_range, combines_columns, common_range
 from fedeffect.estimation.site.cohort.selection import first_rows, select
-from fedeffect.estimation.site.cohort.shaped_outcomes import Reach, is_shaped, outcome_ranges
+from fedeffect.estimation.site.cohort.shaped_outcomes import Measure, Reach, is_shaped, outcome_ranges
 from fedeffect.estimation.site.profile.sample import CHECKED_PATIENTS, PatientSample, in_order
 from fedeffect.estimation.site.workspace import Workspace
 from fedeffect.exact.maths import Floats, exp, log, total
@@ -39,6 +40,7 @@ _SURPRISE = 4.0  # a Pareto tail passes the fence at one site in e^4, and a log-
 _LEAST_GAP, _GAP_AMONG_FEW = 3.0, 11.0
 """The ratio of the largest distance to the next that counts as extreme: at least, and where there are too few
 patients to estimate the tail."""
+_PAST_SECOND = 1.4  # room for the furthest patient of a cohort, beyond the next
 _BLUR = 0.25  # of the bulk's reach, added to or taken from each label; about half a standard deviation
 
 
@@ -104,50 +106,77 @@ def cohort_fence(question: Question, sample: PatientSample, limits: Limits, work
     bulk = distances[limits.min_cell + past_cell - 1 :]
     make_room_to_recurse(question.outcome, formulas(question))
     enough = limits.min_cell + int(margins(1, limits, "range", about)[0])
-    measure, usual = partial(_range, table, enough, workspace), _gap(bulk) * bulk[0] if len(bulk) else 0.0
-    combined = combined_reach(question, table, measure, median, usual)
-    if len(bulk) and not combined and not is_shaped(question):
+    usual = _gap(bulk) * bulk[0] if len(bulk) else 0.0
+    measure = partial(_range, table, enough, workspace, _kept_rows(question, table), bool(len(bulk)))
+
+    def distance(ends: Range) -> float:
+        return max(0.0, ends.high - median, median - ends.low)
+
+    def passes_tail(find: Callable[[Question, Table, Measure], Range]) -> bool:
+        return distance(find(question, table, measure)) > usual
+
+    could_be_aimed = combines_columns(question) and passes_tail(common_range) and passes_tail(cohort_range)
+    if len(bulk) and not could_be_aimed and not is_shaped(question, table, measure):
         return Fence.of(median, distances)
-    ranges = outcome_ranges(question, table, measure)
-    bound, likely = (max(0.0, high - median, median - low) for low, high in ranges)
+    bound, likely = map(distance, outcome_ranges(question, table, measure))
     # The bulk's tail says nothing of a rare, far kind of outcome. The outcome's columns do.
-    reach = max(min(bound, max(usual, likely) if len(bulk) else np.inf), combined)
+    if question.cohort and len(bulk) and likely > usual:
+        likely = min(likely, _PAST_SECOND * distance(cohort_range(question, table, measure)))
+    reach = min(bound, max(usual, likely) if len(bulk) else LARGEST_OUTCOME)
     key = None if Noise(limits).is_off else hash64("blur", limits.secret, about)
-    return Fence(
-        median, _rounded_up(min(reach, LARGEST_OUTCOME)), _rounded_up(bulk[0]) if len(bulk) else 0.0, key
-    )
+    return Fence(median, _rounded_up(reach), _rounded_up(bulk[0]) if len(bulk) else 0.0, key)
+
+
+def _kept_rows(question: Question, table: Table) -> Callable[[int, int], NDArray[np.bool_]]:
+    """Which rows are in the cohort. It is remembered, since each column of a long formula asks again."""
+
+    @cache
+    def packed(start: int, stop: int) -> NDArray[np.uint8]:
+        return np.packbits(select(question, table, start, stop).kept)
+
+    return lambda start, stop: np.unpackbits(packed(start, stop), count=min(stop, table.rows) - start) > 0
 
 
 def _range(
-    table: Table, enough: int, workspace: Workspace, part: Typed, cohort: Question | None, reach: Reach
+    table: Table,
+    enough: int,
+    workspace: Workspace,
+    kept_rows: Callable[[int, int], NDArray[np.bool_]],
+    has_bulk: bool,
+    part: Typed,
+    in_cohort: bool,
+    reach: Reach,
 ) -> Range:
-    """A formula's range, without a lone extreme patient.
+    """A formula's range, without a lone extreme patient. If the outcome `has_bulk`, the only patient who
+    differs is one.
 
-    It is the whole table's, unless `enough` patients of a `cohort` differ from its median.
+    Its second ends are the whole table's, unless `enough` patients of the cohort differ from its median.
     """
 
     def values(start: int, stop: int) -> Floats:
         with np.errstate(all="ignore"):
             found = np.broadcast_to(part.values(table, start, stop), min(stop, table.rows) - start)
-        kept = select(cohort, table, start, stop).kept if cohort else True
+        kept = kept_rows(start, stop) if in_cohort else True
         return np.where(kept & (np.abs(found) < LARGEST_OUTCOME), found, np.nan)
 
     leading = values(0, CHECKED_PATIENTS)
     ordered = in_order(leading)
     median = float(ordered[len(ordered) // 2]) if len(ordered) else 0.0
     distances, ends = _furthest(values, median, table, enough, workspace)
-    if (
-        cohort
-        and min(len(distances), patients_among(~np.isnan(leading), table.keys(0, len(leading)))) < enough
-    ):
-        return _range(table, enough, workspace, part, None, reach)
-    low, high = Fence.of(median, distances).top_coded(ends)
+    differing = min(len(distances), patients_among(~np.isnan(leading), table.keys(0, len(leading))))
+    if reach == "second ends":
+        if in_cohort and differing < enough:
+            return _range(table, enough, workspace, kept_rows, has_bulk, part, False, reach)
+        return _second_ends(values, table, workspace)
+    fence = Fence(median, 0.0) if has_bulk and len(distances) == 1 else Fence.of(median, distances)
+    low, high = fence.top_coded(ends)
     if reach == "ends":
         return Range(low, high)
     if reach == "bulk":
         far = distances[enough - 1] if len(distances) >= enough else 0.0
     else:
-        far = max(high - median, median - low) if len(distances) >= enough else np.nan
+        is_spread = (differing if in_cohort else len(distances)) >= enough
+        far = max(high - median, median - low) if is_spread else np.nan
     return Range(median - far, median + far)
 
 
@@ -165,6 +194,17 @@ def _furthest(
 
     distances, ends = zip(*blocks.each_block(look, spans(table), workspace), strict=True)
     return _largest(np.concatenate(distances), more), _ends(np.concatenate(ends))
+
+
+def _second_ends(read: Callable[[int, int], Floats], table: Table, workspace: Workspace) -> Range:
+    """The second lowest and the second highest of the patients' values."""
+
+    def look(start: int, stop: int) -> Floats:
+        values, firsts = read(start, stop), np.flatnonzero(first_rows(table.keys(start, stop)))
+        return np.sort([np.fmin.reduceat(side, firsts) for side in (values, -values)])[:, :2]
+
+    lowest = np.sort(np.hstack([*blocks.each_block(look, spans(table), workspace), np.full((2, 2), np.nan)]))
+    return Range(lowest[0, 1], -lowest[1, 1])
 
 
 def _ends(values: Floats) -> Floats:
