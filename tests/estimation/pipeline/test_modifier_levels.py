@@ -143,9 +143,8 @@ def test_a_level_that_every_site_hides_is_allowed_for_in_the_other(usual):
     exact = by_kind(sites, options=EXACT, modifiers=["kind", "age"])  # a draw of noise can widen any curve
     assert min(each.high - each.low for each in curve(exact, "age").values()) < 0.35
     noisy = [finished, *(by_kind(sites, modifiers=["kind", "age"], seed=seed) for seed in range(1, 5))]
-    assert (
-        np.median([min(each.high - each.low for each in curve(one, "age").values()) for one in noisy]) < 0.45
-    )
+    widths = [min(each.high - each.low for each in curve(one, "age").values()) for one in noisy]
+    assert max(widths[0], np.median(widths)) < 0.45
 
 
 def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():
@@ -238,7 +237,10 @@ def both_flags_among_many_modifiers(draw):
 
 
 def test_a_pair_of_flags_is_mostly_covered_among_many_modifiers():
-    assert sum(covers(both_flags_among_many_modifiers(draw), 1) for draw in range(5)) >= 4
+    """Intervals of 95% miss over two of twenty one time in thirteen."""
+    found = [both_flags_among_many_modifiers(draw) for draw in range(20)]
+    assert sum(covers(each, 1) for each in found) >= 18
+    assert np.median([each.high - each.low for each in found]) < 2
 
 
 def test_a_flag_within_another_needs_no_allowance_for_their_product():
