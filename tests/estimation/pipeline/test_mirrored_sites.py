@@ -31,7 +31,8 @@ def test_one_of_the_two_sites_that_planned_a_study_is_the_other_way_round(column
     right = run(sites, **study).estimate
     sites["site_1"][column] = 1 - sites["site_1"][column]
     wrong = run(sites, {"late": late}, **study).estimate
-    assert is_warned(wrong) and not is_warned(right) and covers(wrong.effect, right.effect.estimate)
+    assert [*refused(wrong)] == ["site_1"] if late else is_warned(wrong)
+    assert not is_warned(right) and covers(wrong.effect, right.effect.estimate)
     assert covers(wrong.subgroups["old"], right.subgroups["old"].estimate)
     assert covers(wrong.modifiers["diabetes"][0].effect, right.modifiers["diabetes"][0].effect.estimate)
 

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline import test_unplanned_sites as unplanned
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
@@ -21,16 +20,6 @@ def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
             died = 1.0 * (random.random(rows) < expit(0.7 * old + 1.4 * transplant - 0.5 * treated - 1.5))
             sites[f"s{at}"] = {"treated": treated, "died": died, "age": age, "transplant": transplant}
         assert not refused(run(sites, **BINARY, covariates=["age", "transplant"]).estimate)
-
-
-@known("a site is not checked again once it has answered, so it stays in, named and allowed for")
-def test_a_reversed_site_that_planned_with_one_other_is_refused_once_a_third_answers():
-    sites = unplanned.early(2) | {"reversed": unplanned.site(8000, 9)}
-    for name, columns in sites.items():
-        columns["died"] = ((columns["days"] > 1) ^ (name == "reversed")) * 1.0
-    assert [*refused(run(sites, {"late": ["site_1"]}, covariates=["a", "b"], **BINARY).estimate)] == [
-        "reversed"
-    ]
 
 
 @known("few rows, or a coin, show no prescribing that could run against the others'")

@@ -86,14 +86,12 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
     found = run(
         sites, {"late": [late]}, covariates=["a", "b"], outcome="died", outcome_type="binary"
     ).estimate
-    if late == "reversed":
-        assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
-    else:  # a refusal could fail the coverage rule, and so leave the version of two sites standing
+    assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
+    if late != "reversed":
         sites["reversed"]["died"] = 1 - sites["reversed"]["died"]
         right = run(sites, covariates=["a", "b"], outcome="died", outcome_type="binary").estimate.effect
         assert found.effect.low < right.estimate < found.effect.high
         assert entry(found, "site_1").status == "included"
-        assert any("run against the other sites' at 'reversed'," in warning for warning in found.warnings)
 
 
 @pytest.mark.parametrize(("sway", "is_swapped"), [(-0.8, False), (-0.25, True)])

@@ -97,7 +97,8 @@ for the rare large outcomes that the network shows."""
 OFF_SCALE = MethodChange(4)
 """A site that has a modifier on a scale or numbering of its own is left out of curves and profiles."""
 MIRRORS = MethodChange(4)
-"""Intervals allow for the opposite effect at a site whose arms may be swapped, or its outcome reversed."""
+"""Intervals allow for the opposite effect at a site whose arms may be swapped, or its outcome reversed.
+One of two that planned a study is set aside, if later sites show that its outcome is reversed."""
 MEASURED_VARIANCE = MethodChange(4)
 """Sites measure how their scores' variance varies with the modifiers. Curves, profiles, the test of variation
 and the transfer between sites allow for it."""

@@ -43,6 +43,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """The `site_mark` of each site whose own fit runs against the others', with the model that shows it."""
     by_two: bool = False
     """Only two sites shaped those models. Neither can outvote the other, but together they can a third."""
+    disputing: tuple[str, ...] = ()
+    """The `site_mark` of both of those, if their outcomes follow the covariates in opposite ways."""
     unplanned: tuple[str, ...] = ()
     """The `site_mark` of each site that Profile lacked or a later round asked in vain, so that the models may
     know nothing of what confounds there."""

@@ -22,7 +22,7 @@ from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.estimation.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.estimation.planning.effect_basis import plan_basis
 from fedeffect.estimation.planning.nuisance import rounds
-from fedeffect.estimation.planning.nuisance.certainty import are_two, sure_models
+from fedeffect.estimation.planning.nuisance.certainty import are_two, disputing_sites, sure_models
 from fedeffect.estimation.planning.nuisance.reversed_flags import opposed_sites
 from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
 from fedeffect.estimation.planning.step import Step
@@ -68,6 +68,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     if header.encoding is not None:
         if not header.sure and (sure := sure_models(step.request, step.memo)):
             header = replace(header, sure=sure, by_two=are_two(step.memo))
+        header = replace(header, disputing=header.disputing or disputing_sites(step.memo))
         header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
         summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, rounds.advance(step.request, step.memo, summaries))

@@ -20,6 +20,7 @@ from fedeffect.estimation.combining.estimate.intervals import interval, spanning
 from fedeffect.estimation.combining.estimate.mirrored import allowing_for_mirrors
 from fedeffect.estimation.combining.estimate.modifier_curves import along_modifiers
 from fedeffect.estimation.combining.estimate.omissions import omissions
+from fedeffect.estimation.combining.estimate.outvoted import outvoted
 from fedeffect.estimation.combining.estimate.profiles import Profiles, heterogeneity
 from fedeffect.estimation.combining.estimate.rates import rates
 from fedeffect.estimation.combining.estimate.sensitivity import calibrate, negative_controls, sensitivity
@@ -64,7 +65,7 @@ def combine(
 ) -> Estimate:
     """The estimate from each contributing site's summary. The order of the sites does not matter.
 
-    A site that lacks a confounder may be listed as not estimable although it sent a summary.
+    A site that lacks a confounder, or is `outvoted`, may be listed as not estimable though it sent a summary.
     To repeat a published estimate, give its `method`: a coordinator of an older release may have made it.
     """
     listed = [*summaries, *(site.site for site in non_contributors)]
@@ -189,6 +190,9 @@ def _read(
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
     kept, reasons = lacking.screen(asked, sums) if LACKING_COLUMNS.applies(asked.method) else (sums, {})
+    if MIRRORS.applies(asked.method) and (beaten := outvoted(asked, {name: sums[name] for name in kept})):
+        kept, lacks = lacking.screen(asked, {name: sums[name] for name in kept if name not in beaten})
+        reasons |= beaten | lacks
     if not kept:
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
     if SIGNED_BIAS.applies(asked.method):

@@ -1,15 +1,16 @@
 """Sites whose effect may have the wrong sign, though they are neither refused nor discordant.
 
 Swapped arms look like a contrary policy. A reversed outcome cannot be refused where the covariates barely
-predict it, or at one of two sites that planned a study. Either fault mirrors the site's effect, so intervals
-allow for that reading, unless the effect, or the way it varies over patients, is clearly on the others' side.
-No estimate moves, and no site leaves.
+predict it, or at one of two sites that planned a study, unless it is `outvoted`. Either fault mirrors the
+site's effect, so intervals allow for that reading, unless the effect, or the way it varies over patients, is
+clearly on the others' side. No estimate moves, and no site leaves.
 
 The constants are judgements, between a missed fault and a wider interval.
 """
 
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -19,7 +20,10 @@ from fedeffect.estimation.combining.estimate.profiles import pool
 from fedeffect.estimation.combining.sums.types import SiteSums
 from fedeffect.estimation.combining.transfer.curve import Curve, pooled_curve
 from fedeffect.estimation.combining.transfer.evidence import Flags, median
-from fedeffect.estimation.messages.request import header_of
+from fedeffect.estimation.messages.cohort.conventions import site_mark
+from fedeffect.estimation.messages.cohort.encoding import Number
+from fedeffect.estimation.messages.request import ScoreRequest, header_of
+from fedeffect.estimation.messages.score.baseline_terms import column_terms
 from fedeffect.estimation.messages.score.moments import PRODUCTS, TOTALS, Effect
 from fedeffect.exact.linalg import dot, matmul, matvec
 from fedeffect.exact.maths import Floats, floats, total
@@ -29,6 +33,7 @@ _FULL_VOTE = 4.0  # no site counts for a larger z, however large it is
 _LEAST_SHARE = 0.5  # of a typical site's figure, that a mirrored one must reach
 _SURE = 3.0  # the log likelihood ratio at which an effect is on the others' side
 _FURTHER = 0.15  # an outcome is not taken for reversed if that puts its risk so much further from the others'
+_APART = 1.0  # standard deviations between two sites' means
 _REVERSAL = np.array([[1.0, 0.0, 0.0], [1.0, -1.0, 0.0], [1.0, 0.0, -1.0]])  # of a weight and two scores
 
 
@@ -37,10 +42,11 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     sites = network.sums
     if len(sites) < 2:
         return network
-    suspect = _opposed(*_imbalances(sites))
+    suspect = _opposed(*imbalances(sites))
     reversible = np.zeros(len(sites), bool)
     if network.request.question.outcome_type == "binary":
         reversible = _may_be_reversed(sites, header_of(network.request.message).by_two)
+        reversible |= in_dispute(network.request, network.names, sites)
     suspect = (suspect | reversible) & ~network.discordant
     if not suspect.any():
         return network
@@ -56,6 +62,29 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     widened = map(_widened, sites, suspect.tolist())
     others = _if_reversed(network, suspect & reversible)
     return replace(network, sums=tuple(widened), mirrored=network.named(suspect), if_reversed=others)
+
+
+def in_dispute(request: ScoreRequest, names: Sequence[str], sites: Sequence[SiteSums]) -> Flags:
+    """The two sites that planned the study, if both are here and one seems to have its outcome reversed."""
+    marks, nobody = header_of(request.message).disputing, np.zeros(len(sites), bool)
+    if not marks or request.question.outcome_type != "binary":
+        return nobody
+    found = np.array([site_mark(name) in marks for name in names])
+    pair = [*compress(sites, found)]
+    return found if len(pair) == len(marks) and not _may_lie_apart(request, pair) else nobody
+
+
+def _may_lie_apart(request: ScoreRequest, pair: Sequence[SiteSums]) -> bool:
+    """Whether some number's values differ so much that it may truly act the other way, as age in children."""
+    starts = [terms.start for terms in column_terms(request.encoding) if isinstance(terms.column, Number)]
+    means, variances = [], []
+    for site in pair:
+        if site.baseline is None or not site.baseline.comparable.all():
+            return True
+        both = matvec(site.baseline.means[0].T, np.array(site.arm_rows) / sum(site.arm_rows))
+        means.append(both[starts])
+        variances.append(both[1:][starts] - np.square(both[starts]))
+    return bool((np.square(means[0] - means[1]) > _APART * _APART * np.maximum(*variances)).any())
 
 
 def _curve(network: Contributors, sites: Flags) -> Curve | None:
@@ -102,7 +131,7 @@ def _risks(sites: Sequence[SiteSums]) -> Floats:
     return np.array([float(total(site.everyone.arms)) / 2 for site in sites])
 
 
-def _imbalances(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]:
+def imbalances(sites: Sequence[SiteSums]) -> tuple[Floats, Floats]:
     """(site, term): the arms' standardised differences, or 0 where withheld, and their standard errors."""
     terms = max(
         (site.checks.balance.shape[1] for site in sites if site.checks.balance is not None), default=0
@@ -121,14 +150,14 @@ def _may_be_reversed(sites: Sequence[SiteSums], by_two: bool) -> Flags:
 
     Of two that planned the study, neither was checked against the shared model, so confounding counts too.
     """
-    confounding, errors = np.array([_confounding(site) for site in sites]).T
+    confounding, errors = np.array([confounding_at(site) for site in sites]).T
     risks = _risks(sites)[:, None]
     found = _opposed(risks - 0.5, np.array([[site.everyone.standard_error / 2] for site in sites]))
     found &= np.sign(median(confounding)) * confounding < _OPPOSED_Z * errors
     return found | (by_two & _opposed(confounding[:, None], errors[:, None]))
 
 
-def _confounding(site: SiteSums) -> tuple[float, float]:
+def confounding_at(site: SiteSums) -> tuple[float, float]:
     """What adjustment took out of the crude difference in risk. Its error is at most about the effect's."""
     assert site.events is not None
     control, treated = np.divide(site.events, np.maximum(site.arm_rows, 1)).tolist()

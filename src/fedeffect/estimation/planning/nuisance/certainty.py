@@ -3,6 +3,7 @@
 import math
 
 from fedeffect.estimation.disclosure.pooled_gradient import GradientNoise
+from fedeffect.estimation.messages.cohort.conventions import OUTCOME, site_mark
 from fedeffect.estimation.messages.nuisance import packed_curvature
 from fedeffect.estimation.messages.nuisance.design import Design, DesignHeader
 from fedeffect.exact.linalg import dot, matvec
@@ -14,6 +15,12 @@ _LEAST_SITES = 2  # so that a miscoded site is outvoted, if it is a third (journ
 def are_two(memo: Message) -> bool:
     """Whether the `sure_models` rest on two sites, so that only a third can be checked against them."""
     return len(memo.meta["expanded"]) == _LEAST_SITES
+
+
+def disputing_sites(memo: Message) -> tuple[str, ...]:
+    """The marks of the two sites that shaped the outcome's model, if they oppose each other."""
+    is_disputed = OUTCOME in memo.meta.get("disputed", ())
+    return tuple(sorted(map(site_mark, memo.meta["expanded"]))) if is_disputed else ()
 
 
 def sure_models(request: Message, memo: Message) -> tuple[int, ...]:
