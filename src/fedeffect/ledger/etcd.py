@@ -21,6 +21,9 @@ from fedeffect.ledger.term import Term
 HEDGES_S = (0.07,) * 10 + (0.3,) * 3
 """The wait before each further hedged attempt: short for as long as two elections take, and then longer
 (journal/reads-and-stalls.md)."""
+SMALL_BYTES, BYTES_A_SECOND = 16_384, 125_000
+"""Judgements. A larger record gets the time that its share of a slow link needs, since every attempt sends it
+again, and copies that jam the link cost etcd its leader."""
 TURN_S, START_S = 0.15, 0.5
 """How long to wait for each member that should start earlier, and the extra wait once one is known to be
 starting. journal/ledger-arbiters.md compares ways to order the starts."""
@@ -42,6 +45,10 @@ class Started(Request[bool], frozen=True):
     """Asks whether the peer's etcd member of this epoch answers other members yet."""
 
     nonce: str
+
+
+def _travel_s(record: Record) -> float:
+    return max(record.size() - SMALL_BYTES, 0) / BYTES_A_SECOND
 
 
 class EtcdArbiter:
@@ -141,13 +148,19 @@ class EtcdArbiter:
     async def decide(self, term: Term, record: Record) -> Record:
         """Hedges its request, since one that is sent as etcd's leader dies hangs for seconds."""
         attempts: list[asyncio.Task[Record]] = []
+        clock, travel_s = asyncio.get_running_loop().time, _travel_s(record)
+        request, until = Decide(term.nonce, record), clock() + sum(HEDGES_S) + travel_s
         try:
             for turn, hedge_s in enumerate(HEDGES_S):
+                if travel_s and clock() > until:
+                    break
                 term.check()
                 others = self._prompt_others(term)
                 name = self._mesh.name if turn % 2 == 0 or not others else others[turn // 2 % len(others)]
-                attempts.append(self._mesh.tasks.spawn(self._mesh.ask(name, Decide(term.nonce, record))))
-                done, _ = await asyncio.wait(attempts, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED)
+                attempts.append(self._mesh.tasks.spawn(self._mesh.ask(name, request, CALL_S + travel_s)))
+                done, _ = await asyncio.wait(
+                    attempts, timeout=hedge_s + travel_s, return_when=asyncio.FIRST_COMPLETED
+                )
                 for attempt in done:
                     if not attempt.exception():
                         return attempt.result()
@@ -164,7 +177,7 @@ class EtcdArbiter:
         member, term = self._member, self._term
         if member is None or term is None or not member.cluster == term.nonce == request.nonce:
             raise Unavailable("etcd is not running in this epoch")
-        record = await member.create(request.record, CALL_S)
+        record = await member.create(request.record, CALL_S + _travel_s(request.record))
         if member is not self._member:  # the next cluster may have been given its port, and have answered
             raise Unavailable("etcd has been replaced")
         term.check()

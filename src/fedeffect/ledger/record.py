@@ -27,6 +27,10 @@ class Record(Struct, frozen=True, array_like=True):
     def fingerprint(self) -> bytes:
         return fingerprint_of(msgpack.encode(self))
 
+    def size(self) -> int:
+        """About how many bytes it takes in a message."""
+        return len(self.key) + len(self.value) + 66 * len(self.needs())
+
     def needs(self, *, released: bool = False) -> tuple[str, ...]:
         return self.files if released else self.files + self.working_files
 

@@ -95,14 +95,14 @@ class Queries:
         self.damaged = True
         raise StoreDamaged
 
-    def some_records(self, keys: Iterable[str], budget_bytes: int = 4 << 20) -> list[Record]:
-        """The records of the first few keys: as many as make one message, and at least one."""
+    def some_records(self, keys: Iterable[str], budget_bytes: int = 1 << 18) -> list[Record]:
+        """The records of the first few keys: as many as cross a slow link in one call, and at least one."""
         found = []
         for key in keys:
             if (record := self.record(key)) is None:
                 raise Unavailable(f"the record {key} is no longer here")
             found.append(record)
-            budget_bytes -= len(key) + len(record.value) + 66 * len(record.needs())
+            budget_bytes -= record.size()
             if budget_bytes < 0:
                 break
         return found

@@ -1,0 +1,85 @@
+"""Large records over links of 10 Mbit/s, and an etcd whose leader is far away, on a virtual clock."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from fedeffect.ledger import Unavailable, etcd
+from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.record import Record
+from fedeffect.ledger.rows import Queries
+from fedeffect.ledger.term import fetch
+from tests.simulation.loop import VirtualLoop, now
+
+REGISTRATION = bytes(480 << 10)
+
+
+class Link:
+    """What was put on it takes its time, even if the sender has given up."""
+
+    def __init__(self, delay_s=0.04):
+        self.delay_s, self.busy_until, self.messages = delay_s, 0.0, 0
+
+    async def carry(self, size):
+        self.messages += 1
+        self.busy_until = max(self.busy_until, now()) + size / 1.25e6
+        await asyncio.sleep(self.busy_until - now() + self.delay_s)
+
+
+def virtually(work):
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        return runner.run(work())
+
+
+def decide(monkeypatch, link, records):
+    """Through a stand-in for etcd's member, which sends each proposal to two others."""
+
+    async def create(record, timeout_s):
+        try:
+            await asyncio.wait_for(link.carry(2 * len(record.value)), timeout_s)
+        except TimeoutError:
+            raise Unavailable("etcd does not answer") from None
+        return record
+
+    async def work():
+        arbiter = etcd.EtcdArbiter(lambda: None, Mesh("c1", ["c1"], None, Random(0)))
+        arbiter._term = term = SimpleNamespace(nonce="n", members=["c1"], check=lambda: None)
+        arbiter._member = SimpleNamespace(cluster="n", create=create)
+        return await asyncio.gather(*(arbiter.decide(term, record) for record in records))
+
+    monkeypatch.setattr(etcd, "Launcher", lambda _: SimpleNamespace(certificate=b""))
+    return virtually(work)
+
+
+def test_wide_registrations_are_not_sent_again_while_they_travel(monkeypatch):
+    link, records = Link(), [Record(f"site/{n}", REGISTRATION) for n in range(3)]
+    assert decide(monkeypatch, link, records) == records
+    assert link.messages == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Unavailable, reason="nothing moves etcd's leadership off a slow member"
+)
+def test_a_write_is_decided_while_etcds_leader_has_a_slow_link(monkeypatch):
+    assert decide(monkeypatch, Link(delay_s=4 * 0.45), [Record("study", b"small")])
+
+
+def test_a_replica_that_is_megabytes_behind_fetches_them_from_two_others():
+    link, held = Link(), {f"site/{n}": Record(f"site/{n}", REGISTRATION) for n in range(9)}
+
+    async def call(_, request):
+        page = Queries.some_records(SimpleNamespace(record=held.get), request.keys)
+        await link.carry(sum(len(record.value) for record in page))
+        return page
+
+    async def work():
+        mesh = Mesh("c3", ["c1", "c2", "c3"], SimpleNamespace(call=call), Random(0))
+
+        async def pull(name):
+            return [record async for page in fetch(mesh, name, "n", [*held]) for record in page]
+
+        return await asyncio.gather(pull("c1"), pull("c2"))
+
+    assert virtually(work) == [[*held.values()]] * 2
