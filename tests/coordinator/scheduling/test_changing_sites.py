@@ -218,8 +218,8 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
 
 
-@pytest.mark.parametrize("refreshes", [False, True])
-def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, refreshes):
+@pytest.mark.parametrize("change", [None, "refreshes", "joins", "leaves"])
+def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, change):
     offered, planned = [], ToyCompute.next
 
     async def noting(self, round, summaries):
@@ -233,14 +233,21 @@ def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simul
     @simulated
     async def _(net):
         await net.start(FIVE)
+        if change == "joins":
+            await withdraw(net, "s2")
         await net.analyst.until(main := await net.analyst.submit("main"))
         offered.clear()
-        net.sites["s1"].rows += 500 * refreshes
+        if change == "joins":
+            net.sites["s2"].start()
+            await net.sites["s2"].register()
+        if change == "leaves":
+            await withdraw(net, "s2")
+        net.sites["s1"].rows += 500 * (change == "refreshes")
         await net.sites["s1"].register()
         submission = api.Submission(key="variant", study=STUDY)
         variant = await net.analyst.call(lambda c: c.studies.submit("ann", submission, "series", main))
         assert (await net.analyst.until(variant.id)).state == "published"
-        assert any(offered) != refreshes
+        assert any(offered) == (change is None)
 
 
 @pytest.mark.parametrize(

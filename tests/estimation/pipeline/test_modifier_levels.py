@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.estimation.combining.estimate.assemble import effects_or_causes
 from fedeffect.estimation.combining.estimate.types import Omission
 from fedeffect.estimation.combining.sums.decoding import read_summary
 from fedeffect.estimation.messages.request import ScoreRequest
@@ -251,3 +252,37 @@ def test_a_flag_within_another_needs_no_allowance_for_their_product():
     finished = by_kind(sites, covariates=["age", "kind", "other"], modifiers=["kind", "other"])
     (found,) = predicted(finished, kind=[1], other=[1])
     assert is_near(found, 2, 0.6)
+
+
+def with_areas(spelt):
+    def areas(random, rows, at):
+        names = np.array([spelt(n, at) for n in range(5)], object)
+        return {"kind": random.choice(names, rows), "diabetes": 1.0 * (random.random(rows) < 0.3)}
+
+    names = ["kind", "diabetes"]
+    return run(network([8000] * 3, areas, lambda c: 2 * c["diabetes"]), covariates=names, modifiers=names)
+
+
+def own_wards(n, at):
+    return str(1 + n + 10 * at * (n > 1) + 50 * (n > 1))
+
+
+@pytest.mark.parametrize(
+    "spelt",
+    [
+        pytest.param(lambda n, at: f"{3 * at + n + 21:03}", id="021"),
+        pytest.param(lambda n, at: str(3 * at + n + 1001), id="1001"),
+        pytest.param(
+            own_wards, marks=pytest.mark.xfail(strict=True, reason="one site's 1 may be another's 0")
+        ),
+    ],
+)
+def test_areas_in_digits_that_differ_by_hospital_leave_the_other_curves(spelt):
+    found = curve(with_areas(spelt), "diabetes")
+    assert found["1"].estimate - found["0"].estimate == pytest.approx(2, abs=0.2)
+
+
+def test_predict_names_the_column_that_no_site_has_on_the_networks_scale():
+    finished, profile = with_areas(own_wards), {"kind": ["1"], "diabetes": np.ones(1)}
+    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None, None)
+    assert "Column 'kind' is not on one scale" in cause

@@ -241,3 +241,14 @@ def test_rows_that_release_0_3_misread_serve_only_the_studies_that_began_on_them
     tasks = {"begun": token("begun", version), "unanswered": None, "new": None}
     tables = [pins.snapshot(SimpleNamespace(study=study, pin=pin)) for study, pin in tasks.items()]
     assert [np.isnan(table.read("back", 0, 2)).sum() for table in tables] == [1, 0, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a pin is kept by the study's id, which follows from its owner and key"
+)
+def test_a_study_that_takes_the_id_of_one_that_a_restore_lost_reads_the_present_table(tmp_path):
+    (path := tmp_path / "t.csv").write_text("age\n80\n")
+    pins = Pins(Database(Path(":memory:")), Snapshots(tmp_path / "s", Source(path=str(path))), tmp_path / "p")
+    pins.snapshot(SimpleNamespace(study="id", pin=None, request="the lost study's"))
+    path.write_text("age\n80\n70\n")
+    assert pins.snapshot(SimpleNamespace(study="id", pin=None, request="another's")).rows == 2

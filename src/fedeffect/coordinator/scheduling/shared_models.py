@@ -22,7 +22,7 @@ def awaits_models(active: ActiveStudy, others: Mapping[str, ActiveStudy]) -> boo
 
 
 async def wider_stage(ledger: Ledger, active: ActiveStudy, participants: Participants) -> Stage | None:
-    """The wider study's stage, if it has reached Score on the same tables, and its request is still kept."""
+    """The wider study's stage, if it has reached Score on the same sites' tables, and its request is kept."""
     if (study := active.submitted.wider) is None:
         return None
     _, stage = records.latest_stage(
@@ -32,7 +32,10 @@ async def wider_stage(ledger: Ledger, active: ActiveStudy, participants: Partici
     if not (is_kept and stage.round and stage.round.final):
         return None
     listed = await ledger.read_file(stage.participant_list)
-    for site, theirs in msgspec.json.decode(listed, type=ParticipantList).participants.items():
-        if theirs.pin and (mine := participants.get(site)) and mine.pin and mine.table != theirs.table:
+    planned = msgspec.json.decode(listed, type=ParticipantList).participants
+    if planned.keys() != participants.keys():
+        return None
+    for site, theirs in planned.items():
+        if theirs.pin and (mine := participants[site]).pin and mine.table != theirs.table:
             return None
     return stage

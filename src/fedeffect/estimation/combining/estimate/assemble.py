@@ -154,7 +154,9 @@ def effects_or_causes(
         raise PredictionError(unknown("contributing site", site, network.names))
     function = Profiles.of(network, _headline(network)[0])
     if function is None:
-        return ["No site was large enough to say how the effect varies with the modifiers."] * len(psi)
+        odd = [name for each in network.sums for name in each.off_scale]
+        why = f"Column {odd[0]!r} is not on one scale at enough sites" if odd else "No site was large enough"
+        return [f"{why} to say how the effect varies with the modifiers."] * len(psi)
     place = None if site is None else network.names.index(site)
     if place is not None and (off_scale := network.sums[place].off_scale):
         return [f"Column {off_scale[0]!r} is not on the network's scale at this site."] * len(psi)

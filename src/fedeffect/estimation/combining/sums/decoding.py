@@ -1,5 +1,6 @@
 """Decodes a checked Score summary into `SiteSums`, on the outcome's own scale."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import lru_cache
 
@@ -144,8 +145,13 @@ def _off_scale(request: ScoreRequest, checks: Checks) -> tuple[str, ...]:
         column.name
         for column in columns
         if column.name in checks.odd_columns
-        and (isinstance(column, Number) or all(map(str.isdigit, column.levels[: column.expected])))
+        and (isinstance(column, Number) or _is_numbered(column.levels[: column.expected]))
     )
+
+
+def _is_numbered(levels: Sequence[str]) -> bool:
+    """Whether they count up from 0 or 1, as postcodes and other names in digits do not."""
+    return all(map(str.isdecimal, levels)) and min(map(int, levels), default=0) <= 1
 
 
 def _baseline(summary: Message) -> Baseline:
