@@ -3,7 +3,7 @@
 Two reviewers in turn, models who wrote none of the changes, read every changed or deleted line of the tests and benchmarks since 0.3.0, and the assertions that were added and then changed.
 The old form of most of the estimator's changed tests was run on the new code. Where one draw decided, the second reviewer ran many on both releases. A lost check that the code meets is back. One that it does not meet is a strict expected failure, with a line in the README.
 
-**One loosened test hid a bug.** With one of three sites reversed and a sound one late, the late site is refused and the reversed one stays. The test had stopped asking who was refused. The late site [now stays](bugs/two-opposed-sites-judge-a-third.md).
+**One loosened test hid a bug.** With one of three sites reversed and a sound one late, the late site was refused and the reversed one stayed. The test had stopped asking who was refused. [That is fixed](bugs/two-opposed-sites-judge-a-third.md), and it asks again.
 
 ## Weaker, and made strict again
 
@@ -33,7 +33,6 @@ The old form of most of the estimator's changed tests was run on the new code. W
 
 | Test | The lost check | Found | Expected failure |
 |---|---|---|---|
-| `test_a_reversed_outcome_is_found[site_1]` | The reversed site is the one refused | It stays in, named and allowed for | `test_open_verdicts` |
 | `test_real_data`, `test_proxies` | A default study is within a standard error of RHC's published figure | -0.89 for -1.26 (0.31), and -1.16 for -1.80 (0.43). The references are linear, and may be the ones that are off | `test_open_costs` |
 | `benchmarks/accuracy` | Widths of 1.5 times the oracle's, and 1.3 times RHC's. Coverage of at most 98.5% | The limits are back, so the benchmark exits with 1. Widths are 1.86 and 2.0, where 0.3.0 had 1.52 and 1.32. The headline covers in 78 of 78, and subgroups in 98.7% | `test_open_costs`, for the widths |
 | `test_small_worlds` | Any one draw of the noise meets the cap | 0.035 to 0.063 in 40 draws, against 0.045. 0.3.0 has 0.029 to 0.064 | `test_open_costs` |
