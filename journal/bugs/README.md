@@ -212,6 +212,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [budget-held-studies-for-a-rare-disposition](budget-held-studies-for-a-rare-disposition.md) | The budget held honest studies of death where one patient had a rare disposition |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |
+| [chance-widens-a-curve](chance-widens-a-curve.md) | Costs that are mostly zero now and then made a flat curve four times as wide |
 | [change-score-carried-as-a-ratio](change-score-carried-as-a-ratio.md) | A change score with a discordant site was three to four times too wide |
 | [chart-number-displaces-the-identifier](chart-number-displaces-the-identifier.md) | An admission's `chart_no` was taken for the patient, beside `pid` |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
@@ -221,14 +222,17 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [codes-partly-point-zero](codes-partly-point-zero.md) | 4280 and 4280.0 stayed two codes in one file |
 | [codes-that-differ-by-case](codes-that-differ-by-case.md) | Two codes that differ only by case were merged in silence |
 | [cohort-below-subgroups](cohort-below-subgroups.md) | A `cohort` written below `[subgroups]` became a subgroup |
+| [cohort-end-shows-one-value](cohort-end-shows-one-value.md) | The noise followed the one patient at a column's end in a cohort |
 | [collection-counts-twice](collection-counts-twice.md) | Collection counted a file twice, and a test failed now and then |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
 | [controls-with-a-lacking-covariate](controls-with-a-lacking-covariate.md) | Negative controls failed for a bias that the estimate had allowed for |
 | [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
+| [counts-refused-as-other-codes](counts-refused-as-other-codes.md) | Sound counts were refused as coded differently |
 | [curve-smooths-a-declared-step](curve-smooths-a-declared-step.md) | A curve smoothed over a step that the study declared as a subgroup |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
+| [damaged-certificate-traceback](damaged-certificate-traceback.md) | A damaged key or certificate gave a traceback, and stopped the enrolling that would mend it |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
 | [date-modifier-with-a-period-fails](date-modifier-with-a-period-fails.md) | A study with a date as a modifier and a period as a subgroup failed |
 | [dated-check-folder-deleted](dated-check-folder-deleted.md) | A hospital's own `data/check-20240131` was deleted |
@@ -244,7 +248,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [digit-dates-in-least](digit-dates-in-least.md) | Dates held as 20240131 passed inside LEAST, and their refusal gave no cause |
 | [digit-timestamps-pass](digit-timestamps-pass.md) | Timestamps held as 20240131083000 were subtracted as numbers |
 | [disks-from-before-a-restore](disks-from-before-a-restore.md) | Disks that went back to before the last restore or upgrade told nobody |
-| [divisors-left](divisors-left.md) | A divisor can still be aimed, and an honest one can be far too wide: still open |
+| [divisors-left](divisors-left.md) | A cohort that left two patients let a formula show one of them |
 | [doses-ordered-as-letters](doses-ordered-as-letters.md) | `dose >= '40mg'` took in 5mg |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
@@ -255,26 +259,31 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [everyone-has-an-event-first](everyone-has-an-event-first.md) | Follow-up was called short where nearly everyone had an event first |
 | [export-short-of-memory](export-short-of-memory.md) | An export got 500, and not 503, when its coordinator was short of memory |
 | [extract-date-lost-by-saving-again](extract-date-lost-by-saving-again.md) | Rows that were saved again along with a new mapping lost their stated date |
+| [extract-date-lost-with-another-separator](extract-date-lost-with-another-separator.md) | Rows that were saved again with another separator and a new scale lost their stated date |
 | [extract-date-returns-after-emptying](extract-date-returns-after-emptying.md) | A stale extract date came back once `data` was emptied |
 | [extract-date-stale-after-new-path](extract-date-stale-after-new-path.md) | A stated extract date followed the path to new rows |
 | [extract-date-with-new-mapping](extract-date-with-new-mapping.md) | A stated extract date outlasted new rows that came with a new mapping |
 | [false-loss-sticks](false-loss-sticks.md) | An old home that had caught up went on saying that records were lost |
+| [far-behind-on-a-slow-link](far-behind-on-a-slow-link.md) | A coordinator that was 4 MB behind never caught up over a slow link |
 | [fence-cuts-long-stays](fence-cuts-long-stays.md) | The fixed fence cut rare long stays out of the estimate |
 | [fence-cuts-small-divisors](fence-cuts-small-divisors.md) | The fence cut values that a small divisor made large |
 | [fence-follows-the-calendar](fence-follows-the-calendar.md) | The noise on a stay followed the years of admissions |
 | [few-new-codes-excuse-another-system](few-new-codes-excuse-another-system.md) | A few ICD-10 rows excused a site that still writes ICD-9 |
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
-| [flag-allowances-left](flag-allowances-left.md) | What two allowances for flags cost in width: still open |
+| [flag-allowances-left](flag-allowances-left.md) | Many idle rare flags widen the headline: still open, but no longer unexplained |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
+| [flags-widen-a-formula](flags-widen-a-formula.md) | Flags in an honest formula made it 47 to 4,700 times too wide |
 | [floored-quotient-far-wider](floored-quotient-far-wider.md) | A quotient with the floor that the manual advises was 14 to 100,000 times too wide |
 | [folder-copy-by-another-name](folder-copy-by-another-name.md) | A copy of a part was read as more patients |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
 | [forked-worker-outlives-its-test](forked-worker-outlives-its-test.md) | A test of the workers failed now and then |
+| [formula-floor-got-round](formula-floor-got-round.md) | One more term let a formula show a patient again |
 | [formula-skips-unknown-check](formula-skips-unknown-check.md) | A 9 for unknown counted as an event inside a sum |
 | [found-forgets-a-withdrawal](found-forgets-a-withdrawal.md) | `coordinator found`, given by mistake before a restore, forgot a withdrawal |
 | [fresh-start-exits-short-of-threads](fresh-start-exits-short-of-threads.md) | A coordinator that started afresh for want of memory then exited |
 | [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
+| [gate-hides-no-convergence](gate-hides-no-convergence.md) | The gate hid that a fit did not converge |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
 | [header-above-many-levels-refused](header-above-many-levels-refused.md) | A true header with `race` and `payer` was taken for a patient's row |
 | [header-of-words-alone-refused](header-of-words-alone-refused.md) | A table of words alone, headed `treated,died,sex`, is refused as having no header: still open |
@@ -291,6 +300,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [hospital-trait-omits-every-site](hospital-trait-omits-every-site.md) | A modifier that is constant within each site was said to leave out every site |
 | [hung-disk-holds-sites](hung-disk-holds-sites.md) | One coordinator's hung disk stalled every study |
 | [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
+| [idle-flags-that-go-with-age](idle-flags-that-go-with-age.md) | Idle flags that go with age made profiles 7 to 10 times as wide |
 | [idle-flags-widen-a-continuous-outcome](idle-flags-widen-a-continuous-outcome.md) | Thirty idle flags made a continuous outcome's interval 10 to 12 times as wide |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
@@ -307,10 +317,12 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [late-sites-borrow-wrong-bridge](late-sites-borrow-wrong-bridge.md) | Late sites borrowed the bridges of sites unlike them |
 | [late-sites-lose-the-vote-on-units](late-sites-lose-the-vote-on-units.md) | The one site that answered set the network's units |
 | [late-third-site-leans-the-other-way](late-third-site-leans-the-other-way.md) | A sound site was refused for swapped arms, but only when it was late |
+| [later-bmi-far-wider](later-bmi-far-wider.md) | A later body mass index, adjusted for the first, was 4 to 9 times too wide |
 | [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
 | [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
 | [leak-check-reads-one-patient](leak-check-reads-one-patient.md) | The checks for a leaked outcome and for other units turned on one patient |
 | [left-joined-code-taken-for-missing](left-joined-code-taken-for-missing.md) | A code that a left join leaves blank made most outcomes missing |
+| [left-joined-number-taken-for-missing](left-joined-number-taken-for-missing.md) | A number that a left join leaves blank made most outcomes missing |
 | [level-far-wider-than-its-subgroup](level-far-wider-than-its-subgroup.md) | A modifier's level was many times as wide as the same subgroup |
 | [level-that-every-site-hides](level-that-every-site-hides.md) | A level that every site withholds counted in the reference level, with no allowance |
 | [like-refusal-without-cause](like-refusal-without-cause.md) | A refusal under `LIKE` named no column or cause |
@@ -318,7 +330,9 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
 | [log-of-one-study-hides-a-gap](log-of-one-study-hides-a-gap.md) | `site log --study` did not say that the log had lost lines |
 | [lone-home-ignores-members-list](lone-home-ignores-members-list.md) | A home from before the growth took writes from a member who had seen the growth |
+| [long-chain-overflows-the-stack](long-chain-overflows-the-stack.md) | An outcome at the end of a long chain of derived columns failed |
 | [long-codes-share-a-label](long-codes-share-a-label.md) | Two long codes had one label |
+| [long-sum-in-a-cohort-slow](long-sum-in-a-cohort-slow.md) | A weighted sum of 200 columns in a cohort took 125 s |
 | [lost-database-loses-pinned-table](lost-database-loses-pinned-table.md) | A site that lost its database deleted a table that a study needed |
 | [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
 | [low-risk-site-of-two-refused](low-risk-site-of-two-refused.md) | A sound site of two was refused for a constant outcome |
@@ -339,6 +353,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
 | [narrow-cohort-hides-blank-times](narrow-cohort-hides-blank-times.md) | A narrow cohort hid times that were blank for deaths |
 | [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: still open |
+| [nested-flags-at-small-sites](nested-flags-at-small-sites.md) | Nested flags made profiles at small sites several times as wide |
 | [nested-flags-ruin-profiles](nested-flags-ruin-profiles.md) | Nested or exclusive flags made profiles 6 to 15 times as wide |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
 | [newcomer-folder-after-new-authority](newcomer-folder-after-new-authority.md) | Under a new authority, a newcomer with another network's folder stopped a lone coordinator |
@@ -350,16 +365,20 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [noisy-patients-at-one-site](noisy-patients-at-one-site.md) | Intervals were too narrow for noisy patients who are mostly at one site |
 | [odd-level-pulled-in](odd-level-pulled-in.md) | One odd level among many alike was pulled towards them |
 | [old-authority-copy-and-reused-name](old-authority-copy-and-reused-name.md) | An old copy of the authority signed certificates that a coordinator could not use |
+| [old-bundles-predict-other-bits](old-bundles-predict-other-bits.md) | `predict` gave other last digits than 0.3.0 for that release's bundles |
 | [old-disk-brings-old-policy](old-disk-brings-old-policy.md) | A site's old disk brought back its old policy |
 | [old-disk-undoes-second-withdrawal](old-disk-undoes-second-withdrawal.md) | An old disk undid a second withdrawal |
 | [old-disks-lose-silently](old-disks-lose-silently.md) | With most disks old, estimates vanished and revocations lapsed without a word |
 | [old-home-ignores-readmitted-peers](old-home-ignores-readmitted-peers.md) | A copied old home refused its peers' list, and served alone |
+| [old-study-beyond-a-new-limit](old-study-beyond-a-new-limit.md) | A study of 0.3.0 with over 200 brackets failed its audit, and stopped small sites |
 | [old-withdrawal-enters-new-network](old-withdrawal-enters-new-network.md) | A new network inherited a withdrawal from its coordinator's home |
 | [older-site-excused-for-fewer-events](older-site-excused-for-fewer-events.md) | Older patients excused a site that missed most events |
 | [one-long-follow-up-excuses-a-filler](one-long-follow-up-excuses-a-filler.md) | A survival event of all 1s passed if any one site seldom censored |
 | [ones-at-half-the-sites](ones-at-half-the-sites.md) | An outcome of all 1s passed at one site of two |
+| [only-patient-with-a-flag](only-patient-with-a-flag.md) | The noise showed whether a site had its one patient with a rare flag |
 | [operator-misses-own-grow](operator-misses-own-grow.md) | The operator's home did not learn of its own `grow` |
 | [ordinary-quotient-far-wider](ordinary-quotient-far-wider.md) | An outcome with a sum, root or absolute value in a quotient was 7 to 48 times too wide |
+| [other-history-forgets-a-withdrawal](other-history-forgets-a-withdrawal.md) | A backup from an abandoned history forgot a withdrawal |
 | [other-units-excuse-a-shifted-arm](other-units-excuse-a-shifted-arm.md) | A modifier in other units excused a shifted arm, and the interval missed |
 | [other-units-excuse-swapped-arms](other-units-excuse-swapped-arms.md) | A modifier in other units excused swapped arms |
 | [outage-taken-for-a-withdrawal](outage-taken-for-a-withdrawal.md) | With a standby that had missed a rejoining, every outage counted as a withdrawal |
@@ -372,11 +391,14 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [patient-hidden-in-a-band](patient-hidden-in-a-band.md) | A formula hid a patient from the budget among a band of others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
+| [pin-outlives-a-restore](pin-outlives-a-restore.md) | A new study under a lost study's key was answered from a replaced table: still open |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
 | [policy-not-kept-while-out](policy-not-kept-while-out.md) | A policy that changed while a site was out of the network was not kept |
 | [policy-not-kept-without-table](policy-not-kept-without-table.md) | A policy that changed while the table was out of reach was not kept |
+| [policy-of-a-site-that-left-under-030](policy-of-a-site-that-left-under-030.md) | A site that withdrew under 0.3.0 never had its policy kept |
 | [policy-without-table-lost-by-restore](policy-without-table-lost-by-restore.md) | A restore lost a policy that was kept without the table |
+| [postcodes-remove-every-curve](postcodes-remove-every-curve.md) | A modifier of postcodes removed every curve, with a false cause |
 | [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
 | [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
 | [predict-derived-source-unchecked](predict-derived-source-unchecked.md) | `predict` worked out a derived modifier from a value that no patient had |
@@ -391,6 +413,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [profile-allowance-spread-evenly](profile-allowance-spread-evenly.md) | A profile's allowance for never-treated patients was spread over everyone |
 | [profile-at-a-site-depends-on-neighbours](profile-at-a-site-depends-on-neighbours.md) | A profile's last bits at one site depended on the other profiles |
 | [profile-at-a-site-had-the-networks-mix](profile-at-a-site-had-the-networks-mix.md) | `predict --site` was for the network's share of a subgroup |
+| [profile-at-a-site-with-nobody-in-a-subgroup](profile-at-a-site-with-nobody-in-a-subgroup.md) | `predict --site` gave a subgroup's effect to a site that has nobody in it |
 | [profile-at-site-lacking-modifier](profile-at-site-lacking-modifier.md) | `predict --site` was (-1, 1) at a site that lacks a modifier |
 | [profile-at-site-withheld-subgroup](profile-at-site-withheld-subgroup.md) | `predict --site` lost the effect of a subgroup that the site withholds |
 | [profile-depends-on-its-neighbours](profile-depends-on-its-neighbours.md) | A profile's last bit depended on the other profiles in the file |
@@ -406,6 +429,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [rare-treatment-false-empty-arm](rare-treatment-false-empty-arm.md) | A rare treatment is now and then said to have an empty arm: traced, and not mended |
 | [rare-word-makes-a-header](rare-word-makes-a-header.md) | A first patient's rare word made their row a header |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
+| [reenrolled-site-shows-as-revoked](reenrolled-site-shows-as-revoked.md) | After a restore, a site that had enrolled again showed as revoked |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
 | [registered-twice](registered-twice.md) | A new table could be registered twice, and a test failed now and then |
 | [registration-shows-one-patient](registration-shows-one-patient.md) | A registration showed whether one patient had a value |
@@ -433,11 +457,14 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [replan-forgets-absent-cohort](replan-forgets-absent-cohort.md) | Planning again forgot the cohort of a site that had since dropped out |
 | [restore-before-joining-forgets-withdrawal](restore-before-joining-forgets-withdrawal.md) | A restore from before a site joined forgot its withdrawal |
 | [restore-lets-standby-undo-rejoining](restore-lets-standby-undo-rejoining.md) | After a restore, a standby's old withdrawal undid a rejoining |
+| [restore-loses-two-withdrawals](restore-loses-two-withdrawals.md) | After a restore that lost two withdrawals, a standby's repeat of the first counted again |
+| [restore-loses-withdrawn-sites-policy](restore-loses-withdrawn-sites-policy.md) | A restore lost a policy that had changed while its site was withdrawn |
 | [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
 | [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
 | [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
 | [reversed-outcome-shows-in-its-rate](reversed-outcome-shows-in-its-rate.md) | A reversed outcome that nothing predicts passed, though its rate showed it |
+| [reversed-planner-stays-in](reversed-planner-stays-in.md) | A site with a reversed outcome stayed in if it had planned the study with one other |
 | [reversed-site-in-the-arms](reversed-site-in-the-arms.md) | A site that may be reversed still counted as it was in the arms' risks |
 | [revoke-with-old-authority](revoke-with-old-authority.md) | Revoking with another network's authority reported success |
 | [revoked-analysts-held-study](revoked-analysts-held-study.md) | A revoked analyst's held study is answered once it is approved: no bug |
@@ -458,9 +485,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [share-just-over-the-rule](share-just-over-the-rule.md) | A study whose true share is just over its rule fails |
+| [shifted-divisor-far-wider](shifted-divisor-far-wider.md) | A divisor less a constant made an honest outcome 30 to 10,000 times too wide |
+| [shifted-numerator-far-wider](shifted-numerator-far-wider.md) | A quotient with constants above and below was up to 14,000 times too wide |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
 | [shrink-ends-before-the-home-knows](shrink-ends-before-the-home-knows.md) | A restore just after `shrink` waited for a coordinator that had left |
+| [site-leaves-while-study-is-checked](site-leaves-while-study-is-checked.md) | A study published without a required site that withdrew as it was submitted |
 | [site-level-modifier-blows-up-variance](site-level-modifier-blows-up-variance.md) | A modifier whose values belong to sites made every curve many times as wide |
+| [site-midway-between-code-systems](site-midway-between-code-systems.md) | A site that changed from ICD-9 to ICD-10 lost its earlier events |
 | [site-passes-memory-limit-before-declining](site-passes-memory-limit-before-declining.md) | A site passed its memory limit before it declined |
 | [skewed-confounders](skewed-confounders.md) | Very skewed confounders left several standard errors of bias |
 | [slip-in-a-short-word](slip-in-a-short-word.md) | `died at hospital` passed in a list, for `died in hospital` |
@@ -468,6 +499,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [slow-and-absent-sites](slow-and-absent-sites.md) | Three recorded waits and differences, judged against the promises: not changed |
 | [slow-backup-fails](slow-backup-fails.md) | A slow backup of a busy coordinator always failed |
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
+| [slow-etcd-leader](slow-etcd-leader.md) | A slow link to etcd's leader stops all writes for seconds: still open |
 | [slow-query-holds-the-site](slow-query-holds-the-site.md) | A slow PostgreSQL query held up every study at its site |
 | [small-site-without-the-rare-harm](small-site-without-the-rare-harm.md) | Small sites missed a rare large harm, in narrow intervals |
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
@@ -476,11 +508,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Open: three sound hospitals have just the values of a miscoding |
 | [span-beside-a-column](span-beside-a-column.md) | A span of dates beside another column had a very wide interval |
 | [squares-show-an-extreme-patient](squares-show-an-extreme-patient.md) | The new sums of squares showed an extreme patient's rare flag |
+| [standby-charges-the-most](standby-charges-the-most.md) | A standby holds studies that the other machine would answer: still open |
 | [standby-erases-kept-policy](standby-erases-kept-policy.md) | A standby with keys of its own erased the kept policy |
 | [standby-has-own-budget](standby-has-own-budget.md) | A running standby had a budget of its own |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
 | [standby-undoes-rejoining](standby-undoes-rejoining.md) | A running standby undid `site rejoin` |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
+| [step-allowed-for-in-a-flag](step-allowed-for-in-a-flag.md) | The allowance for a step widened a flag's barred level 1.7 times |
 | [stop-lost-while-tidying](stop-lost-while-tidying.md) | A site could ignore SIGTERM that came just as it was told to tidy |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
 | [stripped-codes-beside-a-dash](stripped-codes-beside-a-dash.md) | One dash hid a column's lost zeros |
@@ -504,8 +538,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [titres-set-aside](titres-set-aside.md) | Titres were set aside as dates |
 | [traceback-at-a-stop](traceback-at-a-stop.md) | A loaded coordinator logged "Unhandled exception" as it stopped |
 | [tracebacks-on-odd-input](tracebacks-on-odd-input.md) | Odd input gave tracebacks |
+| [transfer-the-other-way-taken-for-a-slip](transfer-the-other-way-taken-for-a-slip.md) | A rare `ward to icu` was refused as a slip for `icu to ward` |
 | [true-minus-one-refused](true-minus-one-refused.md) | A true -1 was refused as a code for unknown, whatever the study said |
 | [two-opposed-sites-judge-a-third](two-opposed-sites-judge-a-third.md) | A sound late site was refused by the model of a sound site and a reversed one |
+| [two-restores-replay-a-removal](two-restores-replay-a-removal.md) | Two restores replayed a removal that the site had returned from |
 | [u-shaped-confounder-at-small-sites](u-shaped-confounder-at-small-sites.md) | A confounder that is high at both ends, at small sites only, was missed |
 | [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
 | [unseen-pairs-of-flags](unseen-pairs-of-flags.md) | Profiles missed the joint effect of two flags that the sums cannot show |
@@ -518,9 +554,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [variant-forgets-a-fault](variant-forgets-a-fault.md) | A variant's second plan forgot a reversed outcome |
 | [variant-ignores-a-site-the-main-study-lacks](variant-ignores-a-site-the-main-study-lacks.md) | A site that only a variant could use kept its own confounding |
 | [variant-misspelt-derived](variant-misspelt-derived.md) | A variant's misspelt derived column was dropped |
+| [variant-planned-on-other-sites](variant-planned-on-other-sites.md) | A variant took models that were planned on another set of sites |
 | [variant-redefines-a-column-above](variant-redefines-a-column-above.md) | A variant could still replace another outcome, from one column higher |
 | [variant-redefines-another-outcome](variant-redefines-another-outcome.md) | A variant overwrote another outcome's definition |
 | [variant-takes-models-of-an-old-extract](variant-takes-models-of-an-old-extract.md) | A variant was scored with models made on a site's previous extract |
+| [wide-registrations-jam-etcd](wide-registrations-jam-etcd.md) | Wide tables that registered together stopped the whole network |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
 | [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
