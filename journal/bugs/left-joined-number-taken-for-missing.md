@@ -4,7 +4,7 @@ Left open by [the fix for text codes](left-joined-code-taken-for-missing.md). Pa
 
 - **How it showed.** `days_to_readmit <= 90`, blank for those never readmitted, gave the risk among the readmitted as everyone's.
 - **Cause.** The check for such blanks took only dates and text.
-- **Fix.** A number that is named as a wait, such as `days_to_readmit`, counts as a date. One that is named as a duration, such as `readmit_days`, or is matched with codes of 100 or more, counts as a text code.
+- **Fix.** A number that is named as a time, such as `days_to_readmit` or `readmit_days`, or is matched with codes over 100, counts as a text code. At first a wait counted as a date, which [refused sound studies](measured-time-refused.md).
 - **Test.** `test_a_wait_or_a_numbered_code_that_is_blank_for_many_is_ambiguous`: four that are refused, which failed before, and five sound ones.
 - **Cost.** Such a column that is truly missing for so many is refused until the cohort says so.
 - **Open.** A number of any other name, and a continuous outcome. `back_after <= 90` has the very table of `viral_load < 200` measured in a few, which is sound and which the model of missing outcomes is for.

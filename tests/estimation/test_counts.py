@@ -41,3 +41,10 @@ def test_codes_that_are_shifted_are_still_found(codes, outcome, shift):
     columns = np.random.default_rng(0).integers(1, codes + 1, (5, 1000))
     columns[0] += shift
     assert refusals(columns, outcome) == [True] + [False] * 4
+
+
+@pytest.mark.parametrize(("lowest", "shift", "outcome"), [(1, -1, "x = 1"), (0, 1, "x > 0")])
+def test_a_code_for_unknown_does_not_hide_a_shift(lowest, shift, outcome):
+    columns = np.random.default_rng(0).integers(lowest, lowest + 2, (5, 3000))
+    columns[0] = np.where(np.arange(3000) % 30, columns[0] + shift, 9)
+    assert refusals(columns, outcome) == [True] + [False] * 4

@@ -193,6 +193,21 @@ async def test_giving_up_names_each_coordinators_trouble(dial):
     assert "ssl" not in str(failure.value) and "Connect call" not in str(failure.value)
 
 
+async def test_a_call_is_given_up_though_coordinators_that_refuse_slowly_answer_pings(dial):
+    def refusing_after(seconds):
+        async def handler(request):
+            if request.path == api.PING.path:
+                return await sound(request)
+            await asyncio.sleep(seconds)
+            return await no_majority(request)
+
+        return handler
+
+    dialler = await dial(*map(refusing_after, (1.6, 1.7, 1.8)), patience_s=5)
+    with pytest.raises(Unreachable, match="no majority here"):
+        await asyncio.wait_for(dialler.fetch(api.SITES), 25)
+
+
 async def test_a_site_cannot_pose_as_a_coordinator(dial):
     dialler = await dial(sound, role="site", patience_s=0)
     with pytest.raises(Unreachable, match=r"certificate verify failed|no answer"):

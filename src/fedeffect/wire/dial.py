@@ -264,6 +264,7 @@ class _Race(Generic[T]):
         self._attempt, self._is_large, self._ping_every_s = attempt, is_large, ping_every_s
         self._running: dict[Endpoint, tuple[asyncio.Task[T], int]] = {}
         self._causes: dict[str, str] = {}
+        self._tried_at: dict[Endpoint, float] = {}
 
     async def run(
         self, endpoints: list[Endpoint], index: int, patience_s: float, due_at: Due
@@ -283,7 +284,9 @@ class _Race(Generic[T]):
                     del self._running[finished]
             index = (index + 1) % len(endpoints)
             if len(self._causes) == len(endpoints):
-                if clock() > max([began, *(working.answered_at for working in self._running)]) + patience_s:
+                # Only an attempt that began in time is waited for, or slow refusals would overlap for ever.
+                working = (each for each in self._running if self._tried_at[each] <= began + patience_s)
+                if clock() > max([began, *(each.answered_at for each in working)]) + patience_s:
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))
@@ -302,6 +305,7 @@ class _Race(Generic[T]):
             task = None  # after a long cut TCP may not resend for a minute, but a new connection works
         if task is None:
             self._running[endpoint] = asyncio.create_task(self._attempt(endpoint)), endpoint.cuts
+            self._tried_at[endpoint] = asyncio.get_running_loop().time()
         suspicious = "no answer" in self._causes.values()
         watch = asyncio.create_task(endpoint.until_silent(suspicious=suspicious, every_s=self._ping_every_s))
         try:

@@ -71,6 +71,18 @@ def test_other_patients_and_fillers_are_no_other_system(usual, other):
     assert not refused(coded(usual, other, 0.5), f"dx = '{usual[0]}'")
 
 
+@pytest.mark.parametrize(
+    ("codes", "outcome"),
+    [
+        (("w19", "e888.9"), "dx LIKE 'W19%' OR dx LIKE 'E888%'"),
+        (("z51.5", "v66.7"), "dx IN ('z51.5', 'v66.7')"),
+        (("none", "none"), "dx <> 'none'"),
+    ],
+)
+def test_a_word_or_a_lettered_code_of_the_ninth_revision_names_no_revision(codes, outcome):
+    assert not refused(coded((codes[0], *TENTH[1:]), (codes[1], *NINTH[1:]), 0.4), outcome)
+
+
 @known("codes of both shapes at most sites may be one system's, as the names of wards are")
 def test_a_change_of_system_at_every_site_is_found():
     sites = coded(TENTH, NINTH, 0.5, changed=3)

@@ -5,7 +5,7 @@ import numpy as np
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import both_flags_among_many_modifiers, network
 from tests.estimation.pipeline.test_open_biases import known
-from tests.estimation.pipeline.wards import covers, entry, run
+from tests.estimation.pipeline.wards import covers, entry, run, wards
 
 
 def placed(random, rows, at):
@@ -46,3 +46,22 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
 @known("the flags' own effects bound the joint one, and by chance this draw shows only half of one of them")
 def test_a_pair_of_flags_is_covered_among_many_modifiers():
     assert covers(both_flags_among_many_modifiers(0), 1)
+
+
+@known("the subgroup stays a term of the basis, though its sums are nearly all noise")
+def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
+    def widening(seed):
+        sites, random = wards(3000, 900, 1500, seed=seed), np.random.default_rng(seed)
+        for columns in sites.values():
+            columns["treated"], columns["copd"] = 1.0 * (
+                random.random((2, len(columns["age"]))) < [[0.04], [0.07]]
+            )
+            columns["days"] = random.normal(3, 1, len(columns["age"]))
+        profile = MemoryTable.of({"age": np.array([65.0]), "diabetes": np.zeros(1), "copd": np.zeros(1)})
+        studies = {}, {"subgroups": {"lungs": "copd = 1"}}
+        plain, found = (
+            run(sites, modifiers=["age", "diabetes"], **each).predict(profile)[0] for each in studies
+        )
+        return (found.high - found.low) / (plain.high - plain.low)
+
+    assert np.median([*map(widening, range(5))]) < 1.5

@@ -109,11 +109,17 @@ def _out_of_range(column: Number, values: Floats, margin: int) -> tuple[Mask, st
     (low, high), codes = column.bounds, column.encode(values)
     first, last = column.encode(np.array(column.bounds)).tolist()
     least, most = max(first - margin, -CODE_LIMIT), min(last + margin, CODE_LIMIT)
+    known = f"{_about(low)} to {_about(high)}"
     below = (values < low) & ((codes <= least) | ((values < 0) & (low >= 0)))
     return (
         below | ((values > high) & (codes >= most)),
-        f"Column {column.name!r} is far outside the study's range, which is about {low:.3g} to {high:.3g}.",
+        f"Column {column.name!r} is far outside the study's range, which is about {known}.",
     )
+
+
+def _about(value: float) -> str:
+    """Three digits, or the whole number, as a year needs."""
+    return f"{value:.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.3g}"
 
 
 def _spellings(request: ScoreRequest, profiles: Table) -> Findings:

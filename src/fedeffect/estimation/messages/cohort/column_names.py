@@ -23,10 +23,6 @@ def is_sex(column: str) -> bool:
     return bool(_SEX.fullmatch(column))
 
 
-def is_wait(column: str) -> bool:
-    """The time to an event, which whoever never had that event lacks."""
-    return bool(_WAIT.fullmatch(column))
-
-
 def is_duration(column: str) -> bool:
-    return bool(_DURATION.fullmatch(column))
+    """The time to an event or its length, which whoever never had that event lacks."""
+    return bool(_WAIT.fullmatch(column) or _DURATION.fullmatch(column))

@@ -170,10 +170,13 @@ class Codes(Struct, frozen=True, tag=True):
         return is_rare and _patients(own, self.known) < self.covered * own.filled / 10 + leeway.either_way
 
     def _is_shifted(self, own: Description, by: int, leeway: Leeway) -> bool:
-        """Whether some have the code that this shift brings in, and it explains every common one."""
+        """Whether some have the code that this shift brings in, and it explains every common one.
+        Beside two codes, it need not explain one for unknown, such as 9."""
         codes = {float(code) for code in self.known}
         shifted, found = {code + by for code in codes}, {float(level): n for level, n in own.levels.items()}
         common = {code for code, patients in found.items() if patients > own.filled / 100 + leeway.spare}
+        if len(codes) == 2:
+            common = {code for code in common if code <= max(codes) + 2}
         return common <= shifted and sum(found.get(code, 0) for code in shifted - codes) > leeway.short
 
     def _replaced(self, own: Description, value: str, leeway: Leeway) -> bool:

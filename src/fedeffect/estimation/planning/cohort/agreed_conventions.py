@@ -7,6 +7,7 @@ refusals of sound sites.
 """
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -52,6 +53,7 @@ _MOST_VOTERS = 101  # only the largest sites vote, which bounds the time in a la
 _TOO_FEW_FOR_DISCORD = (3, 4)
 """Numbers of sites at which one can be outvoted, but cannot be found discordant, since that needs 80% to
 agree."""
+_REVISIONS_STARTS = re.compile(r"[a-df-uw-z]\d"), re.compile(r"\d")  # both have codes in E and V
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
 _SELECTING: tuple[Role, ...] = ("cohort", "subgroup")
@@ -245,14 +247,10 @@ def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) ->
 
 
 def _system(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """A convention where all the codes that a study names begin with a letter, or all with a digit."""
-    starts = [str(code)[:1] for _, test in tests for code in test.constants]
-    lettered = all(map(str.isalpha, starts))
-    if (
-        any(role != "subgroup" for role, _ in tests)
-        and starts
-        and (lettered or all(map(str.isdigit, starts)))
-    ):
+    """A convention where all the codes that a study names begin as only one revision's do."""
+    codes = [str(code) for _, test in tests for code in test.constants]
+    lettered, numbered = (all(map(start.match, codes)) for start in _REVISIONS_STARTS)
+    if any(role != "subgroup" for role, _ in tests) and codes and (lettered or numbered):
         system, texts = System(column, lettered), [site for site in sites.values() if site.kind == Kind.TEXT]
         if texts and 2 * sum(map(system.is_alone_in, texts)) >= len(texts):
             yield system

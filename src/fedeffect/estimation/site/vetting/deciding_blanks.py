@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from fedeffect.estimation.disclosure.decisions import is_enough, lowered, patients_among
-from fedeffect.estimation.messages.cohort.column_names import is_duration, is_wait
+from fedeffect.estimation.messages.cohort.column_names import is_duration
 from fedeffect.estimation.messages.protocol import Limits, NotEstimable
 from fedeffect.estimation.site.cohort.selection import truth
 from fedeffect.exact.random import Keys
@@ -29,7 +29,7 @@ _LOST_SHARE = 0.02
 share of itself at most. It is a judgement."""
 _DATE_SHARE, _CODE_SHARE = 0.1, 0.5
 """With more of the cohort unknown for want of such a column, it is likely an event's own. Judgements."""
-_LEAST_CODE = 100  # a number that is tested for a lower value may be a grade
+_LEAST_CODE = 101  # a number that is tested for a lower value may be a grade, or a full score
 _UNTIMED_GAP = 0.1  # between the shares with no time; a judgement
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
@@ -89,7 +89,7 @@ def _check_joined(role: Role, event: Condition, question: Question, table: Table
 def _joined_share(column: str, question: Question, table: Table) -> float | None:
     """None for a number that may be a measurement, as any is unless its name or its tests say otherwise."""
     kind = table.kinds.get(column)
-    if kind in TEMPORAL or (kind == "number" and is_wait(column)):
+    if kind in TEMPORAL:
         return _DATE_SHARE
     sought = [
         as_number(str(constant))
