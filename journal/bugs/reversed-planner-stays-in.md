@@ -7,7 +7,7 @@ Kept as an expected failure since [intervals first allowed for it](mirrored-site
 - **Fix.** The Score request names the two (`disputing`). If the other sites treat the same kinds of patient, the bias that adjustment takes out shows which is reversed, and the combiner sets it aside (`outvoted.py`).
   Otherwise intervals allow for either being reversed. Neither happens if the two sites' patients lie apart on some number, as children do.
 
-Three sites, of which the third is late, in 12 draws each. The wrong site was never set aside.
+Three sites, of which the third is late, in 12 draws each. The wrong site was never set aside in these, but [was where the third had missing outcomes](missing-outcomes-turn-the-vote.md).
 
 | Network, and rows a site | Set aside | Covered before, and after | Half-width before, and after |
 |---|--:|--:|--:|
@@ -23,4 +23,4 @@ Sound networks with a contrary policy, or harm at one site, had no dispute in an
 - **Cost.** The site counts against the coverage rule. If that then fails, the study closes and names it, and the version of two sites stands with its warning.
   A site whose like patients truly fare the other way is set aside, as the check at planning would do.
 - **What failed.** Doubting both only where neither was in doubt already left trials at 1 of 12, since the risks often pointed at the sound one.
-- **Open.** In a trial, at small sites, or where the third site treats other patients, it stays in, and the estimate is off centre.
+- **Open.** In a trial, at small sites, or where the third site treats other patients or lacks outcomes, it stays in, and the estimate is off centre.

@@ -17,12 +17,14 @@ _USUAL = (
 _SURE = 3  # of those ranks; the rest may mean something else
 
 
-def rank(name: str) -> int | None:
+def rank(name: str) -> float | None:
     """How surely a folded name means a patient's identifier, from 0, or None if it does not."""
     bare = re.sub(r"[ _.#-]", "", name)
     if (found := _rank(bare)) is not None:
         return found
-    return None if _rank(re.sub(f"^({_MASKED})|({_MASKED})$", "", bare)) is None else len(_USUAL) - 1
+    if (unmasked := _rank(re.sub(f"^({_MASKED})|({_MASKED})$", "", bare))) is None:
+        return None
+    return _SURE - 0.5 if unmasked < _SURE else len(_USUAL) - 1  # `hashed_mrn` comes before `record_id`
 
 
 def _rank(bare: str) -> int | None:

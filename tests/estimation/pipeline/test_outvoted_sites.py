@@ -57,6 +57,17 @@ def test_where_nothing_shows_which_is_reversed_both_stay_and_the_interval_allows
     assert not refused(found) and is_warned(found) and covers(found.effect, truths.mean())
 
 
+@pytest.mark.parametrize("lost", [(0.1, 0.4), (0.5, 0.5), "the sick who are treated"])
+def test_a_third_sites_missing_outcomes_do_not_turn_the_vote(lost):
+    sites, truths = treating([0.4] * 3)
+    late = sites["site_2"]
+    is_treated = late["treated"] == 1
+    chance = 0.8 * is_treated * (late["risk"] > 0) if isinstance(lost, str) else np.take(lost, is_treated)
+    late["died"] = np.where(np.random.default_rng(1).random(ROWS) < chance, np.nan, late["died"])
+    found = run(with_reversed(sites), LATE, **BINARY).estimate
+    assert "site_0" not in refused(found) and covers(found.effect, truths.mean())
+
+
 def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
     sites, random = wards(*[ROWS] * 3), np.random.default_rng(0)
     for own, (usual, slope) in zip(sites.values(), [(65, 1), (30, -1), (65, 1)], strict=True):

@@ -129,6 +129,9 @@ def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, pati
         assert patients(snapshot_of(path)) == 5012
 
 
-@pytest.mark.parametrize(("patient", "visit"), [("pid", "chart_no"), ("patient", "anon_case_id")])
+@pytest.mark.parametrize(
+    ("patient", "visit"),
+    [("pid", "chart_no"), ("patient", "anon_case_id"), ("hashed_patient_id", "record_id")],
+)
 def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, visit):
     assert patients(table_of(tmp_path, {patient: ROWS // 4, visit: ROWS // 2})) == 75

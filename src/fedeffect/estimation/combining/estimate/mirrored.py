@@ -160,7 +160,8 @@ def _may_be_reversed(sites: Sequence[SiteSums], by_two: bool) -> Flags:
 def confounding_at(site: SiteSums) -> tuple[float, float]:
     """What adjustment took out of the crude difference in risk. Its error is at most about the effect's."""
     assert site.events is not None
-    control, treated = np.divide(site.events, np.maximum(site.arm_rows, 1)).tolist()
+    followed = np.maximum(np.subtract(site.arm_rows, site.checks.unknown), 1)
+    control, treated = np.divide(site.events, followed).tolist()
     return treated - control - site.everyone.estimate, site.everyone.standard_error
 
 

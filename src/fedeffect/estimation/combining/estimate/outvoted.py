@@ -20,6 +20,7 @@ from fedeffect.exact.maths import floats, total
 from fedeffect.study.roles import uses
 
 _VOTING_Z, _SIDED_Z = 3.0, 2.0  # at which the others' bias has a sign, and each of the two sites' has
+_MOST_UNKNOWN = 0.05  # of an arm's outcomes at a voter, since who is lost can bias a crude difference too
 _LEAST_COSINE = 0.85  # between the sites' imbalances
 
 
@@ -27,17 +28,20 @@ def outvoted(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> dict[str, s
     """That site with its reason, or nothing. Without it, nothing is found."""
     names = sorted(sums)
     sites = [sums[name] for name in names]
-    if not (is_party := in_dispute(request, names, sites)).any() or is_party.all():
+    if not (is_party := in_dispute(request, names, sites)).any():
+        return {}
+    unknown, rows = np.array([(site.checks.unknown, site.arm_rows) for site in sites]).swapaxes(0, 1)
+    if not (votes := ~is_party & (unknown <= _MOST_UNKNOWN * rows).all(1)).any():
         return {}
     parties = np.flatnonzero(is_party).tolist()
     biases, errors = np.array([confounding_at(site) for site in sites]).T
     scores = biases / np.maximum(errors, 1e-100)
-    vote = float(total(scores[~is_party]) / np.sqrt(len(sites) - len(parties)))
+    vote = float(total(scores[votes]) / np.sqrt(np.count_nonzero(votes)))
     sides = np.sign(vote) * scores[parties]
     if abs(vote) < _VOTING_Z or sides.min() > -_SIDED_Z or sides.max() < _SIDED_Z:
         return {}
     gaps = imbalances(sites)[0]
-    theirs = matvec(gaps.T, floats([site.rows for site in sites]) * ~is_party)
+    theirs = matvec(gaps.T, floats([site.rows for site in sites]) * votes)
     lengths = np.sqrt(dot(gaps[parties], gaps[parties]) * dot(theirs, theirs))
     if not gaps.size or (matvec(gaps[parties], theirs) <= _LEAST_COSINE * lengths).any():
         return {}
