@@ -180,6 +180,21 @@ def test_a_wait_or_a_numbered_code_that_is_blank_for_many_is_ambiguous(column, t
     assert not refusals(sites, outcome=f"{column} IS NOT NULL AND {column} {test}", outcome_type="binary")
 
 
+@pytest.mark.parametrize(("wait", "lost"), [("days_to_readmit", 0.55), ("back_on - left", 0.2)])
+@pytest.mark.parametrize("is_joined", [False, True], ids=["lost to follow-up", "both from one join"])
+def test_a_flag_beside_a_wait_can_say_what_its_blanks_mean(wait, lost, is_joined):
+    sites, random = wards(ROWS, ROWS), np.random.default_rng(0)
+    for site in sites.values():
+        is_lost, is_back = random.random((2, ROWS)) < [[lost], [0.3]]
+        is_back, days = is_back & ~is_lost, random.integers(1, 60, ROWS)
+        site["readmitted"] = np.where(~is_back if is_joined else is_lost, np.nan, is_back)
+        site["days_to_readmit"] = np.where(is_back, days, np.nan)
+        site["left"] = np.datetime64("2021-01-01") + random.integers(0, 700, ROWS)
+        site["back_on"] = np.where(is_back, site["left"] + days, np.datetime64("NaT"))
+    found = run(sites, outcome=f"readmitted = 1 AND {wait} <= 30", outcome_type="binary").non_contributors
+    assert len(found) == 2 * is_joined
+
+
 @known("a blank number of days is as a measurement that is missing")
 def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing():
     sites = followed(3)

@@ -66,20 +66,28 @@ def _remedy(column: str) -> str:
 
 
 def _check_joined(role: Role, event: Condition, question: Question, table: Table, limits: Limits) -> None:
-    """A left join gives no date, code or time to those who had no event, as in `died_on - admitted <= 30`."""
+    """A left join gives no date, code or time to those who had no event, as in `died_on - admitted <= 30`.
+
+    A flag beside it that says no for many such patients was not joined, so its own blanks are merely lost.
+    """
     read = sorted(sources(names(event), formulas(question)))
     shares = {name: share for name in read if (share := _joined_share(name, question, table))}
     times = [question.follow_up.time] if question.follow_up and role == "outcome" else []
-    lost, rows = Counter[str](), 0
-    for keys, columns, cohort in batches(question, table, {*shares, *times, *names(event)}) if shares else ():
+    flags = [name for name in read if name not in shares]
+    lost, unflagged, said, rows = Counter[str](), Counter[str](), Counter[str](), 0
+    for keys, columns, cohort in batches(question, table, {*read, *times, *names(event)}) if shares else ():
         unknown = np.all(
             [cohort, _is_unknown(event, columns), *(is_blank(columns[each]) for each in times)], 0
         )
-        lost.update({name: patients_among(unknown & is_blank(columns[name]), keys) for name in shares})
+        lacks_flag = np.any([np.zeros_like(cohort), *(is_blank(columns[name]) for name in flags)], 0)
+        is_no = cohort & ~_is_unknown(event, columns) & ~event.evaluate(columns).holds
+        for counts, among in ((lost, unknown), (unflagged, unknown & lacks_flag), (said, is_no)):
+            counts.update({name: patients_among(among & is_blank(columns[name]), keys) for name in shares})
         rows += patients_among(cohort, keys)
     about = "joined blanks", spelt(event), times, question.cohort, question.derived or {}
     for column, share in shares.items():
-        if is_enough(lost[column], limits, column, *about, least=share * rows):
+        doubted = lost[column] - min(unflagged[column], said[column])
+        if is_enough(doubted, limits, column, *about, least=share * rows):
             raise NotEstimable(
                 f"The {role.replace('_', ' ')} is unknown for the many patients whose {column!r} is blank, "
                 f"which may mean that it never happened. {_remedy(column)}"
