@@ -5,6 +5,7 @@ The times here are judgements, which trade noticing a change soon against idle w
 
 import asyncio
 import os
+import secrets
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -110,7 +111,7 @@ class SiteNode:
             self._catch_up.done,
             self._declare,
         )
-        self._approval = policy.approval
+        self._approval, self._machine = policy.approval, secrets.token_hex(8)
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
@@ -251,7 +252,7 @@ class SiteNode:
         self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
-        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full")
+        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full", machine=self._machine)
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
@@ -278,6 +279,7 @@ class SiteNode:
             trouble="table"
             if self._responder.table_hangs
             else next(filter(None, troubles), self._scheduler.trouble),
+            machine=self._machine,
         )
 
     async def _account(self) -> None:
@@ -312,7 +314,7 @@ class SiteNode:
         self._catch_up.heard(work)
         if self._catch_up.is_due and not ahead:
             self._is_behind.set()
-        self._scheduler.update(() if ahead else work.tasks, asked_at)
+        self._scheduler.update(() if ahead else work.tasks, asked_at, work.covered)
         self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         self._finished.update(work.finished)

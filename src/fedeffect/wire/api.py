@@ -156,12 +156,13 @@ class Activity(Wire, frozen=True):
     """What a site is doing about a task. Nobody waits long for one that is `held` for approval.
 
     It is `sending` once its answer is computed, and `stuck` while a fault at the site keeps it from that.
+    It is `lacking` if this machine has not the version of the table that the study began on.
     `computed_s` is given while it is `computing`, and leaves out any time in a queue or paused.
     """
 
     study: Name
     round: Count
-    state: Literal["queued", "computing", "sending", "held", "stuck"]
+    state: Literal["queued", "computing", "sending", "held", "stuck", "lacking"]
     computed_s: Seconds = 0.0
 
 
@@ -172,6 +173,7 @@ class Poll(Wire, frozen=True):
     `pinned` names the studies for which the site keeps a snapshot or working files.
     The site is given only tasks of the `protocol` that it states.
     `trouble` is what keeps it from some or all of its work, until the hospital mends it.
+    `machine` is drawn at random when a node starts, and tells it from a standby of the same site.
     """
 
     cursor: Annotated[str, Meta(max_length=64)] = ""
@@ -179,6 +181,7 @@ class Poll(Wire, frozen=True):
     pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
     protocol: Count = 1
     trouble: Trouble | None = None
+    machine: Annotated[str, Meta(max_length=64)] = ""
 
 
 Need = Literal["blocking", "usual", "spare"]
@@ -222,6 +225,8 @@ class Work(Wire, frozen=True):
     No study that was submitted before the study `horizon` will ask this site for more.
     `last_ended` is the newest study that is not pending. A standby may have answered it in the site's place.
     `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
+    `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
+    The site refuses the rest.
     """
 
     cursor: str
@@ -236,6 +241,7 @@ class Work(Wire, frozen=True):
     horizon: str | None = None
     last_ended: str | None = None
     requests: dict[str, bytes] = {}
+    covered: tuple[str, ...] = ()
 
 
 class Enquiry(Wire, frozen=True):

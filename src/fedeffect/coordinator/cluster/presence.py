@@ -13,9 +13,10 @@ from itertools import takewhile
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.coordinator import waiting
-from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, Poll, Trouble
+from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, Poll, Trouble
 
 POLLS_A_SECOND = 300
 """The network's rate of idle polls, which sets how long each is held."""
@@ -40,6 +41,8 @@ ABANDONED_S = 60.0
 RETURN_S = 3.0
 """A site polls again as soon as it is answered. One that has not within this long is offline, however slowly
 its network beats (journal/own-slowness.md)."""
+MOST_MACHINES = 4
+"""Of one site, that are told apart. A node that restarts is a new one."""
 
 
 class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,6 +54,24 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sending: tuple[str, ...] = ()
     stuck: tuple[str, ...] = ()
     trouble: Trouble | None = None
+    machine: str = ""
+    lacking: tuple[str, ...] = ()
+    beside: tuple[tuple[float, "Workload"], ...] = ()
+    """Only between coordinators: the sightings of the site's other machines."""
+
+    def doing(self, task: str | None) -> "Doing":
+        if task in self.held:
+            return "held"
+        if task in self.sending:
+            return "sending"
+        if task in self.stuck or (self.trouble and not self.computing):
+            return "stuck"
+        return "queued" if self.computing and task not in self.computing else "computing"
+
+    def fitness(self, task: str | None) -> tuple[bool, ...]:
+        """Orders a site's machines by how near each is to answering the task, or to answering any."""
+        is_stuck = self.doing(task) == "stuck" if task else bool(self.trouble)
+        return self.protocol == PROTOCOL, task not in self.lacking, not is_stuck, task not in self.held
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True):
@@ -84,6 +105,8 @@ class Presence:
         """`size` tells how many sites the network has."""
         self._size = size
         self._heard: dict[str, tuple[float, Workload]] = {}
+        self._beside: dict[str, list[tuple[float, Workload]]] = {}
+        """What a site's other machines last said, latest first."""
         self._order: dict[str, int] = {}
         """The position of each site's latest sighting, oldest first."""
         self.position = 0
@@ -141,17 +164,35 @@ class Presence:
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
         workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
-        self._hear(site, now, workload)
+        self._hear(site, now, replace(workload, machine=poll.machine, lacking=tuple(tasks["lacking"])))
         with self.attending(site, now + self.hold_s):
             yield
         if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
             self._awaited[site] = waiting.now()
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
-        self._heard[site] = at, workload
-        self._awaited.pop(site, None)
+        others = (each for each in self._machines(site) if each[1].machine != workload.machine)
+        latest, *rest = sorted([(at, workload), *others], key=lambda each: -each[0])[:MOST_MACHINES]
+        self._heard[site] = latest
+        self._beside[site] = [each for each in rest if latest[0] - each[0] < ABANDONED_S]
+        if latest[0] == at:
+            self._awaited.pop(site, None)
         self._order.pop(site, None)
         self._order[site] = self.position = self.position + 1
+
+    def _machines(self, site: str) -> list[tuple[float, Workload]]:
+        return [self._heard[site], *self._beside[site]] if site in self._heard else []
+
+    def _in_contact(self, site: str) -> list[Workload]:
+        """The machine that was last heard, and each other that was not offline then."""
+        since = self._heard[site][0] - self.lag_s - self._offline_s
+        others = (each for at, each in self._beside[site] if self._excused(at) > since)
+        return [self._heard[site][1], *others]
+
+    def _excused(self, at: float) -> float:
+        """When the silence of one who was last heard `at` begins to be its own."""
+        deaf_since, deaf_until = self._deaf
+        return deaf_until if deaf_since - self._offline_s < at < deaf_until else at
 
     def answered(self, site: str, now: float) -> None:
         self._answered[site] = now
@@ -197,20 +238,50 @@ class Presence:
     def sightings(self, after: int, now: float) -> Sightings:
         """The sightings since an earlier `position`."""
         fresh = takewhile(lambda site: self._order[site] > after, reversed(self._order))
-        return {site: (round(now - self._heard[site][0], 2), self._heard[site][1]) for site in fresh}
+        return {site: self._sighting(site, now) for site in fresh}
+
+    def _sighting(self, site: str, now: float) -> tuple[float, Workload]:
+        (age_s, workload), *others = ((round(now - at, 2), each) for at, each in self._machines(site))
+        return age_s, replace(workload, beside=tuple(others)) if others else workload
 
     def merge(self, sightings: Mapping[str, tuple[float, Workload]], made_at: float) -> None:
         """Ages count back from the earliest that the news was made, so no echo freshens a sighting."""
         for site, (age_s, workload) in sightings.items():
-            at = made_at - age_s - 0.01
-            if site not in self._heard or at > self._heard[site][0]:
-                self._hear(site, at, workload)
+            self._merge(site, made_at - age_s, replace(workload, beside=()))
+            for other_s, other in workload.beside:
+                self._merge(site, made_at - other_s, other)
+
+    def _merge(self, site: str, at: float, workload: Workload) -> None:
+        at, machines = at - 0.01, self._machines(site)
+        known = [then for then, each in machines if each.machine == workload.machine]
+        known += [then for then, _ in machines[MOST_MACHINES - 1 :]]  # or it would be dropped, and yet echo
+        if all(at > then for then in known) and not (machines and machines[0][0] - at >= ABANDONED_S):
+            self._hear(site, at, workload)
 
     def silent_s(self, site: str, now: float) -> float | None:
         return max(now - self._heard[site][0], 0.0) if site in self._heard else None
 
-    def workload(self, site: str) -> Workload:
-        return self._heard[site][1] if site in self._heard else _IDLE
+    def workload(self, site: str, task: str | None = None) -> Workload:
+        """That of the site's fittest machine, or among equals the one last heard."""
+        if not self._beside.get(site):
+            return self._heard[site][1] if site in self._heard else _IDLE
+        return max(self._in_contact(site), key=lambda each: each.fitness(task))
+
+    def covered(self, site: str, poll: Poll, now: float) -> tuple[str, ...]:
+        """The studies whose table the polling machine lacks, and another may have.
+
+        A coordinator that has just been out cannot yet tell that there is no other.
+        """
+        if not (lacking := [each for each in poll.activity if each.state == "lacking"]):
+            return ()
+        is_unsure = now - self.lag_s - self._deaf[1] < self._offline_s
+        able = (each for each in self._in_contact(site) if each.protocol == PROTOCOL)
+        others = [each for each in able if each.machine not in ("", poll.machine)]
+        return tuple(
+            each.study
+            for each in lacking
+            if is_unsure or any(task_name(each.study, each.round) not in other.lacking for other in others)
+        )
 
     def outdated(self, sites: Iterable[str], protocol: int) -> set[str]:
         """Those that were last heard running a release too old for a round of this protocol."""
@@ -230,20 +301,12 @@ class Presence:
 
     def doing(self, site: str, task: str, now: float) -> Doing:
         """A site with nothing else to do counts as computing, even before it says so."""
-        at, workload = self._heard.get(site, (self._started, _IDLE))
-        deaf_since, deaf_until = self._deaf
-        limit_s = RETURN_S if site in self._missing else self._offline_s
-        if deaf_since - self._offline_s < at < deaf_until:
-            at, limit_s = deaf_until, self._offline_s
+        heard_at = self._heard[site][0] if site in self._heard else self._started
+        at = self._excused(heard_at)
+        limit_s = RETURN_S if site in self._missing and at == heard_at else self._offline_s
         if now - self.lag_s - max(at, self._kept.get(site, at)) >= limit_s:
             return "offline"
-        if task in workload.held:
-            return "held"
-        if task in workload.sending:
-            return "sending"
-        if task in workload.stuck or (workload.trouble and not workload.computing):
-            return "stuck"
-        return "queued" if workload.computing and task not in workload.computing else "computing"
+        return self.workload(site, task).doing(task)
 
     @property
     def _offline_s(self) -> float:

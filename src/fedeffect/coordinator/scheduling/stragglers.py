@@ -64,7 +64,7 @@ class StragglerDetector:
     def _expects(self, site: str, presence: Presence, now: float) -> bool:
         if presence.doing(site, self._task, now) in UNABLE:
             return False
-        if (computed_s := presence.workload(site).computing.get(self._task)) is not None:
+        if (computed_s := presence.workload(site, self._task).computing.get(self._task)) is not None:
             self._judge(site, computed_s, presence, now)
         elif now - presence.lag_s - max(self._moved, presence.last_moved(site)) >= STALLED_S:
             return False

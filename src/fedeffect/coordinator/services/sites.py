@@ -302,6 +302,7 @@ class SiteService:
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
             last_ended=receipts.last_ended(ledger_cache),
+            covered=self._components.presence.covered(site, poll, now()),
         )
 
     async def _open_round(self, site: str, round: RoundKey) -> ActiveStudy | None:

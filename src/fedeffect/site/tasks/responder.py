@@ -171,10 +171,13 @@ class Responder:
         wanted: Callable[[], bool],
         aside: Aside = nullcontext,
         crowded: Callable[[], bool] = lambda: False,
+        *,
+        may_be_covered: bool = False,
     ) -> ProposedSummary | ProposedRefusal:
         """Raises only what is worth another try. No unexpected exception's text is released.
 
-        `aside` is entered for any computing that may overlap with another task.
+        `aside` is entered for any computing that may overlap with another task. With `may_be_covered`,
+        a lost pin is raised, since a refusal would beat the answer of a machine that has that table.
         """
         question, pin, extract, came = None, task.pin, None, datetime.now(UTC)
         try:
@@ -204,6 +207,8 @@ class Responder:
         except _Rejected:
             reason = REJECTED
         except PinLost:
+            if may_be_covered:
+                raise
             reason = (
                 "The site no longer has the version of its table that this study began on, or another copy "
                 "of the site began it on another table. Submit it again."

@@ -17,7 +17,7 @@ A long task is charged as it goes, and pauses for any analyst who has had less t
 journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal, NamedTuple
@@ -47,7 +47,7 @@ LAST_RETRY_S = 30.0
 STUCK_RETRY_S = 1.0
 """One stuck task is tried this often, or with a rest as long as its last try if that is longer."""
 
-State = Literal["queued", "computing", "sending", "held", "answered"]
+State = Literal["queued", "computing", "sending", "held", "lacking", "answered"]
 
 
 @dataclass(eq=False)
@@ -65,6 +65,8 @@ class Job:
     """It ran short of memory beside another task."""
     frugal: bool = False
     """It ran out of memory, and gets one more try, alone and on one thread."""
+    uncovered: bool = False
+    """This machine lacked the study's table, and the network knew of no other that might have it."""
     wanted: bool = True
     """The computing thread reads this between blocks of rows."""
     request: bytes | None = None
@@ -124,7 +126,7 @@ class Scheduler:
     _probe_at: float = 0.0
     _spare_done_at: float = 0.0
 
-    def update(self, tasks: Iterable[Task], asked_at: float) -> None:
+    def update(self, tasks: Iterable[Task], asked_at: float, covered: Collection[str] = ()) -> None:
         """Take a full list of tasks, oldest study first, from a poll that was sent at `asked_at`."""
         before, self.jobs = self.jobs, {}
         for task in tasks:
@@ -133,6 +135,8 @@ class Scheduler:
             job.task = task
             if job.state == "answered" and asked_at >= job.not_before:
                 job.state = "queued"  # its coordinator was lost before the round closed
+            if job.state == "lacking" and asked_at > job.not_before and task.study not in covered:
+                job.state, job.uncovered = "queued", True
         for job in before.values():
             job.wanted = False
         listed = {job.task.study for job in self.jobs.values()}

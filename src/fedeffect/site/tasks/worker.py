@@ -22,6 +22,7 @@ from fedeffect.site.release.gate import Envelope, Gate, ProposedRefusal, Propose
 from fedeffect.site.release.link import Link, Recalled
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.kills import MOST_KILLS, Kills
+from fedeffect.site.tasks.pins import PinLost
 from fedeffect.site.tasks.responder import Held, Responder
 from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, State, by_precedence
 from fedeffect.site.tasks.stopwatch import TICK_S
@@ -128,6 +129,10 @@ class Worker:
             self.scheduler.got_through(job)
             job.state = "held"
             self.events.log("held", **names, analyst=job.task.owner)
+        except PinLost:
+            self.scheduler.got_through(job)
+            job.state, job.not_before = "lacking", time.monotonic()
+            self.events.log("lacking", **names)
         except TROUBLE as error:
             if not job.trouble:
                 self.events.log("retrying", **names, cause=cause(error))
@@ -188,7 +193,15 @@ class Worker:
                 raise OverLimit
             with self.responder.repairing(), self._kills.during(task):
                 self.responder.make_room(policy, [each.task.study for each in list(self.in_hand)])
-                return self.responder.respond(task, request, policy, watch.wanted, aside, watch.crowded)
+                return self.responder.respond(
+                    task,
+                    request,
+                    policy,
+                    watch.wanted,
+                    aside,
+                    watch.crowded,
+                    may_be_covered=not job.uncovered,
+                )
         except MemoryError as error:
             if job.frugal:
                 if not memory.is_over_limit(error, policy.resources.memory_mb):
