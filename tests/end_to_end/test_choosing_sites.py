@@ -46,3 +46,12 @@ def test_a_site_that_is_left_out_does_no_work_and_counts_in_no_share(network, tm
 def test_a_choice_that_makes_no_sense_is_an_error(changes, cause):
     with pytest.raises(StudyError, match=cause):
         parse_study(STUDY | changes)
+
+
+def test_a_variants_own_report_hides_the_names_in_its_name(network, tmp_path):
+    variants = {"nocountyOrNorth": {"sites": {"exclude": ["county", "north"]}}}
+    series = network.json("submit", write_study(tmp_path / "s.toml", variants=variants), "--wait")
+    network.command(
+        "report", series["members"][1]["study"], "--out", page := tmp_path / "r.html", "--hide-names"
+    )
+    assert "(hidden 1)" in page.read_text() and "county" not in page.read_text().lower()

@@ -181,7 +181,11 @@ class Client:
 
         result = self.show(study, version=_version(study, version))
         others = [site.site for site in self.sites()] if hide_names else []
-        page = report_page(result, self.definition(study), hide_names=hide_names, others=others)
+        series = result.status.series
+        members = self.call(api.SHOW_SERIES, series=series).members if hide_names and series else ()
+        page = report_page(
+            result, self.definition(study), hide_names=hide_names, others=others, members=members
+        )
         Path(out).expanduser().write_text(page, encoding="utf-8")
 
     def predict(

@@ -82,14 +82,22 @@ def study_page(shown: bytes, definition: Mapping[str, Any]) -> str:
     return _study(Shown(shown), msgspec.convert(definition, Study), live=True)
 
 
-def report_page(shown: Shown, study: Study, *, hide_names: bool = False, others: Sequence[str] = ()) -> str:
+def report_page(
+    shown: Shown,
+    study: Study,
+    *,
+    hide_names: bool = False,
+    others: Sequence[str] = (),
+    members: Sequence[api.Member] = (),
+) -> str:
     """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate.
 
     `others` are the network's sites, whose names are hidden even if they are not in the study.
+    `members` are those of its series, since a variant's name is in its title.
     """
     parts = (shown.status, study, shown.estimate, shown.publication)
     if hide_names:
-        parts = Pseudonyms(shown.estimate, others=others).apply(parts)
+        parts = Pseudonyms(shown.estimate, others=others, members=members).apply(parts)
     return _result(*parts, live=False, names_hidden=hide_names)
 
 
