@@ -1,0 +1,72 @@
+"""A site that runs on two machines is as able as the fitter of them, at every coordinator."""
+
+import msgspec
+import pytest
+
+from fedeffect.coordinator.cluster.presence import MOST_MACHINES, Presence, Sightings
+from fedeffect.wire import api
+
+
+def poll(presence, machine, now, state="computing", protocol=api.PROTOCOL, trouble=None):
+    activity = (api.Activity(study="s", round=1, state=state),)
+    sent = api.Poll(activity=activity, protocol=protocol, trouble=trouble, machine=machine)
+    with presence.polled("a", sent, now):
+        return presence.covered("a", sent, now)
+
+
+def tell(source, target, now):
+    news = msgspec.msgpack.encode(source.sightings(0, now))
+    target.merge(msgspec.msgpack.decode(news, type=Sightings), now)
+    return target
+
+
+def started():
+    return Presence(lambda: 3, 0)
+
+
+@pytest.mark.parametrize(
+    ("standby", "alone"),
+    [
+        ({"state": "stuck", "trouble": "table"}, "stuck"),
+        ({"state": "queued", "trouble": "policy"}, "stuck"),
+        ({"state": "held"}, "held"),
+    ],
+)
+async def test_an_unable_standby_hides_no_sound_machine_until_that_is_offline(standby, alone):
+    poll(here := started(), "main", 10)
+    poll(here, "standby", 10.1, **standby)
+    for presence in (here, tell(here, started(), 10.2)):
+        assert presence.doing("a", "s/1", 10.2) == "computing" and not presence.workload("a").trouble
+        poll(presence, "standby", 14.1, **standby)
+        assert presence.doing("a", "s/1", 14.1) == alone
+
+
+async def test_an_outdated_standby_does_not_make_its_site_outdated():
+    poll(presence := started(), "main", 10)
+    poll(presence, "", 10.1, protocol=api.PROTOCOL - 1)
+    assert not presence.outdated(["a"], api.PROTOCOL)
+
+
+async def test_a_machine_refuses_a_lost_table_only_when_no_other_may_have_it():
+    here, there = started(), started()
+    assert poll(here, "standby", 1, "lacking") == ("s",)  # too soon to have heard of another
+    assert poll(here, "standby", 9, "lacking") == ()
+    poll(there, "main", 10, "stuck", trouble="disk_full")
+    assert poll(tell(there, here, 10), "standby", 10.5, "lacking") == ("s",)
+    assert here.doing("a", "s/1", 10.5) == "stuck"
+    poll(there, "main", 11, "lacking")
+    assert poll(tell(there, here, 11), "standby", 11.5, "lacking") == ()
+    poll(here, "main", 12)
+    here.was_deaf(12, 30)
+    assert poll(here, "standby", 31, "lacking") == ("s",)
+    assert poll(here, "standby", 35, "lacking") == ()
+
+
+async def test_news_of_many_machines_does_not_echo():
+    here, there = started(), started()
+    for number in range(3 * MOST_MACHINES):
+        poll((here, there)[number % 2], str(number), 10 + number)
+    tell(tell(here, there, 30), here, 30)
+    positions = here.position, there.position
+    tell(tell(here, there, 31), here, 31)
+    assert (here.position, there.position) == positions

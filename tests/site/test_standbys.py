@@ -1,0 +1,46 @@
+"""A standby that runs beside a site's main machine, among real coordinators."""
+
+import shutil
+
+import pyarrow.csv
+
+from fedeffect.site import operator
+from tests.end_to_end.hospitals import table, write_sites, write_study
+from tests.end_to_end.network import Network, eventually
+from tests.end_to_end.test_deploying import running
+from tests.site.harness import Hospital, until
+from tests.site.test_node import PROFILE
+
+
+def test_a_standby_that_lacks_a_studys_table_leaves_it_to_the_main_machine(tmp_path):
+    with Network(write_sites(tmp_path / "sites"), tmp_path / "home") as network:
+        home, standby = network.home_of("county"), tmp_path / "standby"
+        shutil.copytree(home, standby, ignore=shutil.ignore_patterns("data"))
+        network.kill("st_marys")  # it has over half of the patients, so the first round waits
+        submit = "submit", write_study(tmp_path / "s.toml"), "--key", "k"
+        study = network.json(*submit)["study"]
+        eventually(lambda: network.json("show", study)["waiting_for"] == ["st_marys"])
+        pyarrow.csv.write_csv(table("county")[:1400], tmp_path / "new.csv")
+        (tmp_path / "new.csv").rename(network.sites / "county.csv")
+        copied = len(operator.release_log(standby))
+        with running("site", standby):
+            eventually(lambda: "registration" in {e.kind for e in operator.release_log(standby)[copied:]})
+            network.restart("st_marys")
+            result = network.json(*submit, "--wait")
+        assert {site["status"] for site in result["sites"]} == {"included"}
+        assert "refusal" not in {entry.kind for entry in operator.release_log(standby)}
+
+
+async def test_a_machine_refuses_a_lost_table_once_no_other_covers_for_it(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.script.told = {"covered": ("s",)}
+        site.start()
+        site.script.post("s", PROFILE, round=1, pin="0" * 32)
+
+        def said():
+            return sum(b'"lacking"' in call.body for call in site.script.sent("poll"))
+
+        await until(lambda: said() > 3 or site.script.sent("refuse"))
+        assert not site.script.sent("refuse")
+        site.script.told = {}
+        assert "no longer has the version" in (await site.script.answer("s", 1)).refusal.reason
