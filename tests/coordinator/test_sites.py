@@ -2,9 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from fedeffect.console import wording
 from fedeffect.coordinator.scheduling import delays
 from fedeffect.coordinator.services import receipts
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.wire import api
 from tests.coordinator.toy import COLUMNS, Analyst
 
@@ -41,7 +44,7 @@ def test_an_operators_withdrawal_ends_on_registering_but_cannot_weaken_the_sites
         site = net.sites["a"]
 
         async def is_out(rejoin=None):
-            registration = api.Registration(rows=300, columns=COLUMNS, rejoin=rejoin)
+            registration = api.Registration(rows=300, columns=COLUMNS, rejoin=rejoin, protocol=api.PROTOCOL)
             return (await site.call(lambda c: c.sites.register("a", registration))).withdrawn
 
         await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
@@ -126,3 +129,18 @@ def test_a_poll_tells_the_last_study_to_end_and_a_removal_that_came_while_it_was
         await net.analyst.submit("second")
         await asyncio.sleep(1)
         assert (await site.work()).last_ended == first
+
+
+def test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        (site := net.sites["a"]).protocol = api.PROTOCOL - 1
+        await site.register()
+        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        with pytest.raises(Denied, match="upgraded"):
+            await site.register()
+        assert not (await site.work()).registered
+        site.protocol = api.PROTOCOL
+        await site.register()
+        assert (await site.work()).registered

@@ -168,7 +168,12 @@ class ToySite(Caller):
 
     async def register(self):
         registration = api.Registration(
-            rows=self.rows, most_rows=self.rows, columns=COLUMNS, table=str(self.rows), extract_date=self.date
+            rows=self.rows,
+            most_rows=self.rows,
+            columns=COLUMNS,
+            table=str(self.rows),
+            extract_date=self.date,
+            protocol=self.protocol,
         )
         await self.call(lambda c: c.sites.register(self.name, registration))
 

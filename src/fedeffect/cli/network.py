@@ -159,11 +159,13 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
 def remove(site: str, home: Path) -> None:
     """Take a SITE out of new studies. It rejoins when its node starts, or returns from being away."""
     with Client(home) as client:
-        is_running = any(each.site == site and each.state in ("online", "stuck") for each in client.sites())
+        running = [each for each in client.sites() if each.site == site and each.state in ("online", "stuck")]
         client.call(api.WITHDRAW, site=site)
+    is_outdated = any(each.protocol and each.protocol < api.PROTOCOL for each in running)
+    when = "once it is upgraded" if is_outdated else "at a restart"
     note(
         f"New studies no longer include {site}."
-        + " Its node seems to be running, and rejoins at a restart unless you revoke it." * is_running
+        + f" Its node seems to be running, and rejoins {when} unless you revoke it." * bool(running)
     )
 
 

@@ -52,7 +52,9 @@ def registration(
         if path:
             checked.write(path, [msgspec.json.encode(found)])
     columns = tuple(api.Column(name=name, **asdict(each)) for name, each in found[0].items())
-    return api.Registration(rows=table.rows, columns=columns, profile=found[1], pairs=found[2])
+    return api.Registration(
+        rows=table.rows, columns=columns, profile=found[1], pairs=found[2], protocol=api.PROTOCOL
+    )
 
 
 def offer(table: Table, column: str, limits: Limits) -> Offer:

@@ -114,6 +114,7 @@ class Registration(Wire, frozen=True):
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
+    A site that an operator removed is refused until its `protocol` is at least the coordinators'.
     """
 
     rows: Count
@@ -128,6 +129,7 @@ class Registration(Wire, frozen=True):
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
     policy: SealedPolicy | None = None
+    protocol: Count = 1
 
 
 class Entry(Wire, frozen=True):

@@ -80,6 +80,9 @@ class SiteService:
         def registered() -> SiteMembership:
             if roster.keeps_out(site, member.rejoin, registration.rejoined_at):
                 return roster.sites[site]
+            is_removed = site in roster.withdrawn and roster.sites[site].by_operator
+            if is_removed and registration.protocol < api.PROTOCOL:  # it could only hold studies up
+                raise Denied(409, f"The operator has removed {site}. It rejoins once it is upgraded.")
             return self._with_latest(site, member, registration.policy)
 
         await self._record(site, registered)
