@@ -111,7 +111,7 @@ class SiteNode:
             self._catch_up.done,
             self._declare,
         )
-        self._approval, self._machine = policy.approval, secrets.token_hex(8)
+        self._approval, self._node = policy.approval, secrets.token_hex(8)
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
@@ -252,7 +252,7 @@ class SiteNode:
         self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
-        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full", machine=self._machine)
+        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._node)
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
@@ -279,7 +279,7 @@ class SiteNode:
             trouble="table"
             if self._responder.table_hangs
             else next(filter(None, troubles), self._scheduler.trouble),
-            machine=self._machine,
+            node=self._node,
         )
 
     async def _account(self) -> None:

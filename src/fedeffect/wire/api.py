@@ -175,7 +175,7 @@ class Poll(Wire, frozen=True):
     `pinned` names the studies for which the site keeps a snapshot or working files.
     The site is given only tasks of the `protocol` that it states.
     `trouble` is what keeps it from some or all of its work, until the hospital mends it.
-    `machine` is drawn at random when a node starts, and tells it from a standby of the same site.
+    `node` is drawn at random at each start, and tells this machine from a standby of the same site.
     """
 
     cursor: Annotated[str, Meta(max_length=64)] = ""
@@ -183,7 +183,7 @@ class Poll(Wire, frozen=True):
     pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
     protocol: Count = 1
     trouble: Trouble | None = None
-    machine: Annotated[str, Meta(max_length=64)] = ""
+    node: Annotated[str, Meta(max_length=64)] = ""
 
 
 Need = Literal["blocking", "usual", "spare"]

@@ -164,7 +164,7 @@ class Presence:
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
         workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
-        self._hear(site, now, replace(workload, machine=poll.machine, lacking=tuple(tasks["lacking"])))
+        self._hear(site, now, replace(workload, machine=poll.node, lacking=tuple(tasks["lacking"])))
         with self.attending(site, now + self.hold_s):
             yield
         if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
@@ -276,7 +276,7 @@ class Presence:
             return ()
         is_unsure = now - self.lag_s - self._deaf[1] < self._offline_s
         able = (each for each in self._in_contact(site) if each.protocol == PROTOCOL)
-        others = [each for each in able if each.machine not in ("", poll.machine)]
+        others = [each for each in able if each.machine not in ("", poll.node)]
         return tuple(
             each.study
             for each in lacking

@@ -9,7 +9,7 @@ from fedeffect.wire import api
 
 def poll(presence, machine, now, state="computing", protocol=api.PROTOCOL, trouble=None):
     activity = (api.Activity(study="s", round=1, state=state),)
-    sent = api.Poll(activity=activity, protocol=protocol, trouble=trouble, machine=machine)
+    sent = api.Poll(activity=activity, protocol=protocol, trouble=trouble, node=machine)
     with presence.polled("a", sent, now):
         return presence.covered("a", sent, now)
 
