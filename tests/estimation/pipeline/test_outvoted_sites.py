@@ -81,3 +81,9 @@ def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
 @known("with no confounding, only the effect could show which of the two is reversed")
 def test_in_a_trial_too_the_reversed_site_is_refused():
     assert [*refused(run(with_reversed(treating([0] * 3)[0]), LATE, **BINARY).estimate)] == ["site_1"]
+
+
+@known("each version is worked out afresh, from the pooled vote of its late sites")
+def test_a_reversed_site_stays_out_when_a_fourth_with_a_contrary_policy_answers():
+    sites = with_reversed(treating([0.8, 0.8, 0.4, -0.3])[0])
+    assert "site_1" in refused(run(sites, {"late": ["site_2", "site_3"]}, **BINARY).estimate)
