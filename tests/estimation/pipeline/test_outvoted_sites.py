@@ -66,6 +66,8 @@ def test_a_third_sites_missing_outcomes_do_not_turn_the_vote(lost):
     late["died"] = np.where(np.random.default_rng(1).random(ROWS) < chance, np.nan, late["died"])
     found = run(with_reversed(sites), LATE, **BINARY).estimate
     assert "site_0" not in refused(found) and covers(found.effect, truths.mean())
+    (warning,) = (each for each in found.warnings if "run against" in each)
+    assert "'site_1'" in warning and "'site_2'" not in warning
 
 
 def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
