@@ -39,7 +39,11 @@ def enrol() -> None:
 @click.argument("role", type=click.Choice(get_args(Role)))
 @click.argument("name")
 @click.option(
-    "--home", type=options.FOLDER, required=True, help="The folder for this member's key and settings."
+    "--home",
+    type=options.FOLDER,
+    required=True,
+    callback=options.hand_back_after,
+    help="The folder for this member's key and settings.",
 )
 @options.out
 def request(role: Role, name: str, home: Path, out: Path) -> None:

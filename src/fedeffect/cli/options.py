@@ -6,6 +6,8 @@ from pathlib import Path
 import click
 import msgspec
 
+from fedeffect.identity.owner import hand_back
+
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 EXISTING_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -23,10 +25,19 @@ class _NewFile(click.Path):
 
 NEW_FILE = _NewFile(dir_okay=False, writable=True)
 
+
+def hand_back_after(ctx: click.Context, _: click.Parameter, home: Path | None) -> Path | None:
+    """For the `--home` of any command that may write in a node's."""
+    if home:
+        ctx.call_on_close(lambda: hand_back(home))
+    return home
+
+
 home = click.option(
     "--home",
     type=EXISTING_FOLDER,
     required=True,
+    callback=hand_back_after,
     envvar="FEDEFFECT_HOME",
     show_envvar=True,
     help="The folder with your credentials, or the home of `fedeffect up`.",
@@ -41,7 +52,9 @@ replicas = click.option(
 )
 
 
-node_home = click.option("--home", type=EXISTING_FOLDER, required=True, help="The node's folder.")
+node_home = click.option(
+    "--home", type=EXISTING_FOLDER, required=True, callback=hand_back_after, help="The node's folder."
+)
 
 
 def node_command(run: Callable[[Path], None]) -> click.Group:

@@ -28,6 +28,7 @@ import tomli_w
 from fedeffect.disk import sync_path
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
+from fedeffect.identity.owner import give_file
 from fedeffect.identity.revocations import marks_of
 from fedeffect.study import strict
 
@@ -231,8 +232,16 @@ def write_toml(path: Path, value: msgspec.Struct) -> None:
 
 def write_file(path: Path, content: bytes) -> None:
     """Replace a file in one step, readable by its owner only, so a crash never leaves half of it."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as scratch:
-        scratch.write(content)
-    sync_path(Path(scratch.name))
-    Path(scratch.name).replace(path)
+    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=".")
+    scratch = Path(name)
+    try:
+        with open(descriptor, "wb") as file:
+            give_file(descriptor, path)
+            file.write(content)
+        sync_path(scratch)
+        scratch.replace(path)
+    except BaseException:
+        with suppress(OSError):
+            scratch.unlink()
+        raise
     sync_path(path.parent)

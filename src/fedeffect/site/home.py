@@ -17,6 +17,7 @@ from fedeffect.study.strict import read_settings
 from fedeffect.wire.api import MAX_LEAVINGS
 
 _SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
+_WITHDRAWN = "withdrawn"
 
 
 class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -42,7 +43,7 @@ class SiteHome(Home):
     @property
     def withdrawn_file(self) -> Path:
         """Outside `data`, so that losing that folder cannot put a hospital back in the network."""
-        return self.path / "withdrawn"
+        return self.path / _WITHDRAWN
 
     @property
     def rejoin_file(self) -> Path:
@@ -177,3 +178,7 @@ def _lines(path: Path) -> list[str]:
         return path.read_text(errors="replace").splitlines()
     except FileNotFoundError:
         return []
+    except PermissionError:
+        if path.name != _WITHDRAWN:
+            raise
+        return []  # 0.3.0 left it root's after `sudo`, and it counts by being there
