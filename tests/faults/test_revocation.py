@@ -58,6 +58,21 @@ def test_a_member_whom_the_copy_does_not_know_at_all_is_refused_and_the_name_is_
     assert status(network, home) == 403
 
 
+def test_an_authority_that_cannot_be_written_revokes_every_time(network, tmp_path):
+    sealed = shutil.copytree(network.home / "authority", tmp_path / "sealed", ignore=lambda *_: ["record"])
+    (sealed / "record").touch()  # which stops root too
+    options = "--home", network.home / "operator"
+    for _ in range(2):  # the second certificate is of a generation that only the network can tell it of
+        fedeffect("network", "members", "--authority", network.home / "authority", *options)
+        home = network.member("analyst", "cy")
+        if not (sealed / "issued" / "cy.pem").exists():
+            shutil.copy(home / "keys" / "certificate.pem", sealed / "issued" / "cy.pem")
+        assert status(network, home) == 200
+        assert "cannot record" in revoke(network, "analyst", "cy", sealed).stderr
+        assert status(network, home) == 403
+    fedeffect("network", "members", "--authority", sealed, *options)
+
+
 def test_another_networks_authority_is_refused(network, tmp_path):
     other = Authority.create(tmp_path / "other", Addresses("local", (Replica(ONLY, "127.0.0.1"),)))
     other.enrol(tmp_path / "ann", ANN)

@@ -92,13 +92,22 @@ def _require_its_own(authority: Authority, home: Path) -> None:
         raise Failure(f"{authority.path} is the authority of another network than {home}'s.", BAD_INPUT)
 
 
-def _learn_revocations(authority: Authority, home: Path, client: Client) -> set[str]:
-    """The network's, which the authority then has too."""
+def _network_revocations(authority: Authority, home: Path, client: Client) -> set[str]:
     _require_its_own(authority, home)
     listed: api.Revoked = client.call(api.REVOKED)
-    if unrecorded := (refused := {*listed.serials, *listed.members}) - authority.revoked():
-        authority.keep_revoked(unrecorded)
-    return refused
+    return {*listed.serials, *listed.members}
+
+
+def _record(authority: Authority, marks: set[str]) -> None:
+    """Revocations that are already in force, and so hold whether or not the authority can be written."""
+    try:
+        if unrecorded := marks - authority.revoked():
+            authority.keep_revoked(unrecorded)
+    except OSError as error:
+        note(
+            f"{authority.path} cannot record the network's revocations: {error.strerror}. Before it next "
+            "signs, make it writable and run `fedeffect network members` with --home."
+        )
 
 
 @network.command()
@@ -110,7 +119,8 @@ def members(authority: Path, home: Path | None, as_json: bool) -> None:
     issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
     if home is not None:
         with Client(home) as client:
-            refused = _learn_revocations(Authority(authority), home, client)
+            refused = _network_revocations(Authority(authority), home, client)
+        _record(Authority(authority), refused)
         if lost := revoked - refused:
             note(f"The network has lost the revocation of {', '.join(sorted(lost))}. Revoke them again.")
         revoked |= refused
@@ -137,10 +147,10 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
     if (member := Identity(role, name)) == Home(home).credential().identity:
         raise Failure(f"{home} is {name}'s own home. Enrol another operator, and use that one's.", BAD_INPUT)
     with Client(home) as client:
-        _learn_revocations(Authority(authority), home, client)
-        revocation = Authority(authority).revocation(member, reason)
+        refused = _network_revocations(Authority(authority), home, client)
+        revocation = Authority(authority).revocation(member, reason, refused)
         client.call(api.REVOKE, revocation)
-    Authority(authority).keep_revoked(revocation.serials + revocation.members)
+    _record(Authority(authority), refused.union(revocation.serials, revocation.members))
     if not revocation.serials:
         raise Failure(
             f"In {authority}, no certificate was issued to the {role} {name!r}, so check the name. "

@@ -104,14 +104,18 @@ class Authority:
     def issued_to(self, identity: pki.Identity) -> list[pki.Credential]:
         return [each for each in self.issued() if each.identity == identity]
 
-    def revocation(self, identity: pki.Identity, reason: str = "") -> Revocation:
-        """Revokes every certificate issued to a member so far, by any copy of this folder."""
+    def revocation(self, identity: pki.Identity, reason: str = "", known: Collection[str] = ()) -> Revocation:
+        """Revokes every certificate issued to a member so far, by any copy of this folder.
+
+        `known` are the network's revocations, which this copy may lack.
+        """
         if identity.role == "coordinator":
             raise pki.CertificateError(
                 "a coordinator cannot be revoked while it votes; use `fedeffect network shrink`, "
                 "after which its keys open nothing"
             )
-        generations = range(next_generation(identity, issuer := self._issuer(), self.revoked()) + 1)
+        issuer, revoked = self._issuer(), self.revoked().union(known)
+        generations = range(next_generation(identity, issuer, revoked) + 1)
         serials = [held.serial for held in self.issued_to(identity)]
         return revocation_of(
             [*serials, *(generation_mark(identity, each, issuer) for each in generations)], reason
