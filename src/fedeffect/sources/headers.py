@@ -1,5 +1,6 @@
 """Tells a CSV file's header from a patient's row, which must never be taken for the columns' names."""
 
+import itertools
 import re
 from collections.abc import Sequence
 
@@ -11,6 +12,7 @@ SAMPLE_ROWS = 200  # read to judge a header; by judgement, more than any title t
 
 _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?%?|true|false|{datetimes.LOOKS_LIKE}")
 _ROWS_A_KIND = 5  # a judgement
+_LEAST_RUN, _LEAST_STEPS = 8, 100  # judgements
 _SERIAL = re.compile(r"[\da-f-]{16,}|\d{4,}")
 _BLANKS = {*map(fold, USUAL_BLANKS)}
 
@@ -28,9 +30,10 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     """
     rows = [row for row in rows if len(row) == len(header) and row != header]
     words_above_figures = figures = figures_alike = words_alike = answers = strangers = rare = 0
+    counted = _counted_off(header, rows)
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
-        if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
+        if at in counted or name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
             continue
         if is_figure(name):
             figures += 1
@@ -53,6 +56,21 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     if figures and (words_alike or not rows):
         return True
     return figures_alike > 0 or words_alike > 1 or 0 < figures == names
+
+
+def _counted_off(header: Sequence[str], rows: Sequence[Sequence[str]]) -> set[int]:
+    """The columns in long runs of names such as 2010, 2011, 2012, where the rows below seldom count up so."""
+    counted: set[int] = set()
+    for counts_up, steps in itertools.groupby(range(1, len(header)), lambda at: _step(header, at) == 1):
+        if counts_up and len(run := [*steps]) + 1 >= _LEAST_RUN:
+            below = [step for row in rows for at in run if (step := _step(row, at)) == step]
+            if len(below) >= _LEAST_STEPS and 4 * below.count(1) < len(below):
+                counted |= {run[0] - 1, *run}
+    return counted
+
+
+def _step(row: Sequence[str], at: int) -> float:
+    return as_number(row[at]) - as_number(row[at - 1])
 
 
 def _is_numbered_like(name: str, cells: Sequence[str]) -> bool:
