@@ -13,9 +13,10 @@ _DEPTH = 3  # of a home's deepest settings, as in record/revoked/NAME
 
 def give_file(descriptor: int, path: Path) -> None:
     """For a new file that will have this path. A running node may read it at once."""
-    homes = (each for each in path.parents[:_DEPTH] if os.path.isfile(each / "keys" / "key.pem"))
-    if os.geteuid() == 0 and (home := next(homes, None)):
-        _give(descriptor, (home / "keys").stat())
+    homes = (each for each in path.parents[:_DEPTH] if (each / "keys" / "key.pem").is_file())
+    with suppress(OSError):
+        if os.geteuid() == 0 and (home := next(homes, None)):
+            _give(descriptor, (home / "keys").stat())
 
 
 def hand_back(home: Path) -> None:
