@@ -13,6 +13,7 @@ record/                  what must outlast `data`: a site's releases, a coordina
 """
 
 import hashlib
+import os
 import secrets
 import ssl
 import tempfile
@@ -235,7 +236,7 @@ def write_file(path: Path, content: bytes) -> None:
     descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=".")
     scratch = Path(name)
     try:
-        with open(descriptor, "wb") as file:
+        with os.fdopen(descriptor, "wb") as file:
             give_file(descriptor, path)
             file.write(content)
         sync_path(scratch)
