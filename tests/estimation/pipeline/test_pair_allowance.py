@@ -56,3 +56,17 @@ def test_the_rarest_cell_of_related_flags_is_covered(shares, effect, kind):
     sites = network([20_000] * 4, levels, lambda c: effect(c["kind"], c["other"]))
     finished = by_kind(sites, covariates=names, modifiers=names)
     assert covers(predicted(finished, kind=[kind], other=[1], **USUAL)[0], 1)
+
+
+@pytest.mark.parametrize("effect", [np.minimum, np.maximum], ids=["needs both", "needs either"])
+def test_two_flags_of_the_old_are_covered_in_a_young_patient(effect):
+    numbers = [f"lab_{at}" for at in range(4)]
+    sites = network([20_000] * 4, lambda r, n, at: {k: r.normal(size=n) for k in numbers}, lambda c: 0.0)
+    for at, columns in enumerate(sites.values()):
+        chances = np.random.default_rng(at).random((2, 20_000))
+        columns["kind"], columns["other"] = flags = 1.0 * (chances < expit(2.6 * columns["age"] - 2))
+        columns["days"] += effect(*flags) * columns["treated"]
+    names = [*BOTH["covariates"], *numbers]
+    finished = by_kind(sites, covariates=names, modifiers=names)
+    (found,) = predicted(finished, kind=[1], other=[1], age=[-0.4], **{name: [0] for name in numbers})
+    assert covers(found, 1)

@@ -27,6 +27,7 @@ _CLOSE = 0.15
 full from twice as much."""
 _CORRELATION_ERROR = 2.0  # over the root of the rows; about its standard error, with the noise
 _RIDGE = 1e-3  # of a column's variance, for columns that are nearly alike
+_RAREST = 0.1  # of a flag's usual share, since a linear fit of its share among like patients can be negative
 
 
 def pair_allowance(
@@ -56,10 +57,14 @@ def pair_allowance(
             continue
         has_a, has_b = (psi[:, [a, b]] > 0.5).astype(int).T
         unseen = _unseen_share(basis, mixes, (a, b)) * ~np.isnan(psi[:, a] + psi[:, b])
+        apart = sorted({*_without(basis, sources[a])} & {*_without(basis, sources[b])})
+        nearby = _commoner(curve, gram, (a, b), apart, psi)
         for each in (correlation - slack, correlation + slack):
-            misses = _misses(gram, (a, b), each)
+            shares = _shares(gram, (a, b), each)
+            misses, local = _misses(shares), _misses(shares * nearby)
             joint = min(own[0] / total(misses, 0).min(), own[1] / total(misses).min(), curve.scaling.unit)
-            allowance = np.maximum(allowance, unseen * joint * misses[has_a, has_b])
+            missed = np.maximum(misses, local)[np.arange(len(psi)), has_a, has_b]
+            allowance = np.maximum(allowance, unseen * joint * missed)
     return allowance
 
 
@@ -67,14 +72,35 @@ def _own_effects(basis: Basis, curve: Curve, gram: Floats, flags: Collection[int
     """The most by which the effect differs with each flag among like patients, and how far that counts."""
     moments, gaps = curve.scaling.products(gram) / gram[0, 0], np.zeros((len(flags), len(gram)))
     for row, flag in enumerate(flags):
-        others, rest = _without(basis, basis.terms[flag - 1].source), moments[flag]
-        block = moments[np.ix_(others, others)] + _RIDGE * np.eye(len(others))
-        rest = rest - matvec(moments[:, others], solve(block, rest[others, None])[:, 0])
+        others = _without(basis, basis.terms[flag - 1].source)
+        rest = moments[flag] - matvec(moments[:, others], _slopes(moments, others, [flag])[:, 0])
         gaps[row] = rest * curve.scaling.scale[flag] / max(rest[flag], 1e-100)
     sizes, errors = np.abs(dot(gaps, curve.slope)), np.sqrt(dot(matmul(gaps, curve.covariance), gaps))
     least = float(normal_quantile(1 - _BY_CHANCE / len(flags)))
     sure = np.clip(sizes / np.maximum(errors, 1e-100) - least, 0.0, 1.0)
     return curve.scaling.unit * (sizes + Z_95 * errors), sure
+
+
+def _slopes(moments: Floats, columns: list[int], flags: list[int]) -> Floats:
+    """The regression of each flag on the columns."""
+    block = moments[np.ix_(columns, columns)] + _RIDGE * np.eye(len(columns))
+    return solve(block, moments[np.ix_(columns, flags)])
+
+
+def _commoner(curve: Curve, gram: Floats, pair: Pair, others: list[int], psi: Floats) -> Floats:
+    """How many times its usual share each cell has among patients with each profile's other modifiers.
+
+    The fit lets a flag's effect vary with those, so it misses most in the cell that is rarest there.
+    """
+    scaling, flags = curve.scaling, [*pair]
+    moments = scaling.products(gram) / gram[0, 0]
+    slopes = _slopes(moments, others, flags)
+    shift = matmul(np.nan_to_num(scaling.columns(psi)[:, others]), slopes) / scaling.scale[flags]
+    usual = gram[0, flags] / gram[0, 0]
+    a, b = np.maximum([1 - shift / (1 - usual), 1 + shift / usual], _RAREST).T
+    # The usual shares already hold the correlation that comes through the other modifiers.
+    through = float(dot(slopes[:, 0], moments[others, pair[1]]))
+    return np.asarray(a[:, :, None] * b[:, None, :] * _shares(gram, pair, 0.0) / _shares(gram, pair, through))
 
 
 def _without(basis: Basis, source: int) -> list[int]:
@@ -94,15 +120,19 @@ def _correlation(gram: Floats, pair: Pair) -> float:
     return float(spread[0, 1] / math.sqrt(max(spread[0, 0] * spread[1, 1], 1e-100)))
 
 
-def _misses(gram: Floats, pair: Pair, correlation: float) -> Floats:
-    """The part of a joint effect that a fit with no product misses, by the first flag and the second.
+def _shares(gram: Floats, pair: Pair, correlation: float) -> Floats:
+    """Each cell's share of the patients, by the first flag and the second."""
+    a, b = gram[0, [*pair]] / gram[0, 0]
+    both = min(max(a * b + correlation * math.sqrt(a * (1 - a) * b * (1 - b)), a + b - 1, 0.0), a, b)
+    return np.reshape(np.maximum(_cells(1.0, a, b, both), SMALLEST_CELL / gram[0, 0]), (2, 2))
+
+
+def _misses(shares: Floats) -> Floats:
+    """The part of a joint effect that a fit with no product misses in each cell.
 
     It goes as one over the cell's share. So an empty cell takes it all, and nested flags leave none.
     """
-    a, b = gram[0, [*pair]] / gram[0, 0]
-    both = min(max(a * b + correlation * math.sqrt(a * (1 - a) * b * (1 - b)), a + b - 1, 0.0), a, b)
-    misses = 1 / np.maximum(_cells(1.0, a, b, both), SMALLEST_CELL / gram[0, 0])
-    return np.reshape(misses / total(misses), (2, 2))
+    return np.asarray(1 / (shares * total(total(1 / shares))[..., None, None]))
 
 
 def _cells(rows: Floats | float, a: Floats, b: Floats, both: Floats | float) -> Floats:
