@@ -3,7 +3,13 @@
 import numpy as np
 
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.test_modifier_levels import both_flags_among_many_modifiers, network
+from tests.estimation.pipeline.test_modifier_levels import (
+    both_flags_among_many_modifiers,
+    by_kind,
+    kinds,
+    network,
+    predicted,
+)
 from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import covers, entry, run, wards
 
@@ -46,6 +52,22 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
 @known("the flags' own effects bound the joint one, and by chance this draw shows only half of one of them")
 def test_a_pair_of_flags_is_covered_among_many_modifiers():
     assert covers(both_flags_among_many_modifiers(0), 1)
+
+
+@known("the levels leave no room for the flags' product, so a joint effect has to be allowed for")
+def test_idle_categories_do_not_widen_the_profiles_of_flags_that_add_up():
+    flags, idle = ["kind", "other"], {"age": [0], "payer": ["k00"], "ward": ["k00"], "region": ["k00"]}
+
+    def draw(random, rows, at):
+        levels = {name: kinds(*[1] * 7)(random, rows, at)["kind"] for name in [*idle][1:]}
+        return levels | {name: 1.0 * (random.random(rows) < 0.2) for name in flags}
+
+    sites, names = network([20_000] * 4, draw, lambda c: 0.3 * (c["kind"] + c["other"])), [*flags, *idle]
+    few, many = (
+        predicted(by_kind(sites, covariates=names, modifiers=each), kind=[1], other=[1], **idle)[0]
+        for each in (flags, names)
+    )
+    assert many.high - many.low < 3 * (few.high - few.low)
 
 
 @known("the subgroup stays a term of the basis, though its sums are nearly all noise")
