@@ -453,3 +453,34 @@ def test_a_disk_from_a_withdrawal_stays_out_though_the_network_last_heard_a_rejo
     network.restart(coordinator)
     after_two_repeats(network, home)
     assert (home / "withdrawn").exists()
+
+
+def test_a_restore_does_not_undo_a_rejoining_on_a_machine_that_missed_the_withdrawal(network, tmp_path):
+    standby = copy_of_home(network, tmp_path / "standby")
+    with losing_records(network):
+        withdraw_county(network)
+        first = copy_of_home(network, tmp_path / "first")
+        operator.rejoin(standby)
+        go_back_to(network, standby)
+        eventually(lambda: state_of_county(network) == "online")
+        network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
+    (told := SiteHome(first).network_told_file).unlink()
+    with running("site", first):
+        eventually(told.exists)
+        assert state_of_county(network) == "online"
+
+
+def test_a_withdrawn_standby_does_not_take_on_the_other_machines_passing_denial(network, tmp_path):
+    home = network.home_of("county")
+    withdraw_county(network)
+    standby = copy_of_home(network, tmp_path / "standby")
+    policy = (standby / "policy.toml").read_text()
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    (told := SiteHome(standby).network_told_file).unlink()
+    with running("site", standby):
+        for _ in range(4):
+            eventually(told.exists)
+            told.unlink()
+    assert (standby / "policy.toml").read_text() == policy

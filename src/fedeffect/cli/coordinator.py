@@ -33,7 +33,7 @@ def found(home: Path) -> None:
 
     Run it once on each coordinator before the network's first start, and never on a replacement machine.
     """
-    Home(home).credential()  # a mistyped folder must not become a ledger
+    Home(home).coordinator()  # a mistyped folder must not become a ledger
     node.found(home)
     note(f"Now start it: fedeffect coordinator --home {home}")
 
@@ -58,6 +58,7 @@ def restore(copy: Path, home: Path, adopt: bool) -> None:
     This is for when a majority of coordinators have lost their disks: restore on at least a majority.
     A single coordinator with an empty disk needs no backup, since it copies from the others.
     """
+    Home(home).coordinator()
     _unwind_on_sigterm()
     files = home_record.restore(copy, Home(home), adopt=adopt)
     note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")

@@ -51,9 +51,7 @@ cut off is made again."""
 
 def serve(path: Path) -> None:
     home = Home(path)
-    identity = home.credential().identity
-    if identity.role != "coordinator":
-        raise HomeError(f"{path} is the home of the {identity.role} {identity.name!r}, not of a coordinator")
+    identity = home.coordinator()
     check_certificate(home)
     settings = read_settings(home)
     log_as_json(identity.role, identity.name, settings.log_level)

@@ -90,6 +90,12 @@ class Home:
         self._require_enrolment()
         return pki.credential(read_certificate(self.keys / "certificate.pem"))
 
+    def coordinator(self) -> pki.Identity:
+        """Raises unless this is a coordinator's home."""
+        if (own := self.credential().identity).role != "coordinator":
+            raise HomeError(f"{self.path} is the home of the {own.role} {own.name!r}, not of a coordinator")
+        return own
+
     def request_enrolment(self, identity: pki.Identity) -> str:
         """Make a key, and return the request for the authority to sign. Renewal starts the same way.
 

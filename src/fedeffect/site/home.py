@@ -146,7 +146,17 @@ class SiteHome(Home):
 
     def ended_withdrawals(self) -> list[int]:
         """The stamps of those that this machine's rejoinings have ended, the latest first."""
-        return _leavings(self.rejoin_file)
+        return sorted(_leavings(self._ended_file, self.rejoin_file), reverse=True)
+
+    def note_ended(self, left_at: int) -> None:
+        """For one that was made on another machine. It has its own file, so as never to undo a `rejoin`."""
+        note = "Withdrawals that were made elsewhere, and have ended.\n"
+        stamps = left_at, *_leavings(self._ended_file)
+        write_file(self._ended_file, "\n".join(map(str, (note, *stamps))).encode())
+
+    @property
+    def _ended_file(self) -> Path:
+        return self.path / "rejoined.seen"
 
     def last_rejoin(self) -> str | None:
         return self.rejoining()[0]

@@ -116,7 +116,7 @@ class SiteNode:
         self._policy, self._offer = policy, self._first_offer()
         self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
         self._told_alone: tuple[Policy | None, api.Entry] | None = None  # the last policy sent with no offer
-        self._kept: tuple[str, ...] | None = None  # the network's policies, as its last withdrawal found them
+        self._kept: dict[str, tuple[int, str]] | None = None  # the policies that its last withdrawal found
         self._held = api.Entry()  # the network's latest record, whoever made it
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._withdraw_at = api.Entry(), 0.0
@@ -228,10 +228,7 @@ class SiteNode:
         if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
             return
         rejoin, at = self._home.rejoining()
-        last, *before = self._home.ended_withdrawals() or [0]
-        registration = replace(
-            self._offer, rejoin=rejoin, rejoined_at=at, left_at=last, left_before=tuple(before)
-        )
+        registration = self._naming_withdrawals(replace(self._offer, rejoin=rejoin, rejoined_at=at))
         if self._told == (offer := (registration, self._policy)):
             return
         try:
@@ -249,6 +246,10 @@ class SiteNode:
         if registered.withdrawn:
             self._withdraw_again(rejoin, registered.left_at)
             return
+        if rejoin and registered.left_at not in (0, registration.left_at, *registration.left_before):
+            with suppress(OSError):  # it only guards against a restore
+                self._home.note_ended(registered.left_at)
+                offer = self._naming_withdrawals(registration), offer[1]  # the network has it already
         self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
@@ -256,6 +257,10 @@ class SiteNode:
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
+
+    def _naming_withdrawals(self, registration: api.Registration) -> api.Registration:
+        last, *before = self._home.ended_withdrawals() or [0]
+        return replace(registration, left_at=last, left_before=tuple(before))
 
     def _withdraw_again(self, spent_rejoin: str | None, left_at: int) -> None:
         if spent_rejoin == self._home.last_rejoin() and not self._home.withdrawn_file.exists():
@@ -376,7 +381,7 @@ class SiteNode:
             self._told, self._cursor = Withdrawal(), ""
             self._events.log("withdrawn")
         with suppress(PolicyError):
-            is_lost = self._kept is not None and not self._last_word.is_among(self._kept)
+            is_lost = self._kept is not None and self._last_word.is_lost_from(self._kept)
             is_owed = self._last_word.has_changed(self._home.policy()) or is_lost
             if is_owed and not self._home.policy_is_fresh():
                 await self._send_policy(EnquiryFromOutside(policy_only=True))

@@ -149,9 +149,9 @@ class Registered(Wire, frozen=True):
 
 
 class Withdrawn(Wire, frozen=True):
-    """`policies` has the SHA-256 of each sealed policy that is kept, so a site can send a lost one again."""
+    """`policies` has each kept policy's number and SHA-256 by its key, so a site can send a lost one."""
 
-    policies: tuple[str, ...] | None = None
+    policies: dict[str, tuple[Count, str]] | None = None
 
 
 class Activity(Wire, frozen=True):

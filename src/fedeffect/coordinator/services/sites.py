@@ -110,7 +110,8 @@ class SiteService:
         if site in roster.withdrawn:
             self.work_changed.wake(site)
             await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
-        return api.Withdrawn(policies=tuple(sha256(each.content) for each in roster.sites[site].policies))
+        kept = {key: (each.number, sha256(each.content)) for key, each in self._policies(site).items()}
+        return api.Withdrawn(policies=kept)
 
     async def _fence_versions(self, key: str) -> None:
         """A coordinator may have read the register just before a withdrawal, and be about to publish.

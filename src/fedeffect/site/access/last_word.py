@@ -85,9 +85,13 @@ class LastWord:
         """Whether this disk last sealed another."""
         return self._seen.own not in (None, _as_word(policy))
 
-    def is_among(self, kept: tuple[str, ...]) -> bool:
-        """Whether the last that this disk knows has one of these hashes."""
-        return hashlib.sha256(self._seen.sealed.content).hexdigest() in kept
+    def is_lost_from(self, kept: dict[str, tuple[int, str]]) -> bool:
+        """Whether the network has neither the last that this disk knows, nor a later one."""
+        last = self._seen.sealed
+        if self._seen.own is None or last.key not in kept:
+            return True
+        number, digest = kept[last.key]
+        return number <= last.number and digest != hashlib.sha256(last.content).hexdigest()
 
     def _is_replaced(self, own: Policy, word: _Word) -> bool:
         """Whether the network once kept this disk's policy, and the hospital has changed it since."""
