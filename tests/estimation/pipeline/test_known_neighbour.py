@@ -31,6 +31,7 @@ def site(secret):
         "egfr": np.where(columns["n"] == 700, 58 - 50 * secret, egfr),
         "bedside": np.where(columns["n"] >= 699, 1.0 + random.random(1000), np.nan),
         "only": secret * (columns["n"] == 700) * 1.0,
+        "gravity": 1 + np.sin(columns["n"]) / 200,
         "hers": 1.0 * (columns["n"] == 700),
         "theirs": 1.0 * np.isin(columns["n"], [699, 700]),
     }
@@ -64,8 +65,9 @@ def test_a_cohort_that_leaves_two_patients_cannot_aim_a_formula(formula):
     assert shown(formula, cohort=LAST_TWO_OUTSIDE_ICU) < 0.35
 
 
-def test_a_cohort_in_which_two_patients_have_a_flag_cannot_aim_its_weight():
-    assert shown("weight + 1e4 * hiv", cohort="n BETWEEN 697 AND 705 OR spare = 1") < 0.35
+@pytest.mark.parametrize("formula", ["weight + 1e4 * hiv", "gravity" + " + hiv" * 30])
+def test_a_cohort_in_which_two_patients_have_a_flag_cannot_aim_its_weight(formula):
+    assert shown(formula, cohort="n BETWEEN 697 AND 705 OR spare = 1") < 0.35
 
 
 @pytest.mark.parametrize(
@@ -85,6 +87,16 @@ def test_a_stored_flag_that_few_have_cannot_aim_a_formula(formula):
 )
 def test_the_noise_does_not_show_whether_a_site_has_one_patient_with_a_flag(formula):
     assert shown(formula) < 0.35
+
+
+def test_a_covariate_that_leaves_one_patient_out_cannot_aim_a_plain_outcome():
+    formulas = {"x": "egfr * gravity", "c": "egfr * (n <> 700)"}
+    assert shown("", derived=formulas, covariates=["c"]) < 0.35
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="she is then the second at that column's end")
+def test_a_known_patient_at_a_columns_end_in_the_cohort_does_not_show_the_next():
+    assert shown("weight + 1e4 * GREATEST(30 - egfr, 0)", cohort="ckd = 0 OR n IN (385, 700)") < 0.35
 
 
 def test_rows_without_a_treatment_cannot_aim_a_formula():
@@ -118,7 +130,9 @@ def test_a_second_far_patient_does_not_show_whether_the_first_is_far_in_a_stored
 def against_stored(sites, formula, covariates=("age",), **changes):
     for columns in sites.values():
         columns["stored"] = eval(
-            formula, {"GREATEST": np.maximum, "FLOOR": np.floor, "COALESCE": lambda a, _: a}, columns
+            formula,
+            {"GREATEST": np.maximum, "FLOOR": np.floor, "COALESCE": lambda a, b: np.where(np.isnan(a), b, a)},
+            columns,
         )
     studies = {"outcome": "stored"}, {"outcome": "x", "derived": {"x": formula}}
     stored, found = (run(sites, covariates=[*covariates], **each, **changes).estimate for each in studies)
@@ -164,6 +178,37 @@ def test_flags_in_a_formula_do_not_widen_it(formula):
         columns |= {"rare": 1.0 * (random.random(3000) < 0.002), "nights": np.where(kind == 2, 1000.0, 1.0)}
         columns["cost"] = columns["days"] * columns["nights"]
     assert against_stored(sites, formula) < 1.5
+
+
+@pytest.mark.parametrize("formula", ["fee + COALESCE(ward, 0)", "fee + 1.2 * billed", "nights * fee"])
+def test_a_column_that_is_the_same_throughout_a_cohort_does_not_widen_it(formula):
+    sites, random = wards(3000, 3000), np.random.default_rng(0)
+    for columns in sites.values():
+        columns["nights"] = np.where(columns["diabetes"], np.ceil(random.lognormal(3, 1, 3000)), 1)
+        columns["ward"] = np.where(columns["diabetes"], 100 * columns["nights"], np.nan)
+        columns |= {"fee": columns["days"], "billed": np.nan_to_num(columns["ward"])}
+    assert against_stored(sites, formula, cohort="diabetes = 0") < 1.5
+
+
+@pytest.mark.parametrize(
+    "formula", ["price * count + 0.2 * rare * price * count", "days + rare * count / count2"]
+)
+def test_a_surcharge_that_a_few_patients_have_does_not_widen_a_formula(formula):
+    sites, random = wards(3000, 3000), np.random.default_rng(0)
+    for columns in sites.values():
+        columns["count"] = count = np.ceil(random.lognormal(3, 1.5, 3000))
+        columns |= {"price": columns["days"] / count, "count2": count * random.uniform(0.9, 1.1, 3000)}
+        columns["rare"] = 1.0 * (random.random(3000) < 0.002)
+    assert against_stored(sites, formula) < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise allows for anyone's cost")
+def test_a_rare_flag_of_cheap_patients_does_not_widen_a_formula():
+    sites = wards(3000, 3000)
+    for columns in sites.values():
+        columns["cost"] = columns["days"] * np.where(columns["diabetes"], 1000, 1)
+        columns["rare"] = (np.arange(3000) < 8) * (1 - columns["diabetes"])
+    assert against_stored(sites, "days + rare * cost") < 3
 
 
 def test_a_later_body_mass_index_can_be_adjusted_for_the_first():

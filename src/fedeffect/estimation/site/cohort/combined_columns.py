@@ -15,7 +15,7 @@ from fedeffect.study.computing import Typed, typed, typed_operands
 from fedeffect.study.conditions import COMPARISONS, Condition
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.derived import replaced, sources
-from fedeffect.study.formulas import ColumnReference, Formula, Operation, nodes
+from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, nodes
 from fedeffect.study.model import Question
 from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.roles import formulas
@@ -74,11 +74,12 @@ def _outcome(question: Question) -> Formula:
 
 
 def _is_sum(formula: Formula) -> bool:
-    """Whether it only adds and subtracts, in any units."""
+    """Whether it only adds and subtracts different columns, in any units."""
     match formula:
         case Operation("*" | "/", (inner, int() | float())) | Operation("*", (int() | float(), inner)):
             return _is_sum(inner)
-    return not any(
+    is_plain = not any(
         isinstance(node, Condition) or (isinstance(node, Operation) and node.operator not in ("+", "-"))
         for node in nodes(formula)
     )
+    return is_plain and len(read := names(formula)) == len(set(read))

@@ -4,6 +4,7 @@ Both answers come from the question and from plain columns, so no chosen patient
 """
 
 from collections.abc import Callable
+from functools import reduce
 from typing import Literal
 
 import numpy as np
@@ -20,10 +21,10 @@ from fedeffect.study.table import Table
 
 _MOST_DEGREE = 4  # a judgement: `weight / (height * height)` has 3, and picking out a patient takes far more
 
-Reach = Literal["ends", "second ends", "either side", "bulk"]
-"""How far a measured range goes: to the lowest and highest values; to the next patient's at each end; as far
-as the further end on either side of the median, or NaN if too few patients differ; or as far on either side
-as enough patients lie."""
+Reach = Literal["ends", "as a flag", "second ends", "either side", "bulk"]
+"""How far a measured range goes: to the lowest and highest values; the same, or NaN with over two values;
+to the next patient's at each end; as far as the further end on either side of the median, or NaN if too few
+patients differ; or as far on either side as enough patients lie."""
 Measure = Callable[[Typed, bool, Reach], Range]
 """Gives a formula's range over the study's cohort if asked, and otherwise over the whole table."""
 
@@ -38,8 +39,10 @@ def is_shaped(question: Question, table: Table, measure: Measure) -> bool:
         return True
     if not any(own & each for each in covariates if len(each) > 1 or degree > 1):
         return False
-    # No model foresees a bare formula's column that no covariate reads, if many patients' differ.
-    unread = own.difference(*covariates) if _is_bare(ColumnReference(question.outcome), derived) else set()
+    # Among bare formulas, no model foresees a column that no covariate reads, if many patients' differ.
+    sharing = [name for name, each in zip(question.described, covariates, strict=True) if own & each]
+    is_plain = all(_is_bare(ColumnReference(name), derived) for name in (question.outcome, *sharing))
+    unread = own.difference(*covariates) if is_plain else set()
     columns = (typed(ColumnReference(name), table.kinds.__getitem__) for name in sorted(unread))
     return not any(np.isfinite(measure(each, True, "either side")).all() for each in columns)
 
@@ -61,8 +64,8 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
 
     A range's end is one patient's value, which a function or a division around it could magnify. So there
     only bare parts are measured to their ends. A span between choices of dates is measured to either side,
-    and the inverse of a divisor that may be zero by its bulk. All else is interval arithmetic, and so is a
-    product that only a few patients have, since they would decide its range.
+    and the inverse of a divisor that may be zero by its bulk. All else is interval arithmetic, and so are the
+    flags in a product that only a few patients have, since they would decide its range.
     """
     derived, measured = formulas(question), dict[tuple[Formula, Reach], Range]()
     kind_of, cancelling = table.kinds.__getitem__, list[Operation]()
@@ -77,6 +80,20 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
             formula, derived, lambda part: taken(part, typed(part, kind_of), "either side")
         )
 
+    def without_flags(formula: Formula, flags: list[Range]) -> Formula:
+        """A product with 1 for each factor that is a flag, whose range is added to `flags`."""
+        match part := _defined(formula, derived):
+            case Operation("*", factors):
+                return Operation("*", tuple(without_flags(each, flags) for each in factors))
+            case Operation("/", (above, below)):
+                return Operation("/", (without_flags(above, flags), below))
+            case ColumnReference() if np.isfinite(
+                ends := taken(part, typed(part, kind_of), "as a flag")
+            ).all():
+                flags.append(ends)
+                return 1.0
+        return part
+
     def bounds(formula: Formula, computed: Typed, is_likely: bool, is_inner: bool = False) -> Range:
         if isinstance(formula, Condition):
             return Range(0.0, 1.0)
@@ -86,6 +103,11 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
         if isinstance(formula, ColumnReference):
             return bounds(derived[formula.name], computed, is_likely, is_inner)
         assert isinstance(formula, Operation)
+        if formula.operator in ("*", "/") and is_rare(formula):
+            rest = without_flags(formula, flags := list[Range]())
+            if flags:
+                whole = bounds(rest, typed(rest, kind_of), is_likely, True)
+                return reduce(lambda *pair: range_of("*", pair), flags, whole)
         operator, operands = formula.operator, typed_operands(formula, kind_of)
         if operator in COMPARISONS:
             return Range(0.0, 1.0)

@@ -150,7 +150,7 @@ def _range(
     """A formula's range, without a lone extreme patient. If the outcome `has_bulk`, the only patient who
     differs is one.
 
-    Its second ends are the whole table's, unless `enough` patients of the cohort differ from its median.
+    A flag's second ends are the whole table's, unless `enough` patients of the cohort differ in it.
     """
 
     def values(start: int, stop: int) -> Floats:
@@ -161,16 +161,19 @@ def _range(
 
     leading = values(0, CHECKED_PATIENTS)
     ordered = in_order(leading)
+    if reach == "as a flag" and len(np.unique(ordered)) > 2:
+        return Range(np.nan, np.nan)
     median = float(ordered[len(ordered) // 2]) if len(ordered) else 0.0
     distances, ends = _furthest(values, median, table, enough, workspace)
     differing = min(len(distances), patients_among(~np.isnan(leading), table.keys(0, len(leading))))
     if reach == "second ends":
-        if in_cohort and differing < enough:
-            return _range(table, enough, workspace, kept_rows, has_bulk, part, False, reach)
+        of_table = partial(_range, table, enough, workspace, kept_rows, has_bulk, part, False)
+        if in_cohort and differing < enough and np.isfinite(of_table("as a flag")).all():
+            return of_table(reach)
         return _second_ends(values, table, workspace)
     fence = Fence(median, 0.0) if has_bulk and len(distances) == 1 else Fence.of(median, distances)
     low, high = fence.top_coded(ends)
-    if reach == "ends":
+    if reach in ("ends", "as a flag"):
         return Range(low, high)
     if reach == "bulk":
         far = distances[enough - 1] if len(distances) >= enough else 0.0
