@@ -23,3 +23,4 @@ Both flags at 60, in 30 draws of four sites of 8,000 with seven modifiers. Each 
 | 0.3 for each | 100%, 0.86 | 100%, 0.46 | 100%, 0.81 |
 
 **Cost.** The last row: where the effects truly add up, a profile that is rare for its age is 1.8 times as wide. Over the patients of any cell of 16 worlds, mean widths rose by about a tenth at most.
+With three categories of eight levels that all have effects, 20,000 profiles take 0.9 s, against 0.4 s.

@@ -3,6 +3,8 @@
 Found by a model tester of the clients and connectors. Script: `withheld_subgroup_blows_up_predict`, which **still fails**.
 
 - **How it showed.** 4% got a drug, and 7% were in the subgroup. Profiles outside it were 2.4 to 8 times as wide as with no subgroup, and one inside it was 5.2 (-27 to 45), for an outcome whose standard deviation is 1. 0.3.0 has it less often.
-- **Cause,** by reading. The subgroup stays a term of the basis, and its sums are nearly all noise.
-- **Not tried.** Dropping the term would change which effect its patients are given, and there was no time to measure what that does to coverage.
+- **Cause.** Each site replaces the flag by its rough share, such as 0.074, 0.062 and 0.074. The term's slope rests on those gaps alone, and a profile's 0 or 1 lies some 15 or 200 of their standard deviations away.
+- **What failed.** Reading a profile outside the subgroup as one that leaves it unspecified. In 20 draws with an effect of 2 in the subgroup alone, the half-width fell from 5.5 to 0.87, and all covered.
+  But where the subgroup is 70% of one modifier's level, at 12 sites of 1,500, that level's profile covered in 15%, and in 45% with the subgroup's share of the furthest effect added. So it was not kept.
+- **Also found.** As it stands, that profile covers in only 65%: the subgroup's effect passes for the modifier's. `test_a_withheld_subgroups_effect_does_not_pass_for_a_modifiers` is its expected failure.
 - **Test.** `test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles`, an expected failure.
