@@ -484,3 +484,19 @@ def test_a_withdrawn_standby_does_not_take_on_the_other_machines_passing_denial(
             eventually(told.exists)
             told.unlink()
     assert (standby / "policy.toml").read_text() == policy
+
+
+def test_a_later_backup_that_has_the_withdrawal_regains_a_denial_from_after_it(network, tmp_path):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    with losing_records(network):
+        withdraw_county(network)
+        tuesday = backed_up(network, "tuesday")
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    after_two_repeats(network, home)
+    network.kill("county")
+    restore(network, tuesday)
+    operator.rejoin(image)
+    go_back_to(network, image)
+    eventually(lambda: state_of_county(network) == "online")
+    assert "early" in (home / "policy.toml").read_text()

@@ -95,3 +95,9 @@ async def test_a_site_that_was_removed_during_an_outage_comes_back(site):
     site.script.silent |= {0, 1}
     await asyncio.sleep(2)
     assert await heard(site, **removal(6), silent=set()) > before
+
+
+async def test_a_removal_that_a_late_coordinator_writes_again_is_not_taken_for_a_new_one(site):
+    site.start()
+    before = await heard(site)
+    assert await heard(site, **removal(6), told={"just_removed": True, "removed_long_ago": True}) > before

@@ -43,6 +43,8 @@ def check_table(path: Path) -> list[Finding]:
     home = SiteHome(path)
     try:
         source, policy = home.source(), home.policy()
+        if home.secret_file.exists():
+            home.pin_secret()
         with check_folder(home) as scratch:
             table = Snapshots(scratch, source, threads(policy.resources)).current()
             return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]

@@ -18,6 +18,7 @@ from fedeffect.wire.api import MAX_LEAVINGS
 
 _SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
 _WITHDRAWN = "withdrawn"
+_LEAST_SECRET_BYTES = 16  # fewer could be guessed
 
 
 class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,6 +40,10 @@ class SiteHome(Home):
     @property
     def policy_file(self) -> Path:
         return self.path / "policy.toml"
+
+    @property
+    def secret_file(self) -> Path:
+        return self.keys / "pin-secret"
 
     @property
     def withdrawn_file(self) -> Path:
@@ -166,10 +171,11 @@ class SiteHome(Home):
 
     def pin_secret(self) -> bytes:
         """The secret for `release.site_secret`. It is kept with the keys, so that it outlives `data`."""
-        path = self.keys / "pin-secret"
-        if not path.exists():
+        if not (path := self.secret_file).exists():
             write_file(path, secrets.token_bytes(32))
-        return path.read_bytes()
+        if len(secret := path.read_bytes()) < _LEAST_SECRET_BYTES or not any(secret):
+            raise HomeError(f"{path} is damaged. Put back a sound copy, or delete it for a new secret")
+        return secret
 
 
 def _word(path: Path, skipped_lines: int) -> tuple[str | None, int]:

@@ -331,10 +331,10 @@ class SiteNode:
 
     def _note_removal(self, work: api.Work, was_away: bool) -> None:
         """A site that was taken for gone comes back. So does one whose return a restore has undone."""
-        follows = not (was_away or work.removed_long_ago) and work.entry.number - 1 == self._seen
+        follows = not was_away and work.entry.number - 1 == self._seen
         if work.entry.number and not work.removed:
             self._removed_at = None
-        elif work.just_removed or (work.removed and follows):
+        elif not work.removed_long_ago and (work.just_removed or (work.removed and follows)):
             self._removed_at = (self._home.last_rejoin(),)
             self._events.log("trouble", doing="polling", cause=REMOVED)
         # The answer may be from before the break. A removed site's next record may only keep its policy.

@@ -54,6 +54,10 @@ class _Withdrawal(msgspec.Struct, frozen=True):
         has_left = last.withdrawn and not last.by_operator
         return not has_left and last.rejoin in (None, self.rejoin)
 
+    def has_later_policy(self, member: SiteMembership) -> bool:
+        numbers = {each.key: each.number for each in member.policies}
+        return any(each.number > numbers.get(each.key, 0) for each in self.policies)
+
 
 def _digest(key: str, value: bytes) -> str:
     return sha256(key.encode() + value)[:16]
@@ -80,15 +84,18 @@ class KeptWithdrawals:
         rank = last_rank(view := await ledger.view_of(records.SITES, MARKS))
         for site, kept in self._kept.items():
             history = view.scan(f"{records.SITES}{site}/")
-            if kept.is_lost_from(history, rank):
-                key, value = history[-1] if history else (records.site_key(site, 0), records.encode(_UNKNOWN))
-                member = msgspec.json.decode(value, type=SiteMembership)
+            key, value = history[-1] if history else (records.site_key(site, 0), records.encode(_UNKNOWN))
+            member = last = msgspec.json.decode(value, type=SiteMembership)
+            if is_lost := kept.is_lost_from(history, rank):
                 member = replace(member, rejoin=kept.rejoin, left_at=kept.left_at)
                 member = replace(member, withdrawn=True, by_operator=kept.by_operator)
-                if len(records.encode(later := member.keeping(*kept.policies))) <= MAX_VALUE_BYTES:
-                    member = later
+            elif not (last.withdrawn and kept.has_later_policy(last)):
+                continue
+            if len(records.encode(later := member.keeping(*kept.policies))) <= MAX_VALUE_BYTES:
+                member = later
+            if is_lost or member != last:
                 await ledger.create(records.site_key(site, _number(key) + 1), records.encode(member))
-                log.warning("withdrawn again", extra={"site": site})
+                log.warning("withdrawn again" if is_lost else "policy kept again", extra={"site": site})
 
     async def save(self, ledger_cache: LedgerCache) -> None:
         """Raises OSError if the home cannot be written."""
