@@ -229,6 +229,57 @@ def test_rare_long_stays_count_in_full_in_a_cohort():
     assert found == pytest.approx(stored, rel=0.015)
 
 
+@pytest.mark.parametrize(
+    ("formula", "changes"),
+    [
+        ("LN(load)", {"cohort": "load > 0"}),
+        ("LN(load)", {}),
+        ("LN(load - 1)", {"cohort": "load > 2"}),
+        ("LN(share)", {"cohort": "share > 0"}),
+    ],
+    ids=repr,
+)
+def test_rare_far_logarithms_count_in_full_though_others_have_none(formula, changes):
+    sites, random = wards(*[2500] * 4), np.random.default_rng(0)
+    for columns in sites.values():
+        load = random.lognormal(3, 0.2, 2500) * np.where(random.random(2500) < 0.004, 1e4, 1)
+        columns["load"] = np.where(random.random(2500) < 0.3, 0, load)
+        columns["share"] = np.where(columns["load"], 1 / load, 0)
+        with np.errstate(all="ignore"):
+            stored = eval(formula, {"LN": np.log}, columns)
+        columns["stored"] = np.where(np.isfinite(stored), stored, np.nan)
+    found, stored = (
+        run(sites, EXACT, **each, **changes).estimate.arms.control.outcome.estimate
+        for each in ({"outcome": "x", "derived": {"x": formula}}, {"outcome": "stored"})
+    )
+    assert found == pytest.approx(stored, abs=0.008)
+
+
+@pytest.mark.parametrize(
+    ("formula", "changes"),
+    [
+        ("lab / LEAST(followed, 365)", {"cohort": "followed > 0"}),
+        ("lab / LEAST(followed, 365)", {}),
+        ("lab / (followed - 1)", {"cohort": "followed > 1"}),
+        ("lab / FLOOR(followed)", {"cohort": "followed >= 1"}),
+    ],
+    ids=repr,
+)
+def test_rare_small_divisors_count_in_full_though_others_are_zero(formula, changes):
+    sites, random = wards(*[2500] * 4), np.random.default_rng(0)
+    for columns in sites.values():
+        columns["followed"] = np.where(random.random(2500) < 0.02, 0.0, random.integers(200, 400, 2500))
+        columns["followed"][:7] = 2
+        with np.errstate(all="ignore"):
+            stored = eval(formula, {"LEAST": np.minimum, "FLOOR": np.floor}, columns)
+        columns["stored"] = np.where(np.isfinite(stored), stored, np.nan)
+    found, stored = (
+        run(sites, EXACT, covariates=["age"], **each, **changes).estimate.arms.control.outcome.estimate
+        for each in ({"outcome": "x", "derived": {"x": formula}}, {"outcome": "stored"})
+    )
+    assert found == pytest.approx(stored, rel=0.05)
+
+
 def test_the_longest_chain_of_derived_columns_can_be_an_outcome():
     chain = {f"x{at}": f"x{at - 1}" + " + 1" * 63 for at in range(1, 8)}
     chain["x0"] = "days * sprain / GREATEST(lab - 1, 1)"

@@ -56,8 +56,9 @@ def chooses_by_outcome(question: Question) -> bool:
     return any(sources([question.outcome], derived) & each for each in (treatment, *mixed))
 
 
-def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[Range, Range]:
-    """Bounds on the outcome for any patient, and the range that its columns make likely, or NaN if unknown.
+def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[Range, Range, bool]:
+    """Bounds on the outcome for any patient; the range that its columns make likely, or NaN if unknown; and
+    whether that range may leave out rare values.
 
     Both are the whole table's, and the likely range has no operand blank. A formula with no bounds, such as
     a quotient of differences, is given those of its largest part, or its likely range.
@@ -121,12 +122,13 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
             cancelling.append(formula)
         if operator == "/":
             above, below = formula.operands
+            # A floor only lessens a quotient. A shift towards zero could magnify a chosen few.
+            is_plain = _is_bare(above, derived) and _follows_bare(below, derived) and not is_rare(above)
+            if is_plain and not cancelling[earlier:]:
+                return taken(formula, computed)
             if parts[1].low > 0 or parts[1].high < 0:
-                # A floor only lessens a quotient. A shift towards zero could magnify a chosen few.
-                if _is_bare(above, derived) and _follows_bare(below, derived) and not is_rare(above):
-                    if not (shifts := cancelling[earlier:]):
-                        return taken(formula, computed)
-                    if (found := shifted(above, below, shifts, is_likely)) is not None:
+                if is_plain:
+                    if (found := shifted(above, below, cancelling[earlier:], is_likely)) is not None:
                         return Range(*np.clip(range_of("/", parts), *found))
                 elif (top := _as_shift(above, derived)) and _follows_bare(below, derived):
                     terms = [Operation("/", (each, below)) for each in top.operands]
@@ -136,6 +138,8 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
                 inverse = Operation("/", (1.0, below))
                 reach: Reach = "ends" if _is_bare(inverse, derived) else "bulk"
                 operator, parts[1] = "*", taken(inverse, typed(inverse, kind_of), reach)
+        if operator == "ln" and not parts[0].low > 0 and _is_bare(formula.operands[0], derived):
+            return taken(formula, computed)
         if operator == "sqrt":
             return Range(*np.sqrt(np.maximum(parts[0], 0.0)))
         ends = [*range_of(operator, parts)]
@@ -158,7 +162,8 @@ def outcome_ranges(question: Question, table: Table, measure: Measure) -> tuple[
     found, likely = bounds(outcome, computed, False), bounds(outcome, computed, True)
     likely = likely if np.isfinite(likely).all() else Range(np.nan, np.nan)
     largest = np.fmax.reduce(np.abs([0.0, *likely, *(end for ends in measured.values() for end in ends)]))
-    return found if np.isfinite(found).all() else Range(-largest, largest), likely
+    is_partial = np.isnan(likely.low) or any(reach == "bulk" for _, reach in measured)
+    return found if np.isfinite(found).all() else Range(-largest, largest), likely, bool(is_partial)
 
 
 def has_rare_product(formula: Formula, derived: Formulas, either_side: Callable[[Formula], Range]) -> bool:

@@ -118,10 +118,14 @@ def cohort_fence(question: Question, sample: PatientSample, limits: Limits, work
     could_be_aimed = combines_columns(question) and passes_tail(common_range) and passes_tail(cohort_range)
     if len(bulk) and not could_be_aimed and not is_shaped(question, table, measure):
         return Fence.of(median, distances)
-    bound, likely = map(distance, outcome_ranges(question, table, measure))
+    *ranges, is_partial = outcome_ranges(question, table, measure)
+    bound, likely = map(distance, ranges)
     # The bulk's tail says nothing of a rare, far kind of outcome. The outcome's columns do.
-    if question.cohort and len(bulk) and likely > usual:
-        likely = min(likely, _PAST_SECOND * distance(cohort_range(question, table, measure)))
+    if question.cohort and (is_partial or (len(bulk) and likely > usual)):
+        combined = _PAST_SECOND * distance(cohort_range(question, table, measure))
+        if is_partial and np.isfinite(combined):  # the cohort leaves out the rows that have no bound
+            bound, likely = max(bound, combined), combined
+        likely = min(likely, combined)
     reach = min(bound, max(usual, likely) if len(bulk) else LARGEST_OUTCOME)
     key = None if Noise(limits).is_off else hash64("blur", limits.secret, about)
     return Fence(median, _rounded_up(reach), _rounded_up(bulk[0]) if len(bulk) else 0.0, key)
