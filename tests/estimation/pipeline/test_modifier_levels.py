@@ -271,7 +271,7 @@ def own_wards(n, at):
     "spelt",
     [
         pytest.param(lambda n, at: f"{3 * at + n + 21:03}", id="021"),
-        pytest.param(lambda n, at: f"{(3 * at + n + 21) * (n != 2):03}", id="000"),
+        pytest.param(lambda n, at: f"{(3 * at + n + 21) * (n > 0):03}", id="000"),
         pytest.param(lambda n, at: str(3 * at + n + 1001), id="1001"),
         pytest.param(
             own_wards, marks=pytest.mark.xfail(strict=True, reason="one site's 1 may be another's 0")
