@@ -6,5 +6,5 @@ Found by a model tester of the clients and connectors. Script: `numbered_modifie
 - **Cause.** [A site whose numbered levels are odd](modifier-on-another-scale.md) is left out of the curves, since its 1 may be another's 0. Any digits counted, and every site had odd ones.
 - **Fix.** Levels count as numbered only if the lowest is 0 or 1. If too few sites are left, `predict` names the column.
 - **Test.** `test_areas_in_digits_that_differ_by_hospital_leave_the_other_curves`, whose first two cases failed without it, and the test after it.
-- **Cost.** A shift in codes that start at 2 or higher is only warned of.
+- **Cost.** A shift in codes that start at 2 or higher was only warned of, [until that was mended](classes-from-two-shift-a-profile.md).
 - **Still open:** the third case, wards numbered from 1 of which each hospital has its own.

@@ -208,6 +208,27 @@ async def test_a_call_is_given_up_though_coordinators_that_refuse_slowly_answer_
         await asyncio.wait_for(dialler.fetch(api.SITES), 25)
 
 
+async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
+    def restarting():
+        calls = []
+
+        async def handler(request):
+            if request.path != api.PING.path:
+                calls.append(request)
+                await asyncio.sleep(2.5)
+                if len(calls) == 1:
+                    return await cut_short(request)
+            return await sound(request)
+
+        return handler
+
+    async def away(request):
+        return await (sound if request.path == api.PING.path else no_majority)(request)
+
+    dialler = await dial(restarting(), restarting(), away, patience_s=3)
+    assert await dialler.fetch(api.BUNDLE, study="s") == b"whole"
+
+
 async def test_a_site_cannot_pose_as_a_coordinator(dial):
     dialler = await dial(sound, role="site", patience_s=0)
     with pytest.raises(Unreachable, match=r"certificate verify failed|no answer"):

@@ -10,6 +10,7 @@ import asyncio
 import datetime as dt
 import math
 import random
+from collections import Counter
 from collections.abc import Callable, Coroutine, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -34,6 +35,7 @@ Query = Mapping[str, str | int | float | None] | None
 Body = msgspec.Struct | bytes | None
 Due = Callable[[], float] | None
 
+SLOW_FAILURE_S = 1.0  # an attempt that fails after longer than this was worked on; a judgement
 RETRY_AFTER_S = 0.1
 SECOND_OPINION_S = (0.12, 1.0)
 """A person's call that has no answer yet is hedged: it also goes to one other coordinator. That happens after
@@ -265,6 +267,7 @@ class _Race(Generic[T]):
         self._running: dict[Endpoint, tuple[asyncio.Task[T], int]] = {}
         self._causes: dict[str, str] = {}
         self._tried_at: dict[Endpoint, float] = {}
+        self._slow_failures = Counter[Endpoint]()
 
     async def run(
         self, endpoints: list[Endpoint], index: int, patience_s: float, due_at: Due
@@ -281,11 +284,15 @@ class _Race(Generic[T]):
                     if not isinstance(error := task.exception(), Failed):
                         return finished, task
                     self._causes[finished.url] = str(error)
+                    if clock() - self._tried_at[finished] > SLOW_FAILURE_S:
+                        self._slow_failures[finished] += 1
+                        if self._slow_failures[finished] == 1:  # a long call that a restart has cut
+                            began = max(began, finished.answered_at)
                     del self._running[finished]
             index = (index + 1) % len(endpoints)
             if len(self._causes) == len(endpoints):
-                # Only an attempt that began in time is waited for, or slow refusals would overlap for ever.
-                working = (each for each in self._running if self._tried_at[each] <= began + patience_s)
+                # One that keeps failing slowly is not waited for, or such attempts would overlap for ever.
+                working = (each for each in self._running if self._slow_failures[each] < 2)
                 if clock() > max([began, *(each.answered_at for each in working)]) + patience_s:
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")

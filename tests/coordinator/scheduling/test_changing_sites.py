@@ -14,7 +14,7 @@ from fedeffect.exact.message import canonical_json
 from fedeffect.study.model import StudyError
 from fedeffect.wire import api
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT, ONE_ARM
-from tests.coordinator.toy import COLUMNS, STUDY, ToyCompute, ToySite
+from tests.coordinator.toy import COLUMNS, STUDY, ToyCompute, ToySite, key_of
 from tests.simulation.loop import now
 
 
@@ -81,6 +81,29 @@ def test_a_site_that_withdraws_is_in_no_later_version(simulated):
         await net.analyst.until(study, lambda status: status.closed)
         assert statuses(await net.analyst.result(study, 1)) == {"s3": "absent"}
         assert statuses(await net.analyst.result(study, 2)) == {"s1": "declined"}
+
+
+def test_a_site_that_withdraws_while_a_dry_run_is_counted_is_not_in_it(simulated, monkeypatch):
+    counting, count = [], ToyCompute.count
+
+    async def slowly(self, question, summaries):
+        counting.append(summaries)
+        await asyncio.sleep(3)
+        return await count(self, question, summaries)
+
+    monkeypatch.setattr(ToyCompute, "count", slowly)
+
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        study = await net.analyst.submit("k", dry_run=True)
+        while not counting:
+            await asyncio.sleep(0.01)
+        await withdraw(net, "s1")
+        assert (await net.analyst.until(study)).state == "published"
+        assert {each["site"]: each["status"] for each in (await net.analyst.result(study))["sites"]}[
+            "s1"
+        ] == "declined"
 
 
 def test_a_silent_site_counts_at_its_latest_table(simulated):
@@ -218,7 +241,7 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
 
 
-@pytest.mark.parametrize("change", [None, "refreshes", "joins", "leaves"])
+@pytest.mark.parametrize("change", [None, "refreshes", "joins", "leaves", "declines"])
 def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, change):
     offered, planned = [], ToyCompute.next
 
@@ -242,6 +265,11 @@ def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simul
             await net.sites["s2"].register()
         if change == "leaves":
             await withdraw(net, "s2")
+        if change == "declines":
+            refusal = api.Refusal(status="declined", reason="It bars a column.")
+            net.sites["s2"]._answer = lambda task: net.sites["s2"].call(
+                lambda c: c.sites.refuse("s2", key_of(task), refusal, None)
+            )
         net.sites["s1"].rows += 500 * (change == "refreshes")
         await net.sites["s1"].register()
         submission = api.Submission(key="variant", study=STUDY)

@@ -254,6 +254,14 @@ def test_a_flag_within_another_needs_no_allowance_for_their_product():
     assert is_near(found, 2, 0.6)
 
 
+def test_a_site_that_numbers_classes_lower_is_left_out_though_the_first_class_is_absent():
+    def classes(random, rows, at):
+        return {"kind": (random.integers(2, 5, rows) - (at == 0)).astype(str).astype(object)}
+
+    finished = by_kind(network([6000] * 4, classes, lambda c: 0))
+    assert Omission("modifiers.kind", ("site_0",)) in finished.estimate.omissions
+
+
 def with_areas(spelt):
     def areas(random, rows, at):
         names = np.array([spelt(n, at) for n in range(5)], object)

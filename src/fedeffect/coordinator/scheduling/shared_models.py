@@ -36,6 +36,9 @@ async def wider_stage(ledger: Ledger, active: ActiveStudy, participants: Partici
     if planned.keys() != participants.keys():
         return None
     for site, theirs in planned.items():
-        if theirs.pin and (mine := participants[site]).pin and mine.table != theirs.table:
+        mine = participants[site]
+        refusal = mine.answer.refusal if mine.answer else None
+        is_declined = refusal is not None and refusal.status == "declined"
+        if theirs.pin and (is_declined or (mine.pin and mine.table != theirs.table)):
             return None
     return stage

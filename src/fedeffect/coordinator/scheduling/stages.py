@@ -121,7 +121,7 @@ class Stages:
             if closing.failure:
                 await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
             elif active.submitted.dry_run:
-                await self._count(active, participants, closing.outdated)
+                await self._count(active, participants, closing)
             elif round.final:
                 await self._publish(active, round, participants, closing)
             elif round.number >= MAX_ROUNDS:
@@ -303,28 +303,31 @@ class Stages:
 
     async def _still_holds(self, active: ActiveStudy, closing: Closing) -> bool:
         """Whether no site has withdrawn, and no bound has changed, while the estimate was worked out."""
+        return (
+            await self._is_register_unchanged(active, closing)
+            and active.participants is closing.participants
+            and not active.unbounded(self._roster)
+        )
+
+    async def _is_register_unchanged(self, active: ActiveStudy, closing: Closing) -> bool:
         view, roster = await self._ledger.view_of(records.SITES), self._roster
         return (
             all(view.get(roster.next_key(site)) is None for site in closing.participants)
             and active.basis(roster).withdrawn == closing.basis.withdrawn
-            and active.participants is closing.participants
-            and not active.unbounded(roster)
         )
 
-    async def _count(
-        self, active: ActiveStudy, participants: Participants, outdated: Collection[str]
-    ) -> None:
+    async def _count(self, active: ActiveStudy, participants: Participants, closing: Closing) -> None:
         sites, totals = await self._compute.count(active.study.question(), rounds.summaries(participants))
         counts = [SiteCount(site=site, status="included", **figures) for site, figures in sites.items()]
-        for other in rounds.non_contributors(participants, outdated):
+        for other in rounds.non_contributors(participants, closing.outdated):
             reason = "It did not answer." if other.reason == rounds.ABSENT else other.reason
             counts.append(SiteCount(site=other.site, status=other.status, reason=reason))
         content = msgspec.json.encode(
             records.Counted(tuple(sorted(counts, key=lambda count: count.site)), totals)
         )
-        await self.write(
-            active.id, active.number, await self._published(active, participants, content, closed=True)
-        )
+        stage = await self._published(active, participants, content, closed=True)
+        if await self._is_register_unchanged(active, closing):
+            await self.write(active.id, active.number, stage)
 
     async def _published(
         self, active: ActiveStudy, participants: Participants, content: bytes, *, closed: bool

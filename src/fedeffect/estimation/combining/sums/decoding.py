@@ -150,11 +150,10 @@ def _off_scale(request: ScoreRequest, checks: Checks) -> tuple[str, ...]:
 
 
 def _is_numbered(levels: Sequence[str]) -> bool:
-    """Whether they count up from 0 or 1, as postcodes and other names in digits do not."""
+    """Whether they count up from a single digit, as postcodes and other names in digits do not."""
     if not all(map(str.isdecimal, levels)):
         return False
-    lowest = sorted(map(int, levels))[:2]
-    return all(number <= at + 1 for at, number in enumerate(lowest))
+    return all(number < 10 for number in sorted(map(int, levels))[:2])
 
 
 def _baseline(summary: Message) -> Baseline:
