@@ -215,7 +215,7 @@ async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
         async def handler(request):
             if request.path != api.PING.path:
                 calls.append(request)
-                await asyncio.sleep(2.5)
+                await asyncio.sleep(6 if len(calls) == 1 else 3)
                 if len(calls) == 1:
                     return await cut_short(request)
             return await sound(request)
@@ -225,7 +225,7 @@ async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
     async def away(request):
         return await (sound if request.path == api.PING.path else no_majority)(request)
 
-    dialler = await dial(restarting(), restarting(), away, patience_s=3)
+    dialler = await dial(restarting(), restarting(), away, patience_s=4)
     assert await dialler.fetch(api.BUNDLE, study="s") == b"whole"
 
 
