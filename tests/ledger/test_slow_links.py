@@ -9,9 +9,12 @@ import pytest
 from fedeffect.ledger import Unavailable, etcd
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import Record
+from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.term import fetch
 from tests.simulation.loop import VirtualLoop, now
+from tests.simulation.test_resizing import THREE, serving
+from tests.simulation.world import simulate
 
 REGISTRATION = bytes(480 << 10)
 
@@ -83,3 +86,26 @@ def test_a_replica_that_is_megabytes_behind_fetches_them_from_two_others():
         return await asyncio.gather(pull("c1"), pull("c2"))
 
     assert virtually(work) == [[*held.values()]] * 2
+
+
+def test_a_replica_writes_large_records_one_at_a_time_and_small_ones_beside_them(monkeypatch):
+    create, writing, seen = Replica._create, [], []
+
+    async def noting(replica, proposal, term):
+        writing.append(kind := proposal.key.partition("/")[0])
+        seen.append((writing.count("large"), writing.count("small")))
+        try:
+            return await create(replica, proposal, term)
+        finally:
+            writing.remove(kind)
+
+    async def scenario(world):
+        await serving(world, THREE)
+        monkeypatch.setattr(Replica, "_create", noting)
+        ledger, values = world.machines["a"].run.ledger, {"large": REGISTRATION, "small": b"x"}
+        writes = [(f"{kind}/{n}", value) for n in range(4) for kind, value in values.items()]
+        found = await asyncio.gather(*(ledger.create(*write) for write in writes))
+        assert found == [value for _, value in writes]
+
+    simulate(scenario, 0, sizes=(3,))
+    assert max(seen) == (1, 4)

@@ -5,6 +5,7 @@ The times and limits here are judgements, which trade riding out a short fault a
 
 import asyncio
 from collections.abc import AsyncIterable, Awaitable, Callable, Collection, Mapping
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -30,6 +31,8 @@ T = TypeVar("T")
 
 GRACE_S = 1.0
 """Callers wait through a change of epoch. Once service has stopped for this long, they are refused."""
+LARGE_BYTES = 1 << 17
+"""A judgement. Larger records are written one at a time, since many at once jam a slow link."""
 PATIENCE_S = 4.0
 """The longest that one call is retried."""
 RETRY_S = 0.02
@@ -54,6 +57,7 @@ class Replica:
         self._clock = asyncio.get_running_loop().time
         self._supervisor = Supervisor(arbiter)
         self._deciding = asyncio.Semaphore(DECISIONS_AT_ONCE)
+        self._sending_large = asyncio.Lock()
         self._disk_fault: str | None = None
         self._catch_up_fault: str | None = None
         self._rivals: list[str] = []
@@ -317,7 +321,8 @@ class Replica:
         self, key: str, value: bytes, files: Collection[str] = (), working_files: Collection[str] = ()
     ) -> bytes:
         record = check_record(Record(key, value, (*sorted(set(files)),), (*sorted(set(working_files)),)))
-        return (await self._patiently(partial(self._create, record))).value
+        async with self._sending_large if record.size() > LARGE_BYTES else nullcontext():
+            return (await self._patiently(partial(self._create, record))).value
 
     async def _create(self, proposal: Record, term: Term) -> Record:
         if self.has_retracted:
