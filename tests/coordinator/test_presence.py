@@ -62,6 +62,19 @@ async def test_a_machine_refuses_a_lost_table_only_when_no_other_may_have_it():
     assert poll(here, "standby", 35, "lacking") == ()
 
 
+async def test_a_coordinator_that_keeps_losing_touch_lets_a_sites_only_machine_refuse():
+    presence = started()
+    for now in range(10, 40, 3):
+        presence.was_deaf(now - 1.5, now)
+        assert poll(presence, "only", now + 0.1, "lacking") == ()
+
+
+@pytest.mark.xfail(strict=True, reason="a machine that holds a study has not looked for its table")
+async def test_a_standby_that_only_holds_a_study_does_not_keep_it_waiting_for_a_lost_table():
+    poll(presence := started(), "standby", 10, "held")
+    assert poll(presence, "main", 10.1, "lacking") == ()
+
+
 async def test_news_of_many_machines_does_not_echo():
     here, there = started(), started()
     for number in range(3 * MOST_MACHINES):

@@ -2,7 +2,9 @@
 
 import pytest
 
+from fedeffect.coordinator.cluster.withdrawals import _Withdrawal
 from fedeffect.site import operator
+from fedeffect.site.home import SiteHome
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually
 from tests.end_to_end.test_deploying import running
@@ -47,3 +49,21 @@ def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
     with running("site", standby):
         assert after_two_repeats(network, standby) == "online"
+
+
+def test_a_standby_does_not_undo_a_rejoining_after_a_withdrawal_that_has_no_stamp(network, tmp_path):
+    """One that was made under 0.3.0 has none."""
+    network.kill("county")
+    SiteHome(home := network.home_of("county")).withdraw(0)
+    network.restart("county")
+    eventually(lambda: state_of_county(network) == "withdrawn")
+    standby = copy_of_home(network, tmp_path / "standby")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    with running("site", standby):
+        assert after_two_repeats(network, standby) == "online"
+
+
+def test_a_removed_sites_policy_is_written_again_to_a_ledger_from_before_it_joined():
+    removal = _Withdrawal(1, None, True, frozenset(), "digest", 0, 0, ("its sealed policy",))
+    assert removal.is_lost_from([], 1)

@@ -1,5 +1,6 @@
 """A standby that runs beside a site's main machine, among real coordinators."""
 
+import asyncio
 import shutil
 
 import pyarrow.csv
@@ -8,7 +9,7 @@ from fedeffect.site import operator
 from tests.end_to_end.hospitals import table, write_sites, write_study
 from tests.end_to_end.network import Network, eventually
 from tests.end_to_end.test_deploying import running
-from tests.site.harness import Hospital, until
+from tests.site.harness import Hospital, patients, until
 from tests.site.test_node import PROFILE
 
 
@@ -44,3 +45,18 @@ async def test_a_machine_refuses_a_lost_table_once_no_other_covers_for_it(tmp_pa
         assert not site.script.sent("refuse")
         site.script.told = {}
         assert "no longer has the version" in (await site.script.answer("s", 1)).refusal.reason
+
+
+async def test_a_machine_that_lacked_a_studys_table_looks_again_when_a_new_one_arrives(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.script.told = {"covered": ("s",)}
+        site.start()
+        site.script.post("s", PROFILE, round=1, pin="0" * 32)
+
+        def looks():
+            return site.events.count('"lacking"')
+
+        await until(lambda: looks() == 1)
+        site.replace_table(patients(seed=1))
+        await until(lambda: len(site.script.sent("register")) > 1)
+        await asyncio.wait_for(until(lambda: looks() == 2), 20)

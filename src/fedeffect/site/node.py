@@ -252,6 +252,7 @@ class SiteNode:
                 offer = self._naming_withdrawals(registration), offer[1]  # the network has it already
         self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
         self._events.log("registered")
+        self._scheduler.look_again()
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
         poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._node)
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(

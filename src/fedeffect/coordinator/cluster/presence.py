@@ -270,11 +270,13 @@ class Presence:
     def covered(self, site: str, poll: Poll, now: float) -> tuple[str, ...]:
         """The studies whose table the polling machine lacks, and another may have.
 
-        A coordinator that has just been out cannot yet tell that there is no other.
+        A coordinator that has just started cannot yet tell that there is no other. Nor can one that has just
+        been out, if it had heard of another.
         """
         if not (lacking := [each for each in poll.activity if each.state == "lacking"]):
             return ()
-        is_unsure = now - self.lag_s - self._deaf[1] < self._offline_s
+        back_at = self._deaf[1] if self._beside[site] else self._started
+        is_unsure = now - self.lag_s - back_at < self._offline_s
         able = (each for each in self._in_contact(site) if each.protocol == PROTOCOL)
         others = [each for each in able if each.machine not in ("", poll.node)]
         return tuple(

@@ -126,6 +126,12 @@ class Scheduler:
     _probe_at: float = 0.0
     _spare_done_at: float = 0.0
 
+    def look_again(self) -> None:
+        """For when a new table has come, which may be one that some tasks lacked."""
+        for job in self.jobs.values():
+            if job.state == "lacking":
+                job.state = "queued"
+
     def update(self, tasks: Iterable[Task], asked_at: float, covered: Collection[str] = ()) -> None:
         """Take a full list of tasks, oldest study first, from a poll that was sent at `asked_at`."""
         before, self.jobs = self.jobs, {}
