@@ -193,6 +193,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | Entry | Bug |
 |---|---|
 | [accepted-answer-is-replaced](accepted-answer-is-replaced.md) | An accepted answer could be replaced after a power cut |
+| [additive-flags-widen-profiles](additive-flags-widen-profiles.md) | Flags whose effects add up have wide profiles among many modifiers: still open |
 | [allowance-halved-at-a-step](allowance-halved-at-a-step.md) | `predict` missed just past a step into patients whom nobody treats |
 | [analysts-pool-their-results](analysts-pool-their-results.md) | The budget missed analysts who pooled their results |
 | [approval-cannot-be-taken-back](approval-cannot-be-taken-back.md) | An approval could not be taken back |
@@ -207,6 +208,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [blank-event-censored-at-zero](blank-event-censored-at-zero.md) | A blank survival event was censored at time zero, so the risks were half as high again |
 | [blank-treatment-unremarked](blank-treatment-unremarked.md) | A site's treatment was blank for 99%, and the result said that nobody was left out |
 | [blanks-outside-the-study-refused](blanks-outside-the-study-refused.md) | The new checks on blanks counted patients whom the study leaves out |
+| [both-revisions-named-refused](both-revisions-named-refused.md) | A site with ICD-9 years was refused though the study named both revisions |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
 | [budget-held-studies-for-a-rare-disposition](budget-held-studies-for-a-rare-disposition.md) | The budget held honest studies of death where one patient had a rare disposition |
@@ -216,6 +218,8 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [change-score-carried-as-a-ratio](change-score-carried-as-a-ratio.md) | A change score with a discordant site was three to four times too wide |
 | [chart-number-displaces-the-identifier](chart-number-displaces-the-identifier.md) | An admission's `chart_no` was taken for the patient, beside `pid` |
 | [claim-after-the-log-closed](claim-after-the-log-closed.md) | A stopping coordinator logged an error for a peer's claim |
+| [classes-from-two-shift-a-profile](classes-from-two-shift-a-profile.md) | A site that numbered its classes lower shifted a profile again |
+| [client-never-gives-up](client-never-gives-up.md) | A command never gave up on coordinators that refused slowly |
 | [client-predict-zoned-time](client-predict-zoned-time.md) | `client.predict` read a zoned timestamp in UTC |
 | [clock-step-turns-budget-off](clock-step-turns-budget-off.md) | A clock that stepped back turned the budget off |
 | [code-checks-read-one-patient](code-checks-read-one-patient.md) | The checks for other codes and for a reversed flag turned on one patient |
@@ -225,11 +229,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [cohort-end-shows-one-value](cohort-end-shows-one-value.md) | The noise followed the one patient at a column's end in a cohort |
 | [collection-counts-twice](collection-counts-twice.md) | Collection counted a file twice, and a test failed now and then |
 | [console-figures](console-figures.md) | The console rounded ratios to 0, and showed stale figures |
+| [constant-column-widens-a-cohort](constant-column-widens-a-cohort.md) | A column that was blank or constant in a cohort made it 40 to 200 times too wide |
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
 | [controls-with-a-lacking-covariate](controls-with-a-lacking-covariate.md) | Negative controls failed for a bias that the estimate had allowed for |
 | [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [counts-refused-as-other-codes](counts-refused-as-other-codes.md) | Sound counts were refused as coded differently |
+| [covariate-aims-a-plain-outcome](covariate-aims-a-plain-outcome.md) | A covariate that left one patient out showed her value again |
 | [curve-smooths-a-declared-step](curve-smooths-a-declared-step.md) | A curve smoothed over a step that the study declared as a subgroup |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
 | [damaged-certificate-traceback](damaged-certificate-traceback.md) | A damaged key or certificate gave a traceback, and stopped the enrolling that would mend it |
@@ -252,8 +258,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [doses-ordered-as-letters](doses-ordered-as-letters.md) | `dose >= '40mg'` took in 5mg |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
+| [dry-run-counts-a-withdrawn-site](dry-run-counts-a-withdrawn-site.md) | A dry run published a site's counts after its withdrawal |
 | [empty-arm-reads-one-patient](empty-arm-reads-one-patient.md) | Whether an interval was widened for an empty arm turned on one patient |
 | [empty-parts-take-minutes](empty-parts-take-minutes.md) | A folder with many empty parts took minutes to read |
+| [empty-secret-used-silently](empty-secret-used-silently.md) | An empty `keys/pin-secret` was used without a word |
 | [ended-study-shown-as-queued](ended-study-shown-as-queued.md) | A coordinator with a full disk showed a study as queued just as it ended |
 | [era-notice-outlives-signer](era-notice-outlives-signer.md) | Disks from before a restore went unnoticed once the era's signer had gone |
 | [everyone-has-an-event-first](everyone-has-an-event-first.md) | Follow-up was called short where nearly everyone had an event first |
@@ -271,9 +279,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [few-new-codes-excuse-another-system](few-new-codes-excuse-another-system.md) | A few ICD-10 rows excused a site that still writes ICD-9 |
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
 | [flag-allowances-left](flag-allowances-left.md) | Many idle rare flags widen the headline: still open, but no longer unexplained |
+| [flag-beside-a-wait-refused](flag-beside-a-wait-refused.md) | `readmitted = 1 AND days_to_readmit <= 30` was refused where some were lost to follow-up |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
 | [flags-widen-a-formula](flags-widen-a-formula.md) | Flags in an honest formula made it 47 to 4,700 times too wide |
+| [flapping-coordinator-blocks-a-refusal](flapping-coordinator-blocks-a-refusal.md) | A coordinator that kept losing touch stopped a site's only machine from refusing |
 | [floored-quotient-far-wider](floored-quotient-far-wider.md) | A quotient with the floor that the manual advises was 14 to 100,000 times too wide |
 | [folder-copy-by-another-name](folder-copy-by-another-name.md) | A copy of a part was read as more patients |
 | [folder-site-silently-skipped](folder-site-silently-skipped.md) | A hospital's folder was left out in silence |
@@ -283,10 +293,13 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [found-forgets-a-withdrawal](found-forgets-a-withdrawal.md) | `coordinator found`, given by mistake before a restore, forgot a withdrawal |
 | [fresh-start-exits-short-of-threads](fresh-start-exits-short-of-threads.md) | A coordinator that started afresh for want of memory then exited |
 | [frozen-site-stays-removed](frozen-site-stays-removed.md) | A site that was removed while frozen never came back |
+| [full-disk-litters-home](full-disk-litters-home.md) | A site on a full disk left an empty file in its home every 5 s |
 | [gate-hides-no-convergence](gate-hides-no-convergence.md) | The gate hid that a fit did not converge |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
+| [grow-with-closed-etcd-port](grow-with-closed-etcd-port.md) | A lone coordinator that grows with etcd's port closed takes no write: still open |
 | [header-above-many-levels-refused](header-above-many-levels-refused.md) | A true header with `race` and `payer` was taken for a patient's row |
 | [header-of-words-alone-refused](header-of-words-alone-refused.md) | A table of words alone, headed `treated,died,sex`, is refused as having no header: still open |
+| [header-with-figures-refused](header-with-figures-refused.md) | Sound headers beside columns of figures were refused: partly open |
 | [headerless-after-a-restart](headerless-after-a-restart.md) | A headerless table with UUIDs was published at the next restart |
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
@@ -302,12 +315,14 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
 | [idle-flags-that-go-with-age](idle-flags-that-go-with-age.md) | Idle flags that go with age made profiles 7 to 10 times as wide |
 | [idle-flags-widen-a-continuous-outcome](idle-flags-widen-a-continuous-outcome.md) | Thirty idle flags made a continuous outcome's interval 10 to 12 times as wide |
+| [idle-standby-keeps-a-study-waiting](idle-standby-keeps-a-study-waiting.md) | A standby that cannot answer keeps a study waiting for a lost table: still open |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
 | [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
 | [known-neighbour-lets-a-divisor-aim](known-neighbour-lets-a-divisor-aim.md) | One study read a patient's flag off the standard error |
 | [lacking-flag-commoner-there](lacking-flag-commoner-there.md) | A lacking flag that is far commoner at the site got next to no allowance |
 | [lagging-standby-policy-lost](lagging-standby-policy-lost.md) | A restriction on a lagging standby was dropped, or replaced the other machine's |
+| [late-coordinator-replays-removal](late-coordinator-replays-removal.md) | A coordinator that caught up late replayed a removal that had ended |
 | [late-flag-of-zeros](late-flag-of-zeros.md) | A late site's new extract could have a flag of zeros |
 | [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
 | [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
@@ -321,6 +336,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [later-sighting-is-lost](later-sighting-is-lost.md) | A site's latest heartbeat could be lost between coordinators |
 | [latest-disks-stop-again](latest-disks-stop-again.md) | Putting the latest disks back stopped the network again, if anyone had read from the old ones |
 | [leak-check-reads-one-patient](leak-check-reads-one-patient.md) | The checks for a leaked outcome and for other units turned on one patient |
+| [ledger-in-a-sites-home](ledger-in-a-sites-home.md) | `coordinator restore` accepted a site's or an analyst's home |
 | [left-joined-code-taken-for-missing](left-joined-code-taken-for-missing.md) | A code that a left join leaves blank made most outcomes missing |
 | [left-joined-number-taken-for-missing](left-joined-number-taken-for-missing.md) | A number that a left join leaves blank made most outcomes missing |
 | [level-far-wider-than-its-subgroup](level-far-wider-than-its-subgroup.md) | A modifier's level was many times as wide as the same subgroup |
@@ -329,6 +345,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [linear-fit-misled-by-its-curvature](linear-fit-misled-by-its-curvature.md) | A plain study of a cost or a lab failed with "did not converge" |
 | [listing-stays-503](listing-stays-503.md) | A coordinator answered 503 to listings long after it had been short of threads |
 | [log-of-one-study-hides-a-gap](log-of-one-study-hides-a-gap.md) | `site log --study` did not say that the log had lost lines |
+| [logarithm-cut-in-a-cohort](logarithm-cut-in-a-cohort.md) | A logarithm lost its rare far values if other patients had zero |
 | [lone-home-ignores-members-list](lone-home-ignores-members-list.md) | A home from before the growth took writes from a member who had seen the growth |
 | [long-chain-overflows-the-stack](long-chain-overflows-the-stack.md) | An outcome at the end of a long chain of derived columns failed |
 | [long-codes-share-a-label](long-codes-share-a-label.md) | Two long codes had one label |
@@ -337,6 +354,9 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [lost-record-resets-budgets](lost-record-resets-budgets.md) | Losing a site's record gave every analyst a new budget |
 | [low-risk-site-of-two-refused](low-risk-site-of-two-refused.md) | A sound site of two was refused for a constant outcome |
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
+| [many-wide-sites-jam-a-slow-link](many-wide-sites-jam-a-slow-link.md) | Twenty wide tables that registered together still stopped the network |
+| [masked-patient-loses-to-record](masked-patient-loses-to-record.md) | An admission's `record_id` was taken for the patient, beside `hashed_patient_id` |
+| [measured-time-refused](measured-time-refused.md) | A measured time that was missing for a fifth of patients failed the study |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
 | [memory-shortage-fails-studies](memory-shortage-fails-studies.md) | A short shortage of a machine's memory failed studies for good, or left them pending |
 | [mirror-allowance-left](mirror-allowance-left.md) | What four fixes cost in width: partly open |
@@ -344,6 +364,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [mirrored-site-passes](mirrored-site-passes.md) | A site with the opposite effect by miscoding went into the headline |
 | [miscodings-that-pass](miscodings-that-pass.md) | Miscodings that pass, and what is left to try |
 | [misread-snapshots](misread-snapshots.md) | An old snapshot would have gone on serving misread rows |
+| [missing-outcomes-turn-the-vote](missing-outcomes-turn-the-vote.md) | A third site's missing outcomes had the sound site set aside as reversed |
 | [missing-with-an-exponent](missing-with-an-exponent.md) | `missing = ["1e30"]` left that number in |
 | [modifier-numbered-from-one](modifier-numbered-from-one.md) | A site that coded a modifier 1 and 2 had its "no" patients counted as "yes" |
 | [modifier-on-another-scale](modifier-on-another-scale.md) | A sound site with far higher values of a modifier shifted its curve |
@@ -384,8 +405,11 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [outage-taken-for-a-withdrawal](outage-taken-for-a-withdrawal.md) | With a standby that had missed a rejoining, every outage counted as a withdrawal |
 | [outcome-flag-of-ones](outcome-flag-of-ones.md) | A `survived` that was 1 for everyone passed |
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
+| [outdated-site-undoes-removal](outdated-site-undoes-removal.md) | `network remove` of a site that ran 0.3.0 was undone within seconds |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
+| [outvoted-site-returns](outvoted-site-returns.md) | A site that was set aside as reversed came back in a later version: still open |
 | [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
+| [pair-of-flags-that-go-with-age](pair-of-flags-that-go-with-age.md) | Two flags that go with age missed their joint effect in younger patients |
 | [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
 | [patient-hidden-by-a-formula-or-list](patient-hidden-by-a-formula-or-list.md) | A formula or a list hid a patient from the budget among others who never have the value |
 | [patient-hidden-in-a-band](patient-hidden-in-a-band.md) | A formula hid a patient from the budget among a band of others who never have the value |
@@ -398,6 +422,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [policy-not-kept-without-table](policy-not-kept-without-table.md) | A policy that changed while the table was out of reach was not kept |
 | [policy-of-a-site-that-left-under-030](policy-of-a-site-that-left-under-030.md) | A site that withdrew under 0.3.0 never had its policy kept |
 | [policy-without-table-lost-by-restore](policy-without-table-lost-by-restore.md) | A restore lost a policy that was kept without the table |
+| [postcode-000-removes-every-curve](postcode-000-removes-every-curve.md) | The postcode 000 removed every curve again |
 | [postcodes-remove-every-curve](postcodes-remove-every-curve.md) | A modifier of postcodes removed every curve, with a false cause |
 | [postgres-nested-comment](postgres-nested-comment.md) | A nested comment after a query's semicolon stopped a site |
 | [postgres-new-code-refused](postgres-new-code-refused.md) | A code that a reload has just brought is refused for up to an hour: still open |
@@ -426,8 +451,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
 | [rare-sign-taken-for-a-slip](rare-sign-taken-for-a-slip.md) | A rare `ER-/PR+` or `AB negative` in a list was refused as a misspelling |
 | [rare-stage-taken-for-a-slip](rare-stage-taken-for-a-slip.md) | A rare stage in a list was refused as a misspelling |
+| [rare-surcharge-far-wider](rare-surcharge-far-wider.md) | A surcharge that eight patients had made a formula up to 630 times too wide |
 | [rare-treatment-false-empty-arm](rare-treatment-false-empty-arm.md) | A rare treatment is now and then said to have an empty arm: traced, and not mended |
 | [rare-word-makes-a-header](rare-word-makes-a-header.md) | A first patient's rare word made their row a header |
+| [read-only-authority-revokes-nothing](read-only-authority-revokes-nothing.md) | An authority that could not be written revoked nobody after the first |
 | [reading-fixes-that-broke](reading-fixes-that-broke.md) | What the fixes to reading broke |
 | [reenrolled-site-shows-as-revoked](reenrolled-site-shows-as-revoked.md) | After a restore, a site that had enrolled again showed as revoked |
 | [refused-site-is-waited-for](refused-site-is-waited-for.md) | A study waited for a site that had already refused |
@@ -444,6 +471,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [removal-not-witnessed](removal-not-witnessed.md) | A removed site came back with no restart, in three ways |
 | [removed-clock-still-counts](removed-clock-still-counts.md) | A removed coordinator's clock stayed in the network's calendar |
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
+| [removed-newcomers-denial-lost](removed-newcomers-denial-lost.md) | A restore loses the denial of a site that joined after the backup and was removed: still open |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
 | [renewal-accepted-after-move](renewal-accepted-after-move.md) | A renewal that was accepted after a move cut a coordinator off |
 | [renewal-keeps-dead-port](renewal-keeps-dead-port.md) | A renewal kept a local network's old port |
@@ -451,6 +479,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [renewal-passes-for-newcomer](renewal-passes-for-newcomer.md) | A removed coordinator's renewal passed for a newcomer's |
 | [renewal-readmits-removed-coordinator](renewal-readmits-removed-coordinator.md) | An old copy of the authority let a removed coordinator back in |
 | [renewed-twice-cannot-move](renewed-twice-cannot-move.md) | A coordinator that had asked twice for a renewal could not move |
+| [repeated-column-passes-for-a-sum](repeated-column-passes-for-a-sum.md) | A flag that was added 30 times passed for a plain sum |
 | [replaced-at-same-address](replaced-at-same-address.md) | A member who was away refused new coordinators at the old addresses |
 | [replaced-site-has-sicker-patients](replaced-site-has-sicker-patients.md) | A discordant site was replaced as if its patients were no sicker |
 | [replaced-under-030-locks-out](replaced-under-030-locks-out.md) | A member who was away was locked out if 0.3.0 had replaced every coordinator |
@@ -460,6 +489,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [restore-loses-two-withdrawals](restore-loses-two-withdrawals.md) | After a restore that lost two withdrawals, a standby's repeat of the first counted again |
 | [restore-loses-withdrawn-sites-policy](restore-loses-withdrawn-sites-policy.md) | A restore lost a policy that had changed while its site was withdrawn |
 | [restore-readmits-removed-site](restore-readmits-removed-site.md) | A backup from before a removed site had joined let it back in |
+| [restore-undoes-rejoining-on-another-machine](restore-undoes-rejoining-on-another-machine.md) | A restore undid a rejoining on a machine that had missed the withdrawal |
 | [restricted-mean-with-a-lacking-covariate](restricted-mean-with-a-lacking-covariate.md) | The restricted mean missed where a lacking covariate confounds the competing event |
 | [restriction-on-restored-machine](restriction-on-restored-machine.md) | A restriction written on a restored machine was never kept by the network |
 | [reused-name-admits-old-keys](reused-name-admits-old-keys.md) | Using a removed coordinator's name again admitted its old keys |
@@ -477,6 +507,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width |
 | [second-plan-drops-a-sound-site](second-plan-drops-a-sound-site.md) | A variant's second plan dropped a site that only the main study could not use |
 | [second-plan-forgets-a-fault](second-plan-forgets-a-fault.md) | A fault that a second plan found midway was forgotten |
+| [second-restore-loses-withdrawn-denial](second-restore-loses-withdrawn-denial.md) | A second restore lost a withdrawn hospital's denial |
 | [seconds-have-no-noise](seconds-have-no-noise.md) | The seconds that a site reported had no noise |
 | [seeded-newcomers-overrule-voters](seeded-newcomers-overrule-voters.md) | Newcomers that were given a backup went on without the voters that they replaced |
 | [series-held-by-refusals](series-held-by-refusals.md) | An honest series on a rare disease was held by a site that only refused |
@@ -485,6 +516,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [setup-overlooks-micromamba](setup-overlooks-micromamba.md) | `setup.sh` used conda-forge's etcd only if three installers were all present |
 | [sex-zeros-trusted](sex-zeros-trusted.md) | A sex filled with zeros was trusted in a cohort of both sexes |
 | [share-just-over-the-rule](share-just-over-the-rule.md) | A study whose true share is just over its rule fails |
+| [shift-hidden-by-unknown](shift-hidden-by-unknown.md) | A code for unknown let a site's women be taken for men |
 | [shifted-divisor-far-wider](shifted-divisor-far-wider.md) | A divisor less a constant made an honest outcome 30 to 10,000 times too wide |
 | [shifted-numerator-far-wider](shifted-numerator-far-wider.md) | A quotient with constants above and below was up to 14,000 times too wide |
 | [shrink-cannot-be-given-again](shrink-cannot-be-given-again.md) | A `shrink` that called off a growth could not be given again |
@@ -501,6 +533,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [slow-clock-admits-expired](slow-clock-admits-expired.md) | A coordinator with a slow clock admitted an expired certificate |
 | [slow-etcd-leader](slow-etcd-leader.md) | A slow link to etcd's leader stops all writes for seconds: still open |
 | [slow-query-holds-the-site](slow-query-holds-the-site.md) | A slow PostgreSQL query held up every study at its site |
+| [small-divisor-cut-in-a-cohort](small-divisor-cut-in-a-cohort.md) | A quotient lost its rare large values if other patients' divisor was zero |
 | [small-site-without-the-rare-harm](small-site-without-the-rare-harm.md) | Small sites missed a rare large harm, in narrow intervals |
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
 | [sound-header-taken-for-a-row](sound-header-taken-for-a-row.md) | A sound header was taken for a patient's row |
@@ -512,16 +545,21 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [standby-erases-kept-policy](standby-erases-kept-policy.md) | A standby with keys of its own erased the kept policy |
 | [standby-has-own-budget](standby-has-own-budget.md) | A running standby had a budget of its own |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
+| [standby-never-looks-again](standby-never-looks-again.md) | A standby never looked again for a study's table |
+| [standby-refuses-after-refresh](standby-refuses-after-refresh.md) | A standby that lacked a study's table failed a study that the main machine could answer |
 | [standby-undoes-rejoining](standby-undoes-rejoining.md) | A running standby undid `site rejoin` |
 | [stata-excel-times](stata-excel-times.md) | Stata's times of day in 1899 were read as dates |
 | [step-allowed-for-in-a-flag](step-allowed-for-in-a-flag.md) | The allowance for a step widened a flag's barred level 1.7 times |
 | [stop-lost-while-tidying](stop-lost-while-tidying.md) | A site could ignore SIGTERM that came just as it was told to tidy |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
+| [stored-series-keeps-its-label](stored-series-keeps-its-label.md) | The changelog said that a stored series no longer shows a wrong label |
 | [stripped-codes-beside-a-dash](stripped-codes-beside-a-dash.md) | One dash hid a column's lost zeros |
 | [stripped-codes-beside-v-codes](stripped-codes-beside-v-codes.md) | Codes that had lost their zeros were missed if the column also had a V code |
+| [stuck-standby-hides-sound-machine](stuck-standby-hides-sound-machine.md) | A stuck standby made rounds go on without a sound main machine |
 | [subgroup-interval-too-narrow](subgroup-interval-too-narrow.md) | A subgroup's interval was too narrow where its patients vary more than others |
 | [subgroup-that-is-nearly-everyone](subgroup-that-is-nearly-everyone.md) | A subgroup that is nearly everyone allowed nothing for the few outside it |
 | [submission-ignores-keys](submission-ignores-keys.md) | The HTTP API ignored unknown keys beside a study |
+| [sudo-withdrawal-never-told](sudo-withdrawal-never-told.md) | After `sudo fedeffect site withdraw`, the network was never told |
 | [survival-filler-passes](survival-filler-passes.md) | An event of all ones passed in a survival study |
 | [swapped-letters-in-a-list](swapped-letters-in-a-list.md) | `IN ('north', 'esat')` was published on half of its cohort |
 | [swapped-rare-drug-late](swapped-rare-drug-late.md) | Swapped arms passed at a late third site when the drug was rare |
@@ -546,6 +584,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
 | [unseen-pairs-of-flags](unseen-pairs-of-flags.md) | Profiles missed the joint effect of two flags that the sums cannot show |
 | [unspent-rejoining-undoes-withdrawal](unspent-rejoining-undoes-withdrawal.md) | A standby's unspent rejoining undid a later withdrawal |
+| [unstamped-withdrawal-blocks-a-rejoining](unstamped-withdrawal-blocks-a-rejoining.md) | A standby undoes every rejoining after a withdrawal made under 0.3.0: still open |
 | [unstarted-standby-undoes-relaxing](unstarted-standby-undoes-relaxing.md) | A standby that had never run undid a relaxing |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
@@ -557,7 +596,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [variant-planned-on-other-sites](variant-planned-on-other-sites.md) | A variant took models that were planned on another set of sites |
 | [variant-redefines-a-column-above](variant-redefines-a-column-above.md) | A variant could still replace another outcome, from one column higher |
 | [variant-redefines-another-outcome](variant-redefines-another-outcome.md) | A variant overwrote another outcome's definition |
+| [variant-report-shows-name](variant-report-shows-name.md) | A variant's own report with `--hide-names` was headed "nomgh" |
 | [variant-takes-models-of-an-old-extract](variant-takes-models-of-an-old-extract.md) | A variant was scored with models made on a site's previous extract |
+| [variant-uses-a-declined-sites-models](variant-uses-a-declined-sites-models.md) | A variant took models that were fitted with a site that had since declined |
+| [wait-gives-up-in-a-rolling-restart](wait-gives-up-in-a-rolling-restart.md) | `client.wait` gave up while coordinators were restarted in turn |
 | [wide-registrations-jam-etcd](wide-registrations-jam-etcd.md) | Wide tables that registered together stopped the whole network |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
@@ -566,6 +608,9 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [withdrawn-disk-stalls-studies](withdrawn-disk-stalls-studies.md) | Studies wait for a site whose disk is from while it was withdrawn: still open |
 | [withdrawn-old-disk-registers](withdrawn-old-disk-registers.md) | A withdrawn site's old disk registered a new extract |
 | [withdrawn-site-said-to-be-awaited](withdrawn-site-said-to-be-awaited.md) | A pending study said that it waited for a site that had withdrawn |
+| [withdrawn-standby-keeps-lifted-denial](withdrawn-standby-keeps-lifted-denial.md) | A withdrawn standby kept a denial that the hospital had lifted |
+| [withheld-subgroup-widens-profiles](withheld-subgroup-widens-profiles.md) | A subgroup that no site can release widens every profile: still open |
 | [womens-hospital-under-or](womens-hospital-under-or.md) | A women's hospital was refused where the cohort barred men inside an OR |
 | [write-crosses-histories](write-crosses-histories.md) | A write that was begun on a wrong history could reach the right one |
 | [xpt-cut-label](xpt-cut-label.md) | A label that was cut inside a letter stopped a site |
+| [years-in-three-digits](years-in-three-digits.md) | `predict` gave a study's years as 2.02e+03 to 2.02e+03 |
