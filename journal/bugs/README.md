@@ -238,6 +238,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [covariate-aims-a-plain-outcome](covariate-aims-a-plain-outcome.md) | A covariate that left one patient out showed her value again |
 | [curve-smooths-a-declared-step](curve-smooths-a-declared-step.md) | A curve smoothed over a step that the study declared as a subgroup |
 | [cut-files](cut-files.md) | Cut files and unfinished copies passed for tables |
+| [daily-visits-pass-for-a-header](daily-visits-pass-for-a-header.md) | A patient who was seen daily passed for a header |
 | [damaged-certificate-traceback](damaged-certificate-traceback.md) | A damaged key or certificate gave a traceback, and stopped the enrolling that would mend it |
 | [date-curve-outside-study](date-curve-outside-study.md) | A curve along a date had its points outside the study |
 | [date-modifier-with-a-period-fails](date-modifier-with-a-period-fails.md) | A study with a date as a modifier and a period as a subgroup failed |
@@ -259,6 +260,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
 | [dry-run-counts-a-withdrawn-site](dry-run-counts-a-withdrawn-site.md) | A dry run published a site's counts after its withdrawal |
+| [e-codes-escape-the-icd-check](e-codes-escape-the-icd-check.md) | A study of diabetes escaped the check on revisions of ICD |
 | [empty-arm-reads-one-patient](empty-arm-reads-one-patient.md) | Whether an interval was widened for an empty arm turned on one patient |
 | [empty-parts-take-minutes](empty-parts-take-minutes.md) | A folder with many empty parts took minutes to read |
 | [empty-secret-used-silently](empty-secret-used-silently.md) | An empty `keys/pin-secret` was used without a word |
@@ -280,6 +282,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [first-backup-brings-old-policy](first-backup-brings-old-policy.md) | A backup from before a site's first start brought back its first policy |
 | [flag-allowances-left](flag-allowances-left.md) | Many idle rare flags widen the headline: still open, but no longer unexplained |
 | [flag-beside-a-wait-refused](flag-beside-a-wait-refused.md) | `readmitted = 1 AND days_to_readmit <= 30` was refused where some were lost to follow-up |
+| [flag-in-words-beside-a-date-refused](flag-in-words-beside-a-date-refused.md) | `readmitted = 'Y' AND back_on - left <= 30` was still refused |
 | [flag-products-crowd-out-age](flag-products-crowd-out-age.md) | Products of two flags pushed age by level off the basis |
 | [flag-proxies-at-small-sites](flag-proxies-at-small-sites.md) | Small sites were refused for weak proxies, though theirs were strong |
 | [flags-widen-a-formula](flags-widen-a-formula.md) | Flags in an honest formula made it 47 to 4,700 times too wide |
@@ -326,6 +329,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [late-flag-of-zeros](late-flag-of-zeros.md) | A late site's new extract could have a flag of zeros |
 | [late-large-site-skips-its-search](late-large-site-skips-its-search.md) | A large late site sought no terms of its own |
 | [late-level-joins-first-level](late-level-joins-first-level.md) | A late site's level of a modifier joined the first level |
+| [late-majority-lets-a-standby-refuse](late-majority-lets-a-standby-refuse.md) | After a restart of every coordinator, a standby failed a study that its main machine could finish |
 | [late-pair-gets-two-versions](late-pair-gets-two-versions.md) | Late answers 2 s apart made two versions |
 | [late-site-refused-for-being-late](late-site-refused-for-being-late.md) | A sound site was refused for having been away |
 | [late-site-refuses-a-derived-count](late-site-refuses-a-derived-count.md) | A late site was refused for a derived covariate that was constant at the others |
@@ -446,6 +450,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [punctuation-slip-in-list](punctuation-slip-in-list.md) | A list's member with other punctuation or word order dropped its patients |
 | [query-keys-ignored](query-keys-ignored.md) | `?dry_run=true` queued a real study |
+| [quotient-of-several-terms-far-wider](quotient-of-several-terms-far-wider.md) | Ordinary quotients of several terms are 25 to 1,250 times too wide: still open |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-flags-both-ways](rare-flags-both-ways.md) | Rare flags that point both ways: allowed for, but not adjusted for |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
@@ -463,6 +468,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [rehabilitation-hospital-refused](rehabilitation-hospital-refused.md) | A hospital with stays four times as long was refused for other units |
 | [rejection-after-sending](rejection-after-sending.md) | `site reject` said "Declined" of a study that had published |
 | [rejoin-after-removal](rejoin-after-removal.md) | `site rejoin` did nothing for a removed site |
+| [rejoin-at-once-is-swallowed](rejoin-at-once-is-swallowed.md) | A rejoining within a second of a removal is swallowed: still open |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
 | [remedy-was-a-placeholder](remedy-was-a-placeholder.md) | A refusal ended in `{_remedy(column)}` |
 | [removal-after-outage-undone](removal-after-outage-undone.md) | A removal just after an outage was undone |

@@ -75,6 +75,12 @@ async def test_a_standby_that_only_holds_a_study_does_not_keep_it_waiting_for_a_
     assert poll(presence, "main", 10.1, "lacking") == ()
 
 
+async def test_a_coordinator_that_waited_long_for_a_majority_is_unsure_when_it_first_serves():
+    (presence := started()).was_deaf(-float("inf"), 20)
+    assert poll(presence, "standby", 20.5, "lacking") == ("s",)
+    assert poll(presence, "standby", 29, "lacking") == ()
+
+
 async def test_news_of_many_machines_does_not_echo():
     here, there = started(), started()
     for number in range(3 * MOST_MACHINES):

@@ -30,14 +30,15 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     """
     rows = [row for row in rows if len(row) == len(header) and row != header]
     words_above_figures = figures = figures_alike = words_alike = answers = strangers = rare = 0
-    counted = _counted_off(header, rows)
+    counted, counted_alike = _counted_off(header, rows), 0
     for at, name in enumerate(map(fold, header)):
         below = [cell for row in rows if (cell := fold(row[at])) not in _BLANKS]
-        if at in counted or name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
+        if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
             continue
         if is_figure(name):
             figures += 1
-            figures_alike += _could_be_among(name, below)
+            figures_alike += (is_alike := _could_be_among(name, below))
+            counted_alike += is_alike and at in counted
         elif {*below} != {name} and _is_numbered_like(name, below):
             return True
         elif name in below:
@@ -51,6 +52,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     if words_above_figures and answers > 2 * (words_above_figures + strangers - rare):
         return True
     if words_above_figures:
+        figures_alike -= counted_alike  # which are names only where such words show a header
         return figures_alike > 0 and figures_alike + words_alike > words_above_figures
     names = sum(fold(name) not in _BLANKS for name in header)
     if figures and (words_alike or not rows):

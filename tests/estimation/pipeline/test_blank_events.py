@@ -195,6 +195,17 @@ def test_a_flag_beside_a_wait_can_say_what_its_blanks_mean(wait, lost, is_joined
     assert len(found) == 2 * is_joined
 
 
+def test_a_flag_in_words_beside_a_date_can_say_what_its_blanks_mean():
+    sites, random = wards(ROWS, ROWS), np.random.default_rng(0)
+    for site in sites.values():
+        is_lost, is_back = random.random((2, ROWS)) < [[0.2], [0.3]]
+        site["readmitted"] = np.where(is_lost, None, np.where(is_back, "y", "n"))
+        site["left"] = np.datetime64("2021-01-01") + random.integers(0, 700, ROWS)
+        back_on = site["left"] + random.integers(1, 60, ROWS)
+        site["back_on"] = np.where(is_back & ~is_lost, back_on, np.datetime64("NaT"))
+    assert not refusals(sites, outcome="readmitted = 'y' AND back_on - left <= 30", outcome_type="binary")
+
+
 @known("a blank number of days is as a measurement that is missing")
 def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing():
     sites = followed(3)

@@ -31,6 +31,8 @@ def refused(sites, outcome="dx = 'i50'", **study):
         ((TENTH, NINTH, 0.75), {}),
         ((TENTH, NINTH, 0.15), {"outcome": "dx LIKE 'I5%'"}),
         ((TENTH, NINTH, 0.5, 2), {}),
+        ((("e11.9", *TENTH[1:]), NINTH, 0.5), {"outcome": "dx LIKE 'E11%'"}),
+        ((TENTH, NINTH, 0.5), {"outcome": "dx LIKE 'I%'"}),
         ((NINTH, TENTH, 0.5), {"outcome": "dx = '428'"}),
         ((TENTH, NINTH, 0.5), {"outcome": "died", "cohort": "dx <> 'i50'"}),
         ((TENTH, NINTH, 0.15), {"outcome": "failing", "derived": {"failing": "dx IN ('i50', 'j18')"}}),

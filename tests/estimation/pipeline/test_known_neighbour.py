@@ -211,6 +211,29 @@ def test_a_rare_flag_of_cheap_patients_does_not_widen_a_formula():
     assert against_stored(sites, "days + rare * cost") < 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise follows its columns' ends")
+@pytest.mark.parametrize(
+    ("formula", "changes"),
+    [
+        ("GREATEST(first - later, 0) / first", {}),
+        ("100 * (heavy - light) / (heavy - 25 * height * height)", {"cohort": "obese = 1"}),
+    ],
+    ids=["a capped numerator", "excess weight lost"],
+)
+def test_a_quotient_of_several_terms_is_about_as_precise_as_its_stored_values(formula, changes):
+    sites, random = wards(3000, 3000), np.random.default_rng(0)
+    for columns in sites.values():
+        first, index, height = (
+            random.lognormal(1, 1.2, 3000),
+            random.lognormal(3.4, 0.2, 3000),
+            random.normal(1.7, 0.03, 3000),
+        )
+        columns |= {"first": first, "later": first * random.lognormal(-0.3, 0.3, 3000), "height": height}
+        columns |= {"heavy": index * height**2, "obese": 1.0 * (index > 35)}
+        columns["light"] = columns["heavy"] * random.uniform(0.8, 0.95, 3000)
+    assert against_stored(sites, formula, **changes) < 3
+
+
 def test_a_later_body_mass_index_can_be_adjusted_for_the_first():
     sites, random = wards(1000, 1000), np.random.default_rng(0)
     for columns in sites.values():

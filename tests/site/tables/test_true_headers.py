@@ -50,3 +50,12 @@ def test_a_patient_whose_values_count_up_is_no_header(tmp_path, visits):
 )
 def test_names_that_could_be_values_may_stand_beside_columns_of_figures(tmp_path, names, cell):
     assert snapshot_of(saved(tmp_path, beside_figures(names, cell))).rows == 40
+
+
+def test_a_patient_who_was_seen_daily_is_no_header_where_nothing_else_shows_one(tmp_path):
+    def row(n):
+        days = (5 + n % 7 + k * (1 + (n > 0) * (1 + n % 3)) for k in range(10))
+        return f"Roe {'x' * n},{'MF'[n % 2]}," + ",".join(map(str, days))
+
+    with pytest.raises(TableError, match="no header"):
+        snapshot_of(saved(tmp_path, "\n".join(map(row, range(90)))))

@@ -123,7 +123,7 @@ class Presence:
         """The slowest coordinator's lag. Whatever a site has sent in the last so many seconds may
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
-        self._started = now
+        self._started = self._first_served = now
         self._deaf = (now, now)
 
     @property
@@ -232,6 +232,8 @@ class Presence:
 
     def was_deaf(self, since: float, now: float) -> None:
         """This coordinator, or one that sites were using, was out. Their silence then was not their own."""
+        if since == -math.inf:
+            self._first_served = now
         earlier_since, earlier_end = self._deaf
         self._deaf = (earlier_since if since <= earlier_end else since, now)
 
@@ -275,7 +277,7 @@ class Presence:
         """
         if not (lacking := [each for each in poll.activity if each.state == "lacking"]):
             return ()
-        back_at = self._deaf[1] if self._beside[site] else self._started
+        back_at = self._deaf[1] if self._beside[site] else self._first_served
         is_unsure = now - self.lag_s - back_at < self._offline_s
         able = (each for each in self._in_contact(site) if each.protocol == PROTOCOL)
         others = [each for each in able if each.machine not in ("", poll.node)]

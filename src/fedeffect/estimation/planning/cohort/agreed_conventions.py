@@ -53,7 +53,8 @@ _MOST_VOTERS = 101  # only the largest sites vote, which bounds the time in a la
 _TOO_FEW_FOR_DISCORD = (3, 4)
 """Numbers of sites at which one can be outvoted, but cannot be found discordant, since that needs 80% to
 agree."""
-_REVISIONS_STARTS = re.compile(r"[a-df-uw-z]\d"), re.compile(r"\d")  # both have codes in E and V
+_REVISIONS_STARTS = re.compile(r"[a-df-uw-z][\d*]|e[1-7]\d(?!\d)"), re.compile(r"\d")
+"""ICD-9 has codes in V too, and in E from E800 and below E100."""
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
 _SELECTING: tuple[Role, ...] = ("cohort", "subgroup")

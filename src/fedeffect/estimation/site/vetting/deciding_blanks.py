@@ -73,7 +73,7 @@ def _check_joined(role: Role, event: Condition, question: Question, table: Table
     read = sorted(sources(names(event), formulas(question)))
     shares = {name: share for name in read if (share := _joined_share(name, question, table))}
     times = [question.follow_up.time] if question.follow_up and role == "outcome" else []
-    flags = [name for name in read if name not in shares]
+    flags = [name for name in read if name not in shares or table.kinds.get(name) == "text"]
     lost, unflagged, said, rows = Counter[str](), Counter[str](), Counter[str](), 0
     for keys, columns, cohort in batches(question, table, {*read, *times, *names(event)}) if shares else ():
         unknown = np.all(
@@ -86,7 +86,7 @@ def _check_joined(role: Role, event: Condition, question: Question, table: Table
         rows += patients_among(cohort, keys)
     about = "joined blanks", spelt(event), times, question.cohort, question.derived or {}
     for column, share in shares.items():
-        doubted = lost[column] - min(unflagged[column], said[column])
+        doubted = lost[column] - (column not in flags) * min(unflagged[column], said[column])
         if is_enough(doubted, limits, column, *about, least=share * rows):
             raise NotEstimable(
                 f"The {role.replace('_', ' ')} is unknown for the many patients whose {column!r} is blank, "
