@@ -233,6 +233,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
 | [controls-with-a-lacking-covariate](controls-with-a-lacking-covariate.md) | Negative controls failed for a bias that the estimate had allowed for |
 | [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
+| [coordinator-run-once-as-root](coordinator-run-once-as-root.md) | A coordinator that was once run as root does not start as its own user: still open |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [counts-refused-as-other-codes](counts-refused-as-other-codes.md) | Sound counts were refused as coded differently |
 | [covariate-aims-a-plain-outcome](covariate-aims-a-plain-outcome.md) | A covariate that left one patient out showed her value again |
@@ -359,6 +360,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [low-risk-site-of-two-refused](low-risk-site-of-two-refused.md) | A sound site of two was refused for a constant outcome |
 | [manifest-bit-flips](manifest-bit-flips.md) | A flipped bit in a snapshot's manifest was thought to go unnoticed |
 | [many-wide-sites-jam-a-slow-link](many-wide-sites-jam-a-slow-link.md) | Twenty wide tables that registered together still stopped the network |
+| [masked-chart-displaces-the-patient](masked-chart-displaces-the-patient.md) | `hashed_mrn` was taken for the patient, beside `pid` |
 | [masked-patient-loses-to-record](masked-patient-loses-to-record.md) | An admission's `record_id` was taken for the patient, beside `hashed_patient_id` |
 | [measured-time-refused](measured-time-refused.md) | A measured time that was missing for a fifth of patients failed the study |
 | [memory-keeps-rising](memory-keeps-rising.md) | A coordinator's memory was still rising after 4,000 studies |
@@ -421,6 +423,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
 | [pin-outlives-a-restore](pin-outlives-a-restore.md) | A new study under a lost study's key was answered from a replaced table: still open |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
+| [planners-loss-turns-the-vote](planners-loss-turns-the-vote.md) | The planning sites' missing outcomes had the sound one set aside |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
 | [policy-not-kept-while-out](policy-not-kept-while-out.md) | A policy that changed while a site was out of the network was not kept |
 | [policy-not-kept-without-table](policy-not-kept-without-table.md) | A policy that changed while the table was out of reach was not kept |

@@ -6,4 +6,4 @@ Found by a model tester of the clients and connectors. Script: `masked_patient_l
 - **Cause.** [An earlier fix](chart-number-displaces-the-identifier.md) ranked every masked name last.
 - **Fix.** A masked form of a sure name ranks just after the sure ones.
 - **Test.** The last case of `test_a_less_usual_name_does_not_displace_the_identifier`, which failed without it.
-- **Cost.** None.
+- **Cost.** We wrote none, but [`hashed_mrn` then displaced `pid`](masked-chart-displaces-the-patient.md).

@@ -24,7 +24,8 @@ def rank(name: str) -> float | None:
         return found
     if (unmasked := _rank(re.sub(f"^({_MASKED})|({_MASKED})$", "", bare))) is None:
         return None
-    return _SURE - 0.5 if unmasked < _SURE else len(_USUAL) - 1  # `hashed_mrn` comes before `record_id`
+    # `hashed_patient_id` comes before `record_id`. A person may have several charts, and so several `mrn`.
+    return _SURE - 0.5 if unmasked in (0, 2) else len(_USUAL) - 1
 
 
 def _rank(bare: str) -> int | None:

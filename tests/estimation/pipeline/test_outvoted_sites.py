@@ -70,6 +70,14 @@ def test_a_third_sites_missing_outcomes_do_not_turn_the_vote(lost):
     assert "'site_1'" in warning and "'site_2'" not in warning
 
 
+def test_the_planning_sites_missing_outcomes_do_not_turn_the_vote():
+    sites, random = with_reversed(treating([0.4] * 3)[0]), np.random.default_rng(1)
+    for own in (sites["site_0"], sites["site_1"]):
+        chance = 0.85 * own["treated"] * (own["risk"] > 0)
+        own["died"] = np.where(random.random(ROWS) < chance, np.nan, own["died"])
+    assert "site_0" not in refused(run(sites, LATE, **BINARY).estimate)
+
+
 def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
     sites, random = wards(*[ROWS] * 3), np.random.default_rng(0)
     for own, (usual, slope) in zip(sites.values(), [(65, 1), (30, -1), (65, 1)], strict=True):

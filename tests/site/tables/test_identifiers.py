@@ -131,7 +131,15 @@ def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, pati
 
 @pytest.mark.parametrize(
     ("patient", "visit"),
-    [("pid", "chart_no"), ("patient", "anon_case_id"), ("hashed_patient_id", "record_id")],
+    [
+        ("pid", "chart_no"),
+        ("patient", "anon_case_id"),
+        ("hashed_patient_id", "record_id"),
+        ("pid", "hashed_mrn"),
+        pytest.param(
+            "hashed_mrn", "record_id", marks=pytest.mark.xfail(strict=True, reason="it may be a chart's")
+        ),
+    ],
 )
 def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, visit):
     assert patients(table_of(tmp_path, {patient: ROWS // 4, visit: ROWS // 2})) == 75

@@ -20,7 +20,7 @@ from fedeffect.exact.maths import floats, total
 from fedeffect.study.roles import uses
 
 _VOTING_Z, _SIDED_Z = 3.0, 2.0  # at which the others' bias has a sign, and each of the two sites' has
-_MOST_UNKNOWN = 0.05  # of an arm's outcomes at a voter, since who is lost can bias a crude difference too
+_MOST_UNKNOWN = 0.05  # of an arm's outcomes at a site, since who is lost can bias a crude difference too
 _LEAST_COSINE = 0.85  # between the sites' imbalances
 
 
@@ -31,7 +31,8 @@ def outvoted(request: ScoreRequest, sums: Mapping[str, SiteSums]) -> dict[str, s
     if not (is_party := in_dispute(request, names, sites)).any():
         return {}
     unknown, rows = np.array([(site.checks.unknown, site.arm_rows) for site in sites]).swapaxes(0, 1)
-    if not (votes := ~is_party & (unknown <= _MOST_UNKNOWN * rows).all(1)).any():
+    is_followed = (unknown <= _MOST_UNKNOWN * rows).all(1)
+    if not is_followed[is_party].all() or not (votes := ~is_party & is_followed).any():
         return {}
     parties = np.flatnonzero(is_party).tolist()
     biases, errors = np.array([confounding_at(site) for site in sites]).T
