@@ -609,6 +609,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [variant-takes-models-of-an-old-extract](variant-takes-models-of-an-old-extract.md) | A variant was scored with models made on a site's previous extract |
 | [variant-uses-a-declined-sites-models](variant-uses-a-declined-sites-models.md) | A variant took models that were fitted with a site that had since declined |
 | [wait-gives-up-in-a-rolling-restart](wait-gives-up-in-a-rolling-restart.md) | `client.wait` gave up while coordinators were restarted in turn |
+| [wait-gives-up-in-repeated-restarts](wait-gives-up-in-repeated-restarts.md) | `client.wait` gives up in rolling restarts that follow each other: still open |
 | [wide-registrations-jam-etcd](wide-registrations-jam-etcd.md) | Wide tables that registered together stopped the whole network |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
