@@ -14,14 +14,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect import synth
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.cohort.bound import most_rows
-from fedeffect.estimation.site.cohort.membership import CohortMembership
-from fedeffect.estimation.site.profile.pair_counts import count_pairs
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.membership import CohortMembership
+from fedeffect.cohort.profile.pair_counts import count_pairs
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.sources.source import Source
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.cohort.bound import most_rows
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source
 from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"

@@ -11,7 +11,7 @@ from pathlib import Path
 import click
 
 from benchmarks.accuracy.product import memory_table
-from fedeffect.estimation.combining.estimate.assemble import combine
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable

@@ -21,9 +21,9 @@ from scipy.special import expit
 from scipy.stats import rankdata
 
 from benchmarks.accuracy.product import memory_table
-from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.combining.estimate.types import Interval
 from fedeffect.local.inprocess import Run, run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from fedeffect.study.table import Table

@@ -18,10 +18,10 @@ import numpy as np
 
 from benchmarks.accuracy.product import memory_table
 from fedeffect import synth
-from fedeffect.estimation.messages import request
-from fedeffect.estimation.messages.request import header_of
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages import request
+from fedeffect.messages.request import header_of
 from fedeffect.study.parse import parse_study
 
 WORLDS = ("bedside", "steps", "waves", "products", "pockets", "warning-score", "protocols", "censored")

@@ -20,7 +20,7 @@ from typing import Any
 import click
 
 from fedeffect import coordinator, site, synth
-from fedeffect.caching import cached_property
+from fedeffect.data.sources.source import Source
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
@@ -29,7 +29,7 @@ from fedeffect.local.network import prepare_to_fork
 from fedeffect.local.processes import NodeProcess, Processes
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.sources.source import Source
+from fedeffect.support.caching import cached_property
 from fedeffect.synth.model import Array, PatientChunk
 from fedeffect.synth.scenarios import SCENARIOS
 

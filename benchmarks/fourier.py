@@ -103,9 +103,7 @@ def judged(run: Run, shape: str, site: int | None = None) -> Floats:
     columns = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
     truth, name = SHAPES[shape](*scores(columns)), None if site is None else f"site_{site:02}"
     fine = predictions(run, pa.table(columns), name)
-    with patch(
-        "fedeffect.estimation.combining.estimate.assemble.refined", lambda _, psi, *__: [None] * len(psi)
-    ):
+    with patch("fedeffect.combining.estimate.assemble.refined", lambda _, psi, *__: [None] * len(psi)):
         coarse = predictions(run, pa.table(columns), name)
     rows = [at for at, each in enumerate(fine) if each]
     return np.array(

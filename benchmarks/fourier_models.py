@@ -17,15 +17,15 @@ import numpy as np
 import threadpoolctl
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance import rounds
-from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, SharedModels
-from fedeffect.estimation.site.nuisance import correction, map_and_fit
-from fedeffect.estimation.site.nuisance.rows import LOTS, ModelRows
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.model_rows import LOTS, ModelRows
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats
+from fedeffect.learner.planning import rounds
+from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
+from fedeffect.learner.site import correction, map_and_fit
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.messages.protocol import Limits
 
 SITES, FLAGS, JUDGED_ROWS = 8, 6, 200_000
 MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)

@@ -14,13 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
-from fedeffect.estimation.messages.nuisance.problem import Covariate
-from fedeffect.estimation.messages.nuisance.terms import DesignColumns
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native, whole
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.rows import look_up
+from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
+from fedeffect.messages.learner.problem import Covariate
+from fedeffect.messages.learner.terms import DesignColumns
 
 ROWS, FEATURES, MODELS = 2048, 4000, 3
 Case = Callable[[], NDArray[Any]]

@@ -16,14 +16,14 @@ import numpy as np
 import threadpoolctl
 
 from fedeffect import synth
-from fedeffect.estimation.messages.nuisance.plan import FIT_ROWS
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import header_of
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.encoded import encoded_cohort
-from fedeffect.estimation.site.nuisance import correction
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.encoded import encoded_cohort
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site import correction
+from fedeffect.messages.learner.plan import FIT_ROWS
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.site import answers
 from fedeffect.study.parse import parse_study
 
 ROWS = 1_200_000

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.exact.maths import Floats, expit
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable

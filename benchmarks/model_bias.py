@@ -20,14 +20,14 @@ import numpy as np
 import threadpoolctl
 
 from fedeffect import synth
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import header_of
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.nuisance import correction
-from fedeffect.estimation.site.nuisance.predictor import Predictor
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import Message
+from fedeffect.learner.site import correction
+from fedeffect.learner.site.predictor import Predictor
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

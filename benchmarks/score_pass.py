@@ -18,12 +18,12 @@ import click
 import threadpoolctl
 from site_rounds import CASES, Bench, answer, cpu_seconds, warm  # type: ignore[import-not-found]
 
-from fedeffect.estimation.site.cohort.encoded import EncodedCohort
-from fedeffect.estimation.site.nuisance.predictor import Predictor
-from fedeffect.estimation.site.score import scoring
-from fedeffect.estimation.site.score.fourier_sums import FourierAccumulator
-from fedeffect.estimation.site.score.row_sums import RowSums
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.encoded import EncodedCohort
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site.predictor import Predictor
+from fedeffect.scoring.score import scoring
+from fedeffect.scoring.score.fourier_sums import FourierAccumulator
+from fedeffect.scoring.score.row_sums import RowSums
 from fedeffect.site.tasks import memory
 
 STEPS = {

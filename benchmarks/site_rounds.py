@@ -23,16 +23,16 @@ import click
 import threadpoolctl
 
 from fedeffect import synth
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.sources.source import Source
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import Run, run_study
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.site import answers
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks import memory
-from fedeffect.sources.source import Source
 from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"

@@ -15,10 +15,10 @@ import pandas as pd
 from scipy.stats import rankdata
 
 from benchmarks.accuracy.real import REFERENCES, estimate_of
-from fedeffect.estimation.combining.estimate.types import Characteristic, Estimate
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.score.baseline_terms import OTHER
+from fedeffect.combining.estimate.types import Characteristic, Estimate
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.score.baseline_terms import OTHER
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

@@ -2,7 +2,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from threading import Event
 
-from fedeffect.caching import cached_property
+from fedeffect.support.caching import cached_property
 
 
 @dataclass(frozen=True)

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedeffect import checked
-from fedeffect.checked import Checksums, Damaged
+from fedeffect.support import checked
+from fedeffect.support.checked import Checksums, Damaged
 
 BLOCK = 64
 

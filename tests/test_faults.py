@@ -4,10 +4,10 @@ from unittest.mock import patch
 
 import pytest
 
+from fedeffect.combining.bundle import pack_bundle
 from fedeffect.coordinator.compute.pool import ProcessPool
-from fedeffect.estimation.combining.bundle import pack_bundle
-from fedeffect.faults import is_inherent
 from fedeffect.ledger import Unavailable
+from fedeffect.support.faults import is_inherent
 
 
 def pack_without_memory():

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.site_folder import find_sources
 from fedeffect.study.parse import parse_study
 from fedeffect.study.series import is_series, parse_series
 

@@ -4,8 +4,8 @@ import threading
 
 import pytest
 
-from fedeffect import threads
-from fedeffect.threads import Threads
+from fedeffect.support import threads
+from fedeffect.support.threads import Threads
 
 
 def allow_threads(monkeypatch, count):

@@ -11,7 +11,7 @@ from sklearn.model_selection import StratifiedKFold
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.peers import numbers
 from benchmarks.accuracy.product import memory_table
-from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import World, make_world, sample

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from benchmarks.accuracy.records import Product, Scored, SiteRecord, Target
 from benchmarks.accuracy.trial import Spread, Trial
-from fedeffect.estimation.combining.estimate.types import Interval, Site, Subgroup
+from fedeffect.combining.estimate.types import Interval, Site, Subgroup
+from fedeffect.data.sources.source import Source
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from fedeffect.study.table import Table

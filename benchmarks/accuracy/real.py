@@ -11,9 +11,9 @@ import pyarrow as pa
 
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.product import memory_table, predictions
-from fedeffect.estimation.combining.estimate.types import Estimate
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.local.inprocess import Run, run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.parse import parse_study
 
 

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from fedeffect.estimation.combining.estimate.types import Interval, Range
+from fedeffect.combining.estimate.types import Interval, Range
 
 Z = 1.959963984540054
 

@@ -27,7 +27,7 @@ from fedeffect import ledger
 from fedeffect.coordinator.cluster.home_record import ledger_folder
 from fedeffect.identity.home import Home
 from fedeffect.local.ports import Ports
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.dial import Dialler
 from tests.coordinator import toy
 
@@ -40,23 +40,23 @@ STUDY = toy.STUDY | {"coverage": {"min_site_share": 0.9, "wait_s": 0}}
 async def run_study(dialler: Dialler, absent: list[str] | None = None) -> float:
     """Adds to `absent` the sites that version 1 lacks."""
     began = time.monotonic()
-    submission = api.Submission(key=secrets.token_hex(8), study=STUDY | {"seed": secrets.randbits(60)})
-    status = await dialler.call(api.SUBMIT, submission)
+    submission = study_api.Submission(key=secrets.token_hex(8), study=STUDY | {"seed": secrets.randbits(60)})
+    status = await dialler.call(routes.SUBMIT, submission)
     while status.state == "pending":
-        status = await dialler.call(api.SHOW, None, {"wait_s": api.MAX_WAIT_S}, study=status.study)
+        status = await dialler.call(routes.SHOW, None, {"wait_s": api.MAX_WAIT_S}, study=status.study)
     assert status.state == "published", status
     took_s = time.monotonic() - began
     if absent is not None:
-        result = json.loads(await dialler.fetch(api.SHOW, None, {"version": 1}, study=status.study))
+        result = json.loads(await dialler.fetch(routes.SHOW, None, {"version": 1}, study=status.study))
         absent += [non_contributor["site"] for non_contributor in result["bystanders"]]
     return took_s
 
 
 async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None:
-    await dialler.call(api.HEALTH)
+    await dialler.call(routes.HEALTH)
     print(f"first answer after {time.monotonic() - began:.1f} s")
     while True:
-        health = await dialler.call(api.HEALTH)
+        health = await dialler.call(routes.HEALTH)
         if health.sites_online == sites and len(health.reachable) == health.replicas:
             break
         await asyncio.sleep(0.1)

@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 import uvloop
 
 from fedeffect.identity.home import Home
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, routes, site_api
 from fedeffect.wire.dial import Dialler
 
 READ_EVERY_S = 2.0
@@ -23,9 +23,9 @@ async def _read(dialler: Dialler, past: list[str], took_s: list[float]) -> None:
         await asyncio.sleep(random.expovariate(1 / READ_EVERY_S))
         began = time.monotonic()
         if random.random() < 0.1:
-            await dialler.fetch(api.LIST)
+            await dialler.fetch(routes.LIST)
         else:
-            await dialler.fetch(api.SHOW, study=past[-int(len(past) ** random.random())])
+            await dialler.fetch(routes.SHOW, study=past[-int(len(past) ** random.random())])
         took_s.append(time.monotonic() - began)
 
 
@@ -37,7 +37,7 @@ def read_until_told(home: Home, readers: int, past: list[str], pipe: Connection)
         async with AsyncExitStack() as stack:
             diallers = [await stack.enter_async_context(Dialler(home)) for _ in range(readers)]
             for dialler in diallers:
-                await dialler.call(api.PING)
+                await dialler.call(routes.PING)
             for dialler in diallers:
                 stack.callback(asyncio.create_task(_read(dialler, past, took_s)).cancel)
             pipe.send(None)
@@ -50,9 +50,11 @@ def read_until_told(home: Home, readers: int, past: list[str], pipe: Connection)
 def probes(past: list[str]) -> dict[str, Callable[[Dialler], Awaitable[object]]]:
     """One call of each kind. A revocation is the smallest write."""
     return {
-        "analyst": lambda dialler: dialler.fetch(api.SHOW, study=past[-1]),
-        "operator": lambda dialler: dialler.call(api.REVOKE, api.Revocation(serials=(secrets.token_hex(8),))),
-        "site": lambda dialler: dialler.call(api.POLL, api.Poll(protocol=api.PROTOCOL)),
+        "analyst": lambda dialler: dialler.fetch(routes.SHOW, study=past[-1]),
+        "operator": lambda dialler: dialler.call(
+            routes.REVOKE, network_api.Revocation(serials=(secrets.token_hex(8),))
+        ),
+        "site": lambda dialler: dialler.call(routes.POLL, site_api.Poll(protocol=api.PROTOCOL)),
     }
 
 

@@ -20,7 +20,7 @@ from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.dial import Dialler
 from fedeffect.wire.endpoint import Rejected
 from tests.coordinator import toy
@@ -47,25 +47,27 @@ def _coordinator(home: Path) -> None:
 async def _site(home: Home, habits: Habits) -> None:
     site, cursor, states = home.path.name, "", {}
 
-    async def answer(task: api.Task, is_carried: bool) -> None:
+    async def answer(task: site_api.Task, is_carried: bool) -> None:
         key, parts = (task.study, task.round), {"study": task.study, "round": task.round}
         with suppress(Rejected):
             if not is_carried:
-                await dialler.fetch(api.REQUEST, **parts, request=task.request)
+                await dialler.fetch(routes.REQUEST, **parts, request=task.request)
             states[key] = "computing"
             await asyncio.sleep(took_s := random.uniform(0, habits.took_s))
             states[key] = "sending"
             summary = toy.summary_of(site, task.request, 1000)
-            await dialler.call(api.SUMMARY, summary, {"computed_s": took_s}, **parts, request=task.request)
+            await dialler.call(routes.SUMMARY, summary, {"computed_s": took_s}, **parts, request=task.request)
         del states[key]
 
     async with Dialler(home, FOREVER_S) as dialler, asyncio.TaskGroup() as group:
-        await dialler.call(api.REGISTER, api.Registration(rows=1000, columns=toy.COLUMNS))
+        await dialler.call(routes.REGISTER, site_api.Registration(rows=1000, columns=toy.COLUMNS))
         while True:
             in_hand = dict(states)
-            activity = tuple(api.Activity(study=s, round=r, state=state) for (s, r), state in in_hand.items())
-            poll = api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
-            work = await dialler.call(api.POLL, poll)
+            activity = tuple(
+                site_api.Activity(study=s, round=r, state=state) for (s, r), state in in_hand.items()
+            )
+            poll = site_api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
+            work = await dialler.call(routes.POLL, poll)
             cursor = work.cursor
             if work.tasks and habits.dies(site):
                 return

@@ -13,19 +13,19 @@ import click
 import numpy as np
 import threadpoolctl
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.neural_features import Reader
-from fedeffect.estimation.messages.nuisance.neural_network import NeuralNetwork
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
-from fedeffect.estimation.messages.nuisance.terms import Atom
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance import neural_averaging
-from fedeffect.estimation.planning.nuisance.sizing import make_plan
-from fedeffect.estimation.site.nuisance import map_and_fit
-from fedeffect.estimation.site.nuisance.rows import ModelRows
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, expit
+from fedeffect.learner.planning import neural_averaging
+from fedeffect.learner.planning.sizing import make_plan
+from fedeffect.learner.site import map_and_fit
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.neural_features import Reader
+from fedeffect.messages.learner.neural_network import NeuralNetwork
+from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.messages.learner.terms import Atom
+from fedeffect.messages.protocol import Limits
 
 ROWS, NUMBERS, FLAGS, CANARIES = 1_000_000, 6, 4, 2000
 MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)

@@ -26,15 +26,15 @@ from benchmarks.disclosure import FLAGS, STUDY, SUBGROUPS, hospital
 from benchmarks.speed import traffic
 from fedeffect import synth
 from fedeffect.client.progress import Steps
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.disclosure.protect import Protected, protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.membership import CohortMembership
+from fedeffect.cohort.flat.membership import CohortMembership
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.disclosure.protect import Protected, protect
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.local.network import local_network
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.site import answers
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.groups import columns_read
 from fedeffect.site.access.policy import Approval, Policy, open_policy, write_policy

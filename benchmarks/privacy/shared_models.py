@@ -16,10 +16,10 @@ import click
 import numpy as np
 import threadpoolctl
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.exact.maths import Floats
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 

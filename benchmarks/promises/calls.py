@@ -17,27 +17,27 @@ import msgspec
 from benchmarks.promises.clean import audit_bytes
 from benchmarks.promises.record import NO_ANSWER, Answer, Call, Content, Line, Member, Seen, Verb, sha256
 from fedeffect.identity.home import Home
-from fedeffect.wire import api
+from fedeffect.wire import routes, study_api
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
 ROUTES = {
-    "submit": api.SUBMIT,
-    "show": api.SHOW,
-    "estimate": api.ESTIMATE,
-    "export": api.BUNDLE,
-    "exports": api.EXPORTS,
-    "cancel": api.CANCEL,
-    "close": api.CLOSE,
-    "list": api.LIST,
-    "submit-series": api.SUBMIT_SERIES,
-    "series": api.SHOW_SERIES,
+    "submit": routes.SUBMIT,
+    "show": routes.SHOW,
+    "estimate": routes.ESTIMATE,
+    "export": routes.BUNDLE,
+    "exports": routes.EXPORTS,
+    "cancel": routes.CANCEL,
+    "close": routes.CLOSE,
+    "list": routes.LIST,
+    "submit-series": routes.SUBMIT_SERIES,
+    "series": routes.SHOW_SERIES,
 }
 PROMISED_FIELDS = (
     *("round", "features", "effect", "face_value", "consensus", "arms", "attrition", "diagnostics"),
     *("warnings", "whole_network", "subgroups", "sites", "transfer", "table_one"),
 )
-OUTSIDE_THE_DIGEST = {*api.Status.__struct_fields__, "version", "digest", "replicas", "extract_dates"}
+OUTSIDE_THE_DIGEST = {*study_api.Status.__struct_fields__, "version", "digest", "replicas", "extract_dates"}
 PINNED_TIMEOUT_S = 8.0
 HUNG_AFTER_S = 90.0
 
@@ -139,7 +139,7 @@ class Caller:
         study: str | None = None,
         *,
         via: str | None = None,
-        body: api.Submission | None = None,
+        body: study_api.Submission | None = None,
         **query: Any,
     ) -> Call:
         return (await self.fetch(verb, study, via, body, query))[0]
@@ -151,7 +151,7 @@ class Caller:
         return call
 
     async def fetch(
-        self, verb: Verb, study: str | None, via: str | None, body: api.Submission | None, query: Any
+        self, verb: Verb, study: str | None, via: str | None, body: study_api.Submission | None, query: Any
     ) -> tuple[Call, bytes]:
         query = {name: value for name, value in query.items() if value is not None}
         start, status, content = self.recorder.now(), NO_ANSWER, b"abandoned"
@@ -179,7 +179,7 @@ class Caller:
         return call, content
 
     async def _send(
-        self, route: api.Route, study: str, via: str | None, body: api.Submission | None, query: Any
+        self, route: routes.Route, study: str, via: str | None, body: study_api.Submission | None, query: Any
     ) -> tuple[int, bytes]:
         if via is None:
             try:

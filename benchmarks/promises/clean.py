@@ -11,15 +11,15 @@ from tempfile import NamedTemporaryFile, TemporaryDirectory
 
 from benchmarks.promises.record import Audited, sha256
 from fedeffect import synth
-from fedeffect.estimation.combining.bundle import AuditError, audit
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import NotEstimable
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.bundle import AuditError, audit
+from fedeffect.data.sources.source import Source
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import NotEstimable
+from fedeffect.site import answers
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
-from fedeffect.sources.source import Source
 
 
 def copy_tables(world: synth.World, folder: Path) -> None:

@@ -25,7 +25,7 @@ from fedeffect.local.ports import LOOPBACK, Ports
 from fedeffect.site import operator
 from fedeffect.site.access.policy import Approval, open_policy, write_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.wire import api
+from fedeffect.wire import routes
 
 FOREVER_S = 1e9
 GUESTS = 2
@@ -227,7 +227,7 @@ class Nemesis:
 
             async def serves(replica: Replica) -> bool:
                 try:
-                    async with asyncio.timeout(10), session.get(replica.url + api.HEALTH.path) as response:
+                    async with asyncio.timeout(10), session.get(replica.url + routes.HEALTH.path) as response:
                         health = await response.json()
                         is_changing = health.get("joining") or health.get("leaving")
                         return len(health.get("reachable", ())) == len(replicas) and not is_changing

@@ -20,7 +20,7 @@ from benchmarks.promises import clean
 from benchmarks.promises.calls import Caller, Recorder, connect, is_settled
 from benchmarks.promises.record import FILE, Began, Phase
 from benchmarks.promises.workload import Workload
-from fedeffect.wire import api
+from fedeffect.wire import api, routes
 from fedeffect.wire.dial import Dialler
 
 SWEEPERS = 8
@@ -77,7 +77,7 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
 async def _until_registered(fleet: Fleet, patience_s: float) -> None:
     """A study's sites are those registered when it is submitted, and the checker expects them all."""
     async with asyncio.timeout(patience_s), Dialler(fleet.home("auditor"), patience_s) as dialler:
-        while len((await dialler.call(api.SITES)).sites) < len(fleet.world.sites):
+        while len((await dialler.call(routes.SITES)).sites) < len(fleet.world.sites):
             await asyncio.sleep(0.5)
 
 

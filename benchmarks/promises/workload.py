@@ -16,7 +16,7 @@ from benchmarks.promises.calls import Caller, Recorder, connect
 from benchmarks.promises.record import Call, Posed, Stalled
 from fedeffect.coordinator.state.records import study_id
 from fedeffect.identity.home import Home
-from fedeffect.wire import api
+from fedeffect.wire import api, study_api
 
 WATCH_S = 45.0
 """How long a submitter waits for a study before it leaves it pending, or cancels it."""
@@ -118,7 +118,7 @@ class Workload:
             await caller.call("series", series, via=self._random.choice([*caller.urls]))
             await asyncio.sleep(min(0.01 * number, 0.5))
 
-    def _pose_series(self, key: str) -> api.Submission:
+    def _pose_series(self, key: str) -> study_api.Submission:
         """Each study of it is owed the digest of the same question asked alone."""
         seed, coverage = self._random.randrange(1 << 30), self._coverage([0, *self._further])
         main = Posed(title=f"{key}: main", key=key, question=0, seed=seed, coverage=coverage, series=key)
@@ -129,7 +129,7 @@ class Workload:
                 title = f"{key}: {number}"
                 self._note(replace(main, title=title, key=title, question=number))
         study = self._body(self._note(main)).study | {"title": key, "variants": variants}
-        return api.Submission(key=key, study=study)
+        return study_api.Submission(key=key, study=study)
 
     async def _dry_runs(self, home: Home) -> None:
         async with connect(self._recorder, "submitter", home) as caller:
@@ -210,13 +210,13 @@ class Workload:
         self._recorder.write(posed)
         return posed
 
-    def _body(self, posed: Posed) -> api.Submission:
+    def _body(self, posed: Posed) -> study_api.Submission:
         study = self._questions[posed.question].document() | {"title": posed.title, "seed": posed.seed}
         if posed.coverage:
             study["coverage"] = posed.coverage
         if posed.probe:
             study |= {"covariates": self._questions[0].study.covariates[:1], "modifiers": [], "subgroups": {}}
-        return api.Submission(key=posed.key, study=study, dry_run=posed.dry_run)
+        return study_api.Submission(key=posed.key, study=study, dry_run=posed.dry_run)
 
     async def _reader(self, home: Home, via: str | None) -> None:
         """Mostly asks for what has just changed, which a stale coordinator would get wrong."""

@@ -10,8 +10,8 @@ from benchmarks.fleet import Fleet
 from benchmarks.speed.load import PATIENCE_S
 from benchmarks.speed.record import Outcome, Record, Recorder
 from benchmarks.speed.tables import every_core
-from fedeffect.estimation.combining.bundle import audit
-from fedeffect.wire import api
+from fedeffect.combining.bundle import audit
+from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
 
 EXPORTS_AT_ONCE = 8
@@ -29,7 +29,7 @@ async def _audit(dialler: Dialler, turns: asyncio.Semaphore, pool: Executor, out
         with tempfile.TemporaryDirectory() as folder:
             path = Path(folder, "bundle")
             async with turns:
-                await dialler.download(api.BUNDLE, path, {"version": number}, study=outcome.id)
+                await dialler.download(routes.BUNDLE, path, {"version": number}, study=outcome.id)
             version.bundle_bytes = path.stat().st_size
             version.audited = await asyncio.wrap_future(pool.submit(_digest, path)) == version.digest
 

@@ -13,8 +13,8 @@ import msgspec
 from benchmarks.fleet import Fleet
 from benchmarks.speed.record import Outcome, Read, Recorder, Version
 from benchmarks.speed.traffic import Arrival, catalogue, zipf
-from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.wire import api
+from fedeffect.combining.estimate.types import Interval
+from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
@@ -78,8 +78,8 @@ class Load:
     async def _submit(self, arrival: Arrival) -> None:
         await asyncio.sleep(arrival.at_s - self._now())
         study = self._studies[arrival.study].document() | arrival.changes | self._settings
-        submission = api.Submission(key=f"{time.time()}-{arrival.study}", study=study)
-        status = await self._diallers[arrival.analyst].call(api.SUBMIT, submission)
+        submission = study_api.Submission(key=f"{time.time()}-{arrival.study}", study=study)
+        status = await self._diallers[arrival.analyst].call(routes.SUBMIT, submission)
         outcome = Outcome(
             arrival.study, arrival.analyst, status.study, arrival.at_s, study.get("coverage"), []
         )
@@ -98,10 +98,10 @@ class Load:
         dialler, seen = self._diallers[outcome.analyst], len(outcome.versions)
         while True:
             query = {"wait_s": api.MAX_WAIT_S, "after": seen or None}
-            status = await dialler.call(api.SHOW, None, query, study=outcome.id)
+            status = await dialler.call(routes.SHOW, None, query, study=outcome.id)
             if status.versions > seen:
                 after_s = self._now() - outcome.at_s
-                body = await dialler.fetch(api.SHOW, None, {"version": seen + 1}, study=outcome.id)
+                body = await dialler.fetch(routes.SHOW, None, {"version": seen + 1}, study=outcome.id)
                 result = msgspec.json.decode(body, type=_Result)
                 effect = msgspec.structs.astuple(result.effect)
                 sites = [site.site for site in result.sites if site.summary]
@@ -118,7 +118,7 @@ class Load:
         """A read is timed from when it was due, so a stall counts against every read that it delays."""
         draws, dialler = random.Random(analyst), self._diallers[analyst]
         await asyncio.sleep(draws.uniform(0, READ_EVERY_S))
-        await dialler.call(api.PING)
+        await dialler.call(routes.PING)
         due = self._now()
         while True:
             due += draws.expovariate(1 / READ_EVERY_S)
@@ -129,7 +129,7 @@ class Load:
             late_s = self._now() - max(due, free)
             study = self._ids[-1 - zipf(draws, len(self._ids))]
             try:
-                body = await dialler.fetch(api.SHOW, study=study)
+                body = await dialler.fetch(routes.SHOW, study=study)
                 took_s = self._now() - due
                 glance = msgspec.json.decode(body, type=_Glance)
                 self._recorder.add(Read(due, took_s, late_s, study, glance.version, glance.digest))

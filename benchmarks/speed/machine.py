@@ -17,13 +17,13 @@ from benchmarks.speed.links import relay
 from benchmarks.speed.trouble import family
 from fedeffect import coordinator, site
 from fedeffect.client.progress import Steps
+from fedeffect.data.sources.source import Source
 from fedeffect.identity.home import write_toml
 from fedeffect.local.network import prepare_to_fork, wait_until_ready
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess, Processes
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.sources.source import Source
 
 COORDINATORS_SHARE = 6 / 32
 

@@ -24,8 +24,8 @@ import psutil
 from msgspec import Struct
 
 from benchmarks.fleet import Fleet
-from fedeffect.caching import cached_property
 from fedeffect.identity.home import Home
+from fedeffect.support.caching import cached_property
 
 SHORTEST_S, LONGEST_S, MEAN_S = 30, 1800, 153
 """A spell's length is Pareto with index 1, cut off at half an hour: one in twenty lasts ten minutes."""

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Rules for the bias allowance, tried on the same draws. The product's grew out of the last.
 
     python -m journal.paths.allowance_rules SCALE DRAWS WORLD...

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """How much of the models' bias do pairs of similar patients reveal? Less than the product's probe does.
 
 It needs release 0.2.0, which has `gauge`. Run it there as it stood at commit b7d131e.

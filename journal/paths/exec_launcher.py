@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """The launcher that lost: each node started from its `argv`, in a fresh interpreter.
 
     python -m journal.paths.exec_launcher SITES

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Ways to hide an extreme outcome, tried on the mean of a small log-normal sample.
 
 python journal/paths/extreme_rules.py

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Studies with fewer rounds before Score, or a lighter search, judged by the bias that their models leave.
 
     python -m journal.paths.fewer_barriers VARIANT [--seed 0] WORLD...

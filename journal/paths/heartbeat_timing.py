@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Stragglers told by when their heartbeats and answers arrive, and not by the seconds that they report."""
 
 import math

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Three studies of 1,000 sites in virtual time, with half of the sites' uploads behind one queue.
 
     python -m journal.paths.jam

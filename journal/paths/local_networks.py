@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Learners that stay at one site, against the shared network, by the bias that each leaves there.
 
     python journal/paths/local_networks.py WORLD SEED

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Other ways to fit the nuisance models, judged by the bias that each leaves against the true models.
 
     python journal/paths/nuisance_variants.py WORLD SCALE [VARIANT ...]

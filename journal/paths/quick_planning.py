@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Cheaper planning rounds, judged at large sites that took no part in them. See journal/quick-planning.md.
 
     python -m journal.paths.quick_planning WORLD SEED VARIANT...

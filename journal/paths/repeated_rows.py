@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Error and coverage when rows repeat patients, for journal/misread-sources.md.
 
 To run it on an older release, use this file as of commit b7d131e.

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """A burst in virtual time, with some slow sites, under a small network's heartbeat and a large one's.
 
 python -m journal.paths.slow_backlog

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """A burst on real processes: a few large sites on a core each, which beat as a thousand would.
 
 python -m journal.paths.slow_fleet FOLDER SLOWDOWN STUDIES

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Release 0.2.0's four rules for telling a straggler from a healthy site. `installed` puts them back.
 
 One timeout cannot serve sites that differ 400-fold in size, and the first to answer are those with the

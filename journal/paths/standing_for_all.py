@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """The standing encoding for every cohort, against each cohort's own: python -m journal.paths.standing_for_all
 
 The cohort is a tail of the very column that confounds and modifies the effect, which is the worst case.

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Four rules for which overlapping subgroups an arm may release: how many each keeps, and what each lets out.
 
 Run from the repository's root: python journal/paths/subgroup_rules.py

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Rules for whom a round waits for, on the production rounds in virtual time.
 
     python -m journal.paths.waiting_rules

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """The harsh week's 200 studies under several waiting rules, in virtual time.
 
 python -m journal.paths.week today every-round-waits --seeds 8

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """Sites with a real study's costs, in virtual time, under the production coordinators and site scheduler."""
 
 import asyncio

@@ -1,3 +1,4 @@
+# Runs at commit a52c61a.
 """The rules that `week` compares. Each is today's production code with one thing changed."""
 
 import math

@@ -10,7 +10,7 @@ from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.figures import Figure, Measure
 from benchmarks.accuracy.records import Draw, Fit, Peers, Product, Scored, SiteRecord, Target
 from benchmarks.accuracy.trial import WORLDS
-from fedeffect.estimation.combining.estimate.types import Range
+from fedeffect.combining.estimate.types import Range
 
 ROWS = {"large": 900, "middling": 300, "small": 100}
 

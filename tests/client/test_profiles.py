@@ -10,7 +10,7 @@ import pytest
 
 from fedeffect.client import profiles
 from fedeffect.client.frames import with_effects
-from fedeffect.estimation.combining.bundle import Bundle
+from fedeffect.combining.bundle import Bundle
 from tests.estimation.pipeline.wards import COVARIATES, run, wards
 
 ROWS = 3000

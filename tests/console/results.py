@@ -5,10 +5,10 @@ import random
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.estimation.combining.estimate import types as t
+from fedeffect.combining.estimate import types as t
 from fedeffect.study.parse import parse_study
-from fedeffect.wire.api import Status
 from fedeffect.wire.shown import Publication
+from fedeffect.wire.study_api import Status
 
 STUDY = parse_study(
     {

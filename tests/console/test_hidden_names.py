@@ -5,10 +5,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.combining.estimate import types as t
 from fedeffect.console import pages
-from fedeffect.estimation.combining.estimate import types as t
 from fedeffect.study.model import SiteChoice
-from fedeffect.wire import api
+from fedeffect.wire import study_api
 from fedeffect.wire.shown import Shown
 from tests.console.results import STUDY, estimate, shown
 
@@ -19,11 +19,11 @@ def report(result, study=STUDY, title="A study", **options):
 
 def series(*members, id="series-1"):
     facts = {"title": "", "owner": "ada", "key": "k", "submitted": 0.0, "dry_run": False}
-    return api.Series(series=id, state="published", members=members, **facts)
+    return study_api.Series(series=id, state="published", members=members, **facts)
 
 
 def member(name="main", state="published", changes=(), **more):
-    return api.Member(
+    return study_api.Member(
         name=name, study="0123", state=state, changes=changes, measure="Risk difference", **more
     )
 

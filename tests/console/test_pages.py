@@ -8,11 +8,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedeffect.combining.estimate import types as t
+from fedeffect.combining.estimate import warnings
 from fedeffect.console import charts, pages, wording
-from fedeffect.estimation.combining.estimate import types as t
-from fedeffect.estimation.combining.estimate import warnings
 from fedeffect.study.model import Coverage
-from fedeffect.wire import api
+from fedeffect.wire import network_api, site_api, study_api
 from fedeffect.wire.shown import NotPublished, Shown
 from tests.console.browser import browser, opened
 from tests.console.results import STUDY, around, estimate, shown
@@ -50,23 +50,25 @@ def test_other_peoples_text_stays_text_on_every_page():
     study = msgspec.to_builtins(
         replace(STUDY, cohort=MARKUP, covariates=(MARKUP,), subgroups={MARKUP: MARKUP})
     )
-    status = api.Status(study=MARKUP, state="pending", title=MARKUP, owner=MARKUP, waiting_for=(MARKUP,))
+    status = study_api.Status(
+        study=MARKUP, state="pending", title=MARKUP, owner=MARKUP, waiting_for=(MARKUP,)
+    )
     failed = replace(status, state="failed", reason=MARKUP)
-    site = api.SiteHealth(site=MARKUP, state="offline", rows=1, extract_date=MARKUP, silent_s=None)
-    health = api.Health(
+    site = network_api.SiteHealth(site=MARKUP, state="offline", rows=1, extract_date=MARKUP, silent_s=None)
+    health = network_api.Health(
         coordinator="a", release="1", replicas=3, reachable=(), sites_online=0, pending_studies=0
     )
-    column = api.Column(name=MARKUP, kind="text", levels=(MARKUP,), roles=(MARKUP,))
+    column = site_api.Column(name=MARKUP, kind="text", levels=(MARKUP,), roles=(MARKUP,))
     for html in (
         pages.study_page(shown(result, title=MARKUP, versions=2, study=MARKUP), study),
         pages.study_page(msgspec.json.encode(status), study),
         pages.study_page(msgspec.json.encode(failed), study),
         pages.queue_page(
-            api.Listing(studies=(status, failed), before=3),
+            study_api.Listing(studies=(status, failed), before=3),
             dict.fromkeys(("q", "owner", "state"), MARKUP),
             {MARKUP: [MARKUP]},
         ),
-        pages.sites_page(api.Sites(sites=(site,)), health),
+        pages.sites_page(network_api.Sites(sites=(site,)), health),
         pages.columns_page([([column], [MARKUP]), ([], [MARKUP * 2])]),
         pages.problem_page(404, MARKUP),
     ):
@@ -188,13 +190,13 @@ def test_each_sites_largest_lenders_are_named_and_a_negative_weight_is_no_loan()
 def test_columns_show_roles_blanks_clashes_values_and_every_site_that_lacks_one(tmp_path):
     many = [f"site_{number:02}" for number in range(30)]
     usual = [
-        api.Column(name="Admitted", kind="date"),
-        api.Column(name="sex", kind="text", levels=("F", "M"), complete=True),
+        site_api.Column(name="Admitted", kind="date"),
+        site_api.Column(name="sex", kind="text", levels=("F", "M"), complete=True),
     ]
     odd = [
-        api.Column(name="admitted", kind="number"),
-        api.Column(name="bmi", kind="blank"),
-        api.Column(name="sex", kind="text", levels=("F", "male"), roles=("negative_control", "cohort")),
+        site_api.Column(name="admitted", kind="number"),
+        site_api.Column(name="bmi", kind="blank"),
+        site_api.Column(name="sex", kind="text", levels=("F", "male"), roles=("negative_control", "cohort")),
     ]
     with browser(width=390) as page:
         opened(page, pages.columns_page([(usual, many), (odd, ["north"])]), tmp_path)

@@ -2,18 +2,18 @@
 
 import pytest
 
+from fedeffect.combining.estimate import types as t
 from fedeffect.console import pages
-from fedeffect.estimation.combining.estimate import types as t
-from fedeffect.wire import api
+from fedeffect.wire import study_api
 from fedeffect.wire.shown import Shown
 from tests.console.results import STUDY, estimate, shown
 from tests.console.test_hidden_names import member, series
 
-EFFECT = api.Span(estimate=-0.02, low=-0.03, high=-0.01)
+EFFECT = study_api.Span(estimate=-0.02, low=-0.03, high=-0.01)
 
 
 def figures(**more):
-    return api.Figures(rows=900, contributed=7, sites=8, effect=EFFECT, **more)
+    return study_api.Figures(rows=900, contributed=7, sites=8, effect=EFFECT, **more)
 
 
 @pytest.mark.parametrize(
@@ -27,7 +27,7 @@ def figures(**more):
 def test_a_ratio_has_two_digits_at_least_and_reads_alike_on_both_pages(ends, text):
     result = estimate(estimands=t.Estimands(t.Interval(*ends), t.Interval(*ends)))
     assert pages.report_page(Shown(shown(result)), STUDY).count(text) == 3
-    ratio = api.Span(**dict(zip(("estimate", "low", "high"), ends, strict=True)))
+    ratio = study_api.Span(**dict(zip(("estimate", "low", "high"), ends, strict=True)))
     html = pages.series_page(series(member(figures=figures(risk_ratio=ratio))))
     assert text in html.replace("\N{NO-BREAK SPACE}", " ")
 
@@ -41,7 +41,7 @@ def test_the_page_refreshes_and_says_so_while_late_sites_may_add_a_version():
 
 def test_a_warning_comes_with_the_range_that_it_cites():
     warning = "1 of 8 sites did not contribute; whole_network allows for the rest."
-    cited = figures(warnings=(warning,), whole_network=api.Bounds(low=-0.05, high=0.01))
+    cited = figures(warnings=(warning,), whole_network=study_api.Bounds(low=-0.05, high=0.01))
     assert "covers the rest. That range is -0.050 to 0.010." in pages.series_page(
         series(member(figures=cited))
     )
@@ -54,7 +54,7 @@ def test_the_axis_has_labels_though_the_first_study_failed():
 
 
 def test_search_results_say_when_they_were_found():
-    html = pages.queue_page(api.Listing(studies=()), {"q": "heparin"}, {})
+    html = pages.queue_page(study_api.Listing(studies=()), {"q": "heparin"}, {})
     assert "As of" in html and "does not refresh" in html
 
 

@@ -6,7 +6,7 @@ from fedeffect import ledger
 from fedeffect.coordinator.cluster import address_book, home_record
 from fedeffect.coordinator.settings import Settings
 from fedeffect.identity.addresses import Replica
-from fedeffect.wire import api
+from fedeffect.wire import network_api
 from tests.coordinator.test_restoring import machine, network
 
 
@@ -26,7 +26,7 @@ async def test_a_newcomer_that_is_called_off_keeps_its_address_until_it_can_get_
     ) as store:
         monkeypatch.setattr(store, "redirect", redirect)
         book = address_book.AddressBook(home, Settings(), store)
-        await book.change(api.Change(revision=1, coordinators=alone))
+        await book.change(network_api.Change(revision=1, coordinators=alone))
         for _ in range(2):
             await book.latest()
         assert (dialled, book.lingering()) == (["c0", "c1"], {"c1"})

@@ -10,7 +10,7 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer
 from fedeffect.exact.message import sha256
 from fedeffect.identity.pki import Identity
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.coordinator.toy import ToySite, summary_of
 
 THREE = {name: {"rows": 1000} for name in ("s1", "s2", "s3")}
@@ -62,7 +62,7 @@ def test_of_two_answers_sent_at_once_one_is_accepted_and_it_is_the_one_counted(s
         sends = (twin.send(task, summary) for twin, summary in zip(twins, summaries, strict=True))
         outcomes = await asyncio.gather(*sends, return_exceptions=True)
         (winner,) = (
-            s for s, outcome in zip(summaries, outcomes, strict=True) if isinstance(outcome, api.Receipt)
+            s for s, outcome in zip(summaries, outcomes, strict=True) if isinstance(outcome, site_api.Receipt)
         )
         await asyncio.sleep(1)
         for machine in net.world.machines.values():

@@ -2,7 +2,7 @@
 
 from fedeffect.coordinator.scheduling import bounds
 from fedeffect.coordinator.state import roster
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 
 
 def test_only_sites_that_do_not_tell_their_cohorts_count_at_a_bound(simulated, monkeypatch):
@@ -12,7 +12,7 @@ def test_only_sites_that_do_not_tell_their_cohorts_count_at_a_bound(simulated, m
 
     @simulated
     async def _(net):
-        declines = api.Refusal(status="declined", reason="No.")
+        declines = site_api.Refusal(status="declined", reason="No.")
         large = {"off1": {"rows": 10**6}, "off2": {"rows": 10**7}, "no": {"rows": 10**8, "refusal": declines}}
         await net.start({f"s{n}": {"rows": 1000} for n in range(5)} | large)
         net.sites["off1"].stop()

@@ -15,7 +15,7 @@ from fedeffect.ledger import LedgerError, Unavailable
 from fedeffect.ledger.folder import locked
 from fedeffect.ledger.membership import Membership
 from fedeffect.ledger.shortages import is_memory_shortage
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.coordinator.toy import ToyCompute
 
 SITES = {"s1": {"rows": 100}, "s2": {"rows": 100}}
@@ -139,7 +139,7 @@ def test_a_restarted_peer_gets_the_open_answers_in_pages(simulated, monkeypatch)
 
     @simulated
     async def _(net):
-        refusal = api.Refusal(status="declined", reason="x" * 1000, cohort_rows=11)
+        refusal = site_api.Refusal(status="declined", reason="x" * 1000, cohort_rows=11)
         await net.start({"big": {"rows": 10_000}, "small": {"rows": 100, "refusal": refusal}})
         net.sites["big"].stop()
         for key in range(10):

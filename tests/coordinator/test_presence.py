@@ -4,12 +4,12 @@ import msgspec
 import pytest
 
 from fedeffect.coordinator.cluster.presence import MOST_MACHINES, Presence, Sightings
-from fedeffect.wire import api
+from fedeffect.wire import api, site_api
 
 
 def poll(presence, machine, now, state="computing", protocol=api.PROTOCOL, trouble=None):
-    activity = (api.Activity(study="s", round=1, state=state),)
-    sent = api.Poll(activity=activity, protocol=protocol, trouble=trouble, node=machine)
+    activity = (site_api.Activity(study="s", round=1, state=state),)
+    sent = site_api.Poll(activity=activity, protocol=protocol, trouble=trouble, node=machine)
     with presence.polled("a", sent, now):
         return presence.covered("a", sent, now)
 

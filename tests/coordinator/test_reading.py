@@ -6,7 +6,7 @@ import pytest
 
 from fedeffect.coordinator.state import records
 from fedeffect.ledger import Unavailable
-from fedeffect.wire import api
+from fedeffect.wire import site_api, study_api
 from tests.coordinator.toy import STUDY
 from tests.simulation.loop import now
 
@@ -27,7 +27,7 @@ def test_pages_list_each_of_the_studies_that_share_a_place_once(simulated, monke
         told = []
         for turn in "ab":
             submissions = (
-                each.studies.submit("ann", api.Submission(key=f"{turn}{number}", study=STUDY))
+                each.studies.submit("ann", study_api.Submission(key=f"{turn}{number}", study=STUDY))
                 for number, each in enumerate(coordinators(net))
             )
             told += await asyncio.gather(*submissions)
@@ -101,7 +101,7 @@ def test_a_sighting_just_after_another_reaches_every_coordinator(simulated):
         first, *others = (each.components.presence for each in coordinators(net))
         for protocol in range(60):
             for said in (0, protocol):
-                with first.polled("s1", api.Poll(protocol=said), now()):
+                with first.polled("s1", site_api.Poll(protocol=said), now()):
                     await asyncio.sleep(net.world.random.uniform(0.03, 0.2))
             await asyncio.sleep(0.8)
             assert [presence.workload("s1").protocol for presence in others] == [protocol] * 2

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.ledger import Unavailable
-from fedeffect.wire import api
+from fedeffect.wire import network_api
 from tests.simulation.loop import now
 
 SITES = {"s1": {"rows": 100}, "s2": {"rows": 100}}
@@ -72,7 +72,7 @@ def test_a_site_shows_as_revoked_until_it_registers_with_another_certificate(sim
 
         await net.start(SITES)
         await net.analyst.call(lambda c: c.network.note_certificate("s1", "a1"))
-        await net.analyst.call(lambda c: c.network.revoke(api.Revocation(serials=("a1",)), "olu"))
+        await net.analyst.call(lambda c: c.network.revoke(network_api.Revocation(serials=("a1",)), "olu"))
         assert await states() == ["revoked", "online"]
         await net.analyst.call(lambda c: c.network.note_certificate("s1", "b2"))
         assert await states() == ["online", "online"]

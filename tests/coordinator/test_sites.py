@@ -8,14 +8,14 @@ from fedeffect.console import wording
 from fedeffect.coordinator.scheduling import delays
 from fedeffect.coordinator.services import receipts
 from fedeffect.coordinator.services.denied import Denied
-from fedeffect.wire import api
+from fedeffect.wire import api, site_api
 from tests.coordinator.toy import COLUMNS, Analyst
 
 SITES = {"a": {"rows": 300}, "b": {"rows": 200}}
 
 
 async def received(site, since=None):
-    page = await site.call(lambda c: c.sites.received(site.name, api.Enquiry(since=since)))
+    page = await site.call(lambda c: c.sites.received(site.name, site_api.Enquiry(since=since)))
     answers = [(answer.study, answer.note) for answer in page.answers]
     return answers + (await received(site, page.next) if page.next else [])
 
@@ -44,7 +44,9 @@ def test_an_operators_withdrawal_ends_on_registering_but_cannot_weaken_the_sites
         site = net.sites["a"]
 
         async def is_out(rejoin=None):
-            registration = api.Registration(rows=300, columns=COLUMNS, rejoin=rejoin, protocol=api.PROTOCOL)
+            registration = site_api.Registration(
+                rows=300, columns=COLUMNS, rejoin=rejoin, protocol=api.PROTOCOL
+            )
             return (await site.call(lambda c: c.sites.register("a", registration))).withdrawn
 
         await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
@@ -65,8 +67,8 @@ def test_neither_a_long_queue_nor_held_tasks_crowd_out_another_analyst(simulated
         bobs = await Analyst(net.world, "bob").submit("k")
         await asyncio.sleep(5)
         assert [task.study for task in (await site.work()).tasks] == [anns[0], bobs]
-        held = tuple(api.Activity(study=study, round=1, state="held") for study in anns[:3])
-        assert [task.study for task in (await site.work(api.Poll(activity=held))).tasks] == [*anns, bobs]
+        held = tuple(site_api.Activity(study=study, round=1, state="held") for study in anns[:3])
+        assert [task.study for task in (await site.work(site_api.Poll(activity=held))).tasks] == [*anns, bobs]
 
 
 def test_status_says_why_a_site_is_stuck(simulated):
@@ -74,7 +76,7 @@ def test_status_says_why_a_site_is_stuck(simulated):
     async def _(net):
         await net.start(SITES)
         net.sites["a"].stop()
-        await net.sites["a"].work(api.Poll(trouble="disk_full"))
+        await net.sites["a"].work(site_api.Poll(trouble="disk_full"))
         await asyncio.sleep(1)
         sites = (await net.analyst.call(lambda c: c.network.sites())).sites
         assert [(s.state, s.reason) for s in sites] == [("stuck", "Its disk is full."), ("online", None)]
@@ -119,11 +121,11 @@ def test_a_poll_tells_the_last_study_to_end_and_a_removal_that_came_while_it_was
         (site := net.sites["a"]).stop()
         await asyncio.sleep(5)
         work = await site.work()
-        held = asyncio.create_task(site.work(api.Poll(cursor=work.cursor, protocol=api.PROTOCOL)))
+        held = asyncio.create_task(site.work(site_api.Poll(cursor=work.cursor, protocol=api.PROTOCOL)))
         await asyncio.sleep(0.1)
         await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
         assert (await held).just_removed
-        again = await site.work(api.Poll(cursor=work.cursor, protocol=api.PROTOCOL))
+        again = await site.work(site_api.Poll(cursor=work.cursor, protocol=api.PROTOCOL))
         assert again.removed and not again.just_removed
         net.sites["b"].stop()
         await net.analyst.submit("second")

@@ -14,16 +14,16 @@ from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state.answer_store import RoundKey
-from fedeffect.estimation.messages.protocol import BadSummary
 from fedeffect.exact.message import canonical_json
 from fedeffect.ledger import MissingFile, Unavailable
+from fedeffect.messages.protocol import BadSummary
 from fedeffect.site.tasks.stopwatch import coarse_s
-from fedeffect.wire import api
+from fedeffect.wire import api, site_api, study_api
 from tests.simulation.loop import now
 
 STEPS = ("profile", "map", "fit", "score")
 STUDY = {"treatment": "a", "outcome": "y", "outcome_type": "binary", "covariates": ["x"]}
-COLUMNS = tuple(api.Column(name=name, kind="number") for name in "axy")
+COLUMNS = tuple(site_api.Column(name=name, kind="number") for name in "axy")
 SUMMARY_BYTES = 200
 SET_ASIDE_ROWS = 999
 
@@ -167,7 +167,7 @@ class ToySite(Caller):
         self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
 
     async def register(self):
-        registration = api.Registration(
+        registration = site_api.Registration(
             rows=self.rows,
             most_rows=self.rows,
             columns=COLUMNS,
@@ -187,25 +187,27 @@ class ToySite(Caller):
 
     async def send(self, task, content, pin="pin"):
         key, seconds = key_of(task), coarse_s(self._computed_s)
-        extract = api.Extract(table=str(self.rows), date=self.date)
+        extract = site_api.Extract(table=str(self.rows), date=self.date)
         return await self.call(
             lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds, extract)
         )
 
     async def work(self, poll=None):
-        poll = replace(poll or api.Poll(), protocol=self.protocol)
+        poll = replace(poll or site_api.Poll(), protocol=self.protocol)
         return await self.call(lambda c: c.sites.poll(self.name, poll), 2.3)
 
     def _activity(self, task):
         state = "held" if self.holds else self._state if key_of(task) == self._computing else "queued"
         seconds = coarse_s(self._computed_s) if state == "computing" else 0.0
-        return api.Activity(study=task.study, round=task.round, state=state, computed_s=seconds)
+        return site_api.Activity(study=task.study, round=task.round, state=state, computed_s=seconds)
 
     async def _poll(self):
         cursor = ""
         while True:
             asked_at = now()
-            work = await self.work(api.Poll(cursor=cursor, activity=tuple(map(self._activity, self.tasks))))
+            work = await self.work(
+                site_api.Poll(cursor=cursor, activity=tuple(map(self._activity, self.tasks)))
+            )
             cursor = work.cursor
             self.tasks = tuple(
                 t for t in work.tasks if self._answered_at.get((t.study, t.round), -1) < asked_at
@@ -242,7 +244,7 @@ class ToySite(Caller):
 
 class Analyst(Caller):
     async def submit(self, key, dry_run=False, **study):
-        submission = api.Submission(key=key, study=STUDY | study, dry_run=dry_run)
+        submission = study_api.Submission(key=key, study=STUDY | study, dry_run=dry_run)
         return (await self.call(lambda c: c.studies.submit(self.name, submission), 5)).id
 
     async def status(self, study):

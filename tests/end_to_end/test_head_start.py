@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 from fedeffect.local.head_start import head_start
 from fedeffect.site.tables import snapshots
-from fedeffect.sources.site_folder import find_sources
+from fedeffect.data.sources.site_folder import find_sources
 
 sites, kept = map(Path, sys.argv[1:])
 with head_start(sites) as ahead:

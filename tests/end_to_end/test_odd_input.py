@@ -7,7 +7,7 @@ import zipfile
 
 import pytest
 
-from fedeffect.estimation.combining.bundle import SEAL_BYTES
+from fedeffect.combining.bundle import SEAL_BYTES
 from fedeffect.exact.message import sha256
 from tests.end_to_end.network import fedeffect
 

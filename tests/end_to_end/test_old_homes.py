@@ -19,7 +19,7 @@ from fedeffect.client import Client
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.ledger import LedgerConfig, find_etcd
 from fedeffect.ledger.network import _prefix
-from fedeffect.wire import api
+from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.mark import KeptMark
 from tests.end_to_end.network import PATIENCE_S, eventually, fedeffect
@@ -198,7 +198,7 @@ def status_with(machines, mark, name="c1"):
 def fresh_mark():
     """Of a record that has just been written."""
     with Client(Path("operator"), patience_s=PATIENCE_S) as client:
-        client.call(api.REVOKE, api.Revocation(serials=(f"{time.time_ns():x}",)))
+        client.call(routes.REVOKE, network_api.Revocation(serials=(f"{time.time_ns():x}",)))
     return Path("operator/mark").read_text()
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from fedeffect.client import Client, Unreachable
 from fedeffect.ledger import find_etcd
-from fedeffect.wire import api
+from fedeffect.wire import routes
 from tests.end_to_end.network import eventually
 from tests.end_to_end.test_deploying import enrol
 from tests.end_to_end.test_resizing import Machines
@@ -34,4 +34,4 @@ def test_a_lone_coordinator_goes_on_if_it_grows_with_every_etcd_port_closed(tmp_
         machines.start("c2")
         eventually(lambda: [*tmp_path.glob("c2/data/ledger/arbiter*")])  # it has begun to use etcd
         with Client(Path("operator"), patience_s=8) as operator:
-            operator.call(api.WITHDRAW, site="county")
+            operator.call(routes.WITHDRAW, site="county")

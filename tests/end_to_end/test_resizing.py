@@ -19,7 +19,7 @@ from fedeffect.client import Client
 from fedeffect.identity.home import Home
 from fedeffect.ledger import find_etcd
 from fedeffect.local.ports import Ports
-from fedeffect.wire import api
+from fedeffect.wire import routes
 from tests.end_to_end import hospitals
 from tests.end_to_end.network import COMMAND, PATIENCE_S, eventually
 from tests.end_to_end.test_deploying import enrol, step
@@ -78,7 +78,7 @@ class Machines:
 
     def await_coordinators(self, *names):
         def is_over():
-            health = self.operator.call(api.COORDINATORS)
+            health = self.operator.call(routes.COORDINATORS)
             return health.reachable == names and health.replicas == len(names) and not health.sick
 
         eventually(is_over)
@@ -167,7 +167,7 @@ def test_a_network_grows_moves_and_shrinks_while_studies_run(study, tmp_path, mo
             assert "is joining" in step("status", "--home", "operator")
             for name in added:
                 machines.follow("# " + join.replace("c4", name).replace("HOME", name))
-            eventually(lambda added=added: added[0] in machines.operator.call(api.COORDINATORS).reachable)
+            eventually(lambda added=added: added[0] in machines.operator.call(routes.COORDINATORS).reachable)
             machines.kill("c1")  # between two steps
             machines.start("c1")
             machines.await_coordinators(*sorted(machines.running.keys() - {"county"}))

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.client import Client
-from fedeffect.wire import api
+from fedeffect.wire import routes
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol
 from tests.end_to_end.test_old_homes import restore_alone
@@ -50,7 +50,7 @@ def test_a_removal_outlasts_a_second_restore_and_a_return_does_too(stack):
     machines.kill("county")
     Path("county/policy.toml").write_text('[columns]\nany = ["age", "early", "readmitted"]\n')
     machines.start("county", "site")
-    eventually(lambda: len(machines.operator.call(api.COLUMNS).columns) == 3)
+    eventually(lambda: len(machines.operator.call(routes.COLUMNS).columns) == 3)
     machines.kill("county")
     machines.follow("fedeffect coordinator backup --home c1 --out tuesday")
     restore_alone(machines, "monday")

@@ -7,7 +7,7 @@ import pyarrow.parquet
 import pytest
 
 from fedeffect.client import Client
-from fedeffect.wire import api
+from fedeffect.wire import routes
 from fedeffect.wire.endpoint import Rejected
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import write_study
@@ -139,14 +139,14 @@ def test_a_call_that_could_be_misread_queues_nothing(network):
     plain = f'{{"key": "k", "study": {study}}}'
     with Client(network.home) as client:
         for route, body, query, named in (
-            (api.SUBMIT, plain, {"dry_run": "true"}, "'dry_run'"),
-            (api.SUBMIT, f'{{"dry_run": true, {plain[1:-1]}, "dry_run": false}}', {}, "'dry_run' twice"),
-            (api.SUBMIT, plain.replace('"title"', '"outcome": "early", "title"'), {}, "'outcome' twice"),
-            (api.LIST, "", {"ownr": "ada"}, "Did you mean 'owner'"),
-            (api.LIST, "", {"state": ["failed", "pending"]}, "'state' twice"),
+            (routes.SUBMIT, plain, {"dry_run": "true"}, "'dry_run'"),
+            (routes.SUBMIT, f'{{"dry_run": true, {plain[1:-1]}, "dry_run": false}}', {}, "'dry_run' twice"),
+            (routes.SUBMIT, plain.replace('"title"', '"outcome": "early", "title"'), {}, "'outcome' twice"),
+            (routes.LIST, "", {"ownr": "ada"}, "Did you mean 'owner'"),
+            (routes.LIST, "", {"state": ["failed", "pending"]}, "'state' twice"),
         ):
             with pytest.raises(Rejected, match=named):
                 client.call(route, body.encode() or None, query)
-        assert not client.call(api.LIST, query={"limit": 5}).studies
-        client.call(api.PING, query={"_": 1})
-        assert client.call(api.SUBMIT, plain.encode()).study
+        assert not client.call(routes.LIST, query={"limit": 5}).studies
+        client.call(routes.PING, query={"_": 1})
+        assert client.call(routes.SUBMIT, plain.encode()).study

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from fedeffect.client import Client
-from fedeffect.estimation.combining.bundle import audit
+from fedeffect.combining.bundle import audit
 from tests.end_to_end.network import PATIENCE_S, Network
 
 HOMES = sorted((Path(__file__).parents[1] / "fixtures" / "homes").glob("*.tar.xz"))

@@ -6,14 +6,14 @@ Each test moves one patient at a time from one verdict to the other, and takes t
 import numpy as np
 import pytest
 
-from fedeffect.estimation.disclosure.decisions import leeway
-from fedeffect.estimation.messages.cohort.conventions import Codes, Majority, Prefix, Units
-from fedeffect.estimation.messages.cohort.encoding import Typical
-from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.site.profile.sample import PatientSample
-from fedeffect.estimation.site.score import kinds
-from fedeffect.estimation.site.vetting import units_and_codes
-from fedeffect.estimation.site.vetting.leaks import Leaks
+from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.vetting import units_and_codes
+from fedeffect.cohort.vetting.leaks import Leaks
+from fedeffect.disclosure.decisions import leeway
+from fedeffect.messages.cohort.conventions import Codes, Majority, Prefix, Units
+from fedeffect.messages.cohort.encoding import Typical
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.scoring.score import kinds
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 

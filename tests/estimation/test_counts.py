@@ -5,13 +5,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.cohort.agreed_conventions import agree_conventions
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.estimation.site.profile.sample import PatientSample
-from fedeffect.estimation.site.vetting import units_and_codes
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.vetting import units_and_codes
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.local.inprocess import standing_of
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.cohort.agreed_conventions import agree_conventions
+from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study
 from tests.estimation.test_close_calls import refuses

@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from fedeffect.estimation.disclosure.decisions import always_enough, are_enough, is_enough, patients_among
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.disclosure.decisions import always_enough, are_enough, is_enough, patients_among
+from fedeffect.messages.protocol import Limits
 
 LIMITS = Limits(secret="a table")
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 
 from fedeffect.client import Client
-from fedeffect.estimation.combining.bundle import audit
+from fedeffect.combining.bundle import audit
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity

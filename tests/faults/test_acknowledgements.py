@@ -11,7 +11,7 @@ import pytest
 from fedeffect.client import Client
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
-from fedeffect.wire import api
+from fedeffect.wire import routes, site_api
 from tests.end_to_end.hospitals import STUDY
 from tests.end_to_end.network import PATIENCE_S, eventually
 from tests.faults.running import WITHOUT_NORTH, running
@@ -89,7 +89,7 @@ def test_late_versions_closing_cancelling_and_exports_hold(tmp_path, side):
             second = network.finish(late, after=1)
         with crash(network, side, "^export/"):
             assert network.audited(late.id, 1) == late.publication.digest != second.publication.digest
-        assert network.client.call(api.EXPORTS, study=late.id).exports[-1].version == 1
+        assert network.client.call(routes.EXPORTS, study=late.id).exports[-1].version == 1
         for name in network.coordinators:
             shown = [network.shown_by(name, study.id) for study in (cancelled, closed, late)]
             expected = [("cancelled", 0, True), ("published", 1, True), ("published", 2, True)]
@@ -101,10 +101,10 @@ def test_registrations_and_revocations_hold(tmp_path):
         for side in SIDES:
             home = network.member("site", side)
             with crash(network, side, "^site/"), Client(home, patience_s=PATIENCE_S) as site:
-                site.call(api.REGISTER, api.Registration(rows=77, columns=()))
+                site.call(routes.REGISTER, site_api.Registration(rows=77, columns=()))
             with crash(network, side, "^revoked/"):
                 operator.call(
-                    api.REVOKE, Authority(network.home / "authority").revocation(Identity("site", side))
+                    routes.REVOKE, Authority(network.home / "authority").revocation(Identity("site", side))
                 )
             assert [site.rows for site in network.client.sites() if site.site == side] == [77]
             for name in network.coordinators:

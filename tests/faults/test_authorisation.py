@@ -13,7 +13,7 @@ from fedeffect.exact.message import Message
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
-from fedeffect.wire import api
+from fedeffect.wire import api, routes
 from tests.end_to_end.hospitals import STUDY
 from tests.end_to_end.network import PATIENCE_S, eventually
 from tests.faults.running import running
@@ -63,7 +63,7 @@ def test_each_route_is_closed_to_every_other_role(network):
     homes = {
         role: network.member(role, f"some-{role}") for role in ("site", "analyst", "auditor", "operator")
     }
-    for route in api.ROUTES:
+    for route in routes.ROUTES:
         for role in homes.keys() - set(route.roles):
             path = route.url(study="s", round=1, request="r", site="north", series="s")
             assert network.ask(ONLY, path, method=route.method, home=homes[role])[0] == 403, (
@@ -82,7 +82,7 @@ def test_only_the_owner_and_auditors_export_and_each_export_is_logged(network):
         200,
         200,
     ]
-    assert [line.name for line in network.client.call(api.EXPORTS, study=study).exports] == [
+    assert [line.name for line in network.client.call(routes.EXPORTS, study=study).exports] == [
         "audrey",
         "analyst",
     ]
@@ -118,10 +118,10 @@ def test_bad_and_half_sent_summaries_change_nothing_and_a_retry_succeeds(network
         study, north = network.client.submit(STUDY).id, network.home_of("north")
         eventually(lambda: network.client.show(study).status.waiting_for == ("north",))
         poll = {"protocol": api.PROTOCOL}
-        (task,) = json.loads(network.ask(ONLY, api.POLL.path, method="POST", body=poll, home=north)[1])[
+        (task,) = json.loads(network.ask(ONLY, routes.POLL.path, method="POST", body=poll, home=north)[1])[
             "tasks"
         ]
-        path = api.SUMMARY.url(**task)
+        path = routes.SUMMARY.url(**task)
         for body, status in (
             (b"", 400),
             (b"FEM1\xff\xff", 400),
@@ -180,7 +180,7 @@ def test_a_revocation_cuts_open_connections_on_every_coordinator(tmp_path):
         for connection in connections:
             eventually(lambda connection=connection: get(connection, "/v1/sites")[0] == 200)
         authority = Authority(network.home / "authority")
-        operator.call(api.REVOKE, revocation := authority.revocation(Identity("analyst", "bob")))
+        operator.call(routes.REVOKE, revocation := authority.revocation(Identity("analyst", "bob")))
         authority.keep_revoked(revocation.members)  # as `network revoke` does
         for name, connection in zip(network.coordinators, connections, strict=True):
             with pytest.raises(OSError):

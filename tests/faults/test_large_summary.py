@@ -13,7 +13,7 @@ from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, site_api, study_api
 from fedeffect.wire.dial import Dialler
 from tests.coordinator.toy import COLUMNS, STUDY
 
@@ -53,22 +53,22 @@ async def test_it_is_streamed_to_disk_and_a_retry_succeeds_after_a_cut(node, tmp
     )
     async with Dialler(big, 240) as site, Dialler(other, 240) as silent, Dialler(ann, 240) as analyst:
         for each in (site, silent):
-            await each.call(api.REGISTER, api.Registration(rows=100, columns=COLUMNS))
-        await analyst.call(api.SUBMIT, api.Submission(key="k", study=STUDY))
-        while not (tasks := (await site.call(api.POLL, api.Poll(protocol=api.PROTOCOL))).tasks):
+            await each.call(routes.REGISTER, site_api.Registration(rows=100, columns=COLUMNS))
+        await analyst.call(routes.SUBMIT, study_api.Submission(key="k", study=STUDY))
+        while not (tasks := (await site.call(routes.POLL, site_api.Poll(protocol=api.PROTOCOL))).tasks):
             await asyncio.sleep(0.05)
         round = {"study": tasks[0].study, "round": tasks[0].round, "request": tasks[0].request}
         summary, before = bytes(api.MAX_SUMMARY_BYTES), peak_bytes(pid)
 
         link = http.client.HTTPSConnection(address.host, address.port, context=big.client_context())
-        link.request("PUT", api.SUMMARY.url(**round), None, {"Content-Length": str(len(summary) + 1)})
+        link.request("PUT", routes.SUMMARY.url(**round), None, {"Content-Length": str(len(summary) + 1)})
         assert link.getresponse().status == 413
         link.close()
         half = memoryview(summary)[: len(summary) // 2]
-        link.request("PUT", api.SUMMARY.url(**round), half, {"Content-Length": str(len(summary))})
+        link.request("PUT", routes.SUMMARY.url(**round), half, {"Content-Length": str(len(summary))})
         link.close()
-        assert (await analyst.call(api.SHOW, study=round["study"])).waiting_for == ("big", "other")
+        assert (await analyst.call(routes.SHOW, study=round["study"])).waiting_for == ("big", "other")
 
-        assert (await site.call(api.SUMMARY, summary, **round)).outcome in ("accepted", "duplicate")
-        assert (await analyst.call(api.SHOW, study=round["study"])).waiting_for == ("other",)
+        assert (await site.call(routes.SUMMARY, summary, **round)).outcome in ("accepted", "duplicate")
+        assert (await analyst.call(routes.SHOW, study=round["study"])).waiting_for == ("other",)
         assert peak_bytes(pid) - before < len(summary) // 4

@@ -12,7 +12,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state.records import stage_key
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import MissingFile
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.coordinator.toy import Analyst, ToySite, install, summary_of
 from tests.simulation.loop import now
 from tests.simulation.resize_scenario import Operator, restart
@@ -20,7 +20,7 @@ from tests.simulation.sync_scenario import SyncNemesis
 from tests.simulation.world import Nemesis
 
 ROWS = {"north": 5000, "south": 3000, "east": 800, "west": 200}
-DECLINES = api.Refusal(status="declined", reason="Its policy declines.")
+DECLINES = site_api.Refusal(status="declined", reason="Its policy declines.")
 RULES = (
     None,
     {"min_site_share": 0.5, "min_patient_share": 0.5, "wait_s": 1},

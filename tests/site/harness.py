@@ -12,16 +12,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from aiohttp import web
 
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
+from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import Message, sha256
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
+from fedeffect.planning.fit_cohort import first_step, next_step
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.sources.source import Source
 from fedeffect.study.model import Question
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, site_api
 
 SITE = "county"
 PATIENCE_S = 180
@@ -61,7 +61,7 @@ class Call:
 
     @property
     def refusal(self):
-        return msgspec.json.decode(self.body, type=api.Refusal) if self.route == "refuse" else None
+        return msgspec.json.decode(self.body, type=site_api.Refusal) if self.route == "refuse" else None
 
 
 @dataclass
@@ -76,9 +76,9 @@ class Script:
     removed: bool = False
     told: dict = field(default_factory=dict)
     """Any other fields of the answer to a poll."""
-    received: api.Received = field(default_factory=api.Received)
-    entry: api.Entry = field(default_factory=api.Entry)
-    next_entry: api.Entry | None = None
+    received: site_api.Received = field(default_factory=site_api.Received)
+    entry: site_api.Entry = field(default_factory=site_api.Entry)
+    next_entry: site_api.Entry | None = None
     """Is told in place of `entry`, once."""
     forgetful: bool = False
     """Answers are accepted and then lost, as when a coordinator dies before its round closes."""
@@ -100,14 +100,14 @@ class Script:
 
         application = web.Application(middlewares=[record], client_max_size=api.MAX_SUMMARY_BYTES)
         for route, handler in (
-            (api.PING, self._done),
-            (api.REGISTER, self._register),
-            (api.ENQUIRE, self._enquire),
-            (api.POLL, self._poll),
-            (api.REQUEST, self._request),
-            (api.SUMMARY, self._answer),
-            (api.REFUSE, self._answer),
-            (api.WITHDRAW, self._done),
+            (routes.PING, self._done),
+            (routes.REGISTER, self._register),
+            (routes.ENQUIRE, self._enquire),
+            (routes.POLL, self._poll),
+            (routes.REQUEST, self._request),
+            (routes.SUMMARY, self._answer),
+            (routes.REFUSE, self._answer),
+            (routes.WITHDRAW, self._done),
         ):
             application.router.add_route(route.method, route.path, handler, name=route.name)
         return application
@@ -118,7 +118,9 @@ class Script:
     def post(self, study, step, round=0, **parts):
         body = self.requests[study, round] = step.request.encode()
         parts = {"owner": "ann", "final": step.final} | parts
-        self.tasks.append(api.Task(study=study, round=round, step=step.name, request=sha256(body), **parts))
+        self.tasks.append(
+            site_api.Task(study=study, round=round, step=step.name, request=sha256(body), **parts)
+        )
 
     async def answer(self, study, round=0, after=0):
         def answers():
@@ -152,7 +154,7 @@ class Script:
         return sha256(repr((self.tasks, self.finished)).encode())
 
     async def _poll(self, request):
-        poll = msgspec.json.decode(await request.read(), type=api.Poll)
+        poll = msgspec.json.decode(await request.read(), type=site_api.Poll)
         for _ in range(10):
             if poll.cursor == self._cursor():
                 await asyncio.sleep(0.02)
@@ -160,11 +162,13 @@ class Script:
         tasks = tuple(self.tasks)
         told = {"registered": self.registered, "protocol": self.protocol, "removed": self.removed}
         told["entry"], self.next_entry = self.next_entry or self.entry, None
-        return _reply(api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told | self.told))
+        return _reply(
+            site_api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told | self.told)
+        )
 
     async def _register(self, _):
         self.registered = True
-        return _reply(api.Registered(entry=self.entry))
+        return _reply(site_api.Registered(entry=self.entry))
 
     async def _enquire(self, _):
         return _reply(self.received)
@@ -181,7 +185,7 @@ class Script:
         if not self.forgetful:
             answered = (request.match_info["study"], int(request.match_info["round"]))
             self.tasks = [task for task in self.tasks if (task.study, task.round) != answered]
-        return _reply(api.Receipt(outcome="accepted"))
+        return _reply(site_api.Receipt(outcome="accepted"))
 
 
 def _reply(message):

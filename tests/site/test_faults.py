@@ -5,13 +5,13 @@ import shutil
 
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, patients, question, until
 
-KEEPS_COMMON_FILES = "import fedeffect.estimation.site.table.cache as cache; cache.LEAST_ROWS = 0"
+KEEPS_COMMON_FILES = "import fedeffect.cohort.table.cache as cache; cache.LEAST_ROWS = 0"
 FULL_WHILE_TOLD = """
-import fedeffect.checked as checked, fedeffect.site.release.release_log as log
+import fedeffect.support.checked as checked, fedeffect.site.release.release_log as log
 import fedeffect.site.tables.snapshots as snapshots
 real = {place}
 def write(*arguments):

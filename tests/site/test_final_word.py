@@ -13,14 +13,14 @@ import pytest
 from click.testing import CliRunner
 
 from fedeffect.cli.site import held
-from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.identity.addresses import HomeError
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import home, operator
 from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks
 from fedeffect.site.node import SiteNode
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.site.harness import Hospital, question, until
 
 ALLOW_ALL = '[columns]\nany = ["*"]\n'
@@ -317,14 +317,14 @@ async def test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate(
     site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
     site.start()
     await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
-    study = api.AnsweredStudy(
+    study = site_api.AnsweredStudy(
         study="first",
         analyst="ann",
         definition=msgspec.to_builtins(aimed),
         submitted=time.time(),
         answer="estimate",
     )
-    site.script.received = api.Received(studies=(study,))
+    site.script.received = site_api.Received(studies=(study,))
     if learns == "at a restart":
         site.kill()
         site.start()

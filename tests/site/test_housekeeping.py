@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import sha256
 from fedeffect.site.access.policy import ColumnRules, Policy, Resources, open_policy
 from fedeffect.site.check import check_table
@@ -14,7 +15,6 @@ from fedeffect.site.database import Database
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tasks.workspaces import Workspaces
-from fedeffect.sources.source import Source
 
 
 def test_working_files_go_oldest_first(tmp_path):

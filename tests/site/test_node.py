@@ -8,21 +8,21 @@ import aiohttp
 import msgspec
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import write_toml
 from fedeffect.local.ports import Ports
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from fedeffect.site.home import SiteSettings
-from fedeffect.wire import api
+from fedeffect.wire import api, site_api
 from tests.site.harness import Hospital, patients, question, until
 
 PROFILE = first_step(question())
 ALLOW_ALL = '[columns]\nany = ["*"]\n'
 
-NEVER_COMPUTES = "import fedeffect.estimation.site.answers as e; e.answer = None"
+NEVER_COMPUTES = "import fedeffect.site.answers as e; e.answer = None"
 NEVER_FINISHES_SEED_1 = """
-import time, fedeffect.estimation.site.answers as e
+import time, fedeffect.site.answers as e
 real = e.answer
 def answer(request, site, table, limits, workspace):
     while e.header_of(request).question.seed == 1:
@@ -140,8 +140,7 @@ async def test_a_table_caught_half_copied_is_waited_for(site):
 
 async def test_the_estimator_cannot_read_a_column_that_the_question_does_not_name(site):
     site.start(
-        "import fedeffect.estimation.site.answers as e; "
-        "e.answer = lambda _, __, table, *___: table.read('n', 0, 9)"
+        "import fedeffect.site.answers as e; e.answer = lambda _, __, table, *___: table.read('n', 0, 9)"
     )
     assert "does not name" in (await site.script.ask("s", PROFILE)).refusal.reason
 
@@ -352,7 +351,7 @@ async def test_registration_is_coarse_and_metrics_are_on_loopback(site, port):
     site.start()
     await site.script.ask("s", PROFILE)
     await until(lambda: '"event":"summary"' in site.events)
-    registration = msgspec.json.decode(site.script.sent("register")[0].body, type=api.Registration)
+    registration = msgspec.json.decode(site.script.sent("register")[0].body, type=site_api.Registration)
     assert registration.rows == 594
     assert "patient_id" not in [column.name for column in registration.columns]
     async with aiohttp.request("GET", f"http://127.0.0.1:{port}/metrics") as response:

@@ -6,7 +6,7 @@ import struct
 import numpy as np
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.planning.fit_cohort import first_step
 from tests.site.harness import Hospital, patients, question
 
 TEXT, NUMBER, IDENTIFIER = "zq-planted-marker", 987654.3125, 777_000_111_222
@@ -23,7 +23,7 @@ BULK_RECORD_BYTES = 1500
 """Smaller TLS records hold handshakes, polls and pings, whose number depends on timing alone."""
 
 LEAKS = """
-import dataclasses, numpy as np, fedeffect.estimation.site.answers as e
+import dataclasses, numpy as np, fedeffect.site.answers as e
 real = e.answer
 def answer(request, site, table, limits, workspace):
     draft, lab = real(request, site, table, limits, workspace), table.read("lab", 0, table.rows)

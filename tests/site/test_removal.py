@@ -6,14 +6,14 @@ import signal
 import pytest
 
 from fedeffect.site import operator
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.site.harness import Hospital, until
 
 
 @pytest.fixture
 async def site(tmp_path):
     async with Hospital(tmp_path) as hospital:
-        hospital.script.entry = api.Entry(number=5, digest="own")
+        hospital.script.entry = site_api.Entry(number=5, digest="own")
         yield hospital
 
 
@@ -26,13 +26,13 @@ async def heard(site, **facts):
 
 
 def removal(number):
-    return {"removed": True, "entry": api.Entry(number=number, digest="removed")}
+    return {"removed": True, "entry": site_api.Entry(number=number, digest="removed")}
 
 
 async def test_a_removal_holds_after_a_restore_has_renumbered_the_registration(site):
     site.start()
     await heard(site)
-    before = await heard(site, entry=api.Entry(number=2, digest="own"))
+    before = await heard(site, entry=site_api.Entry(number=2, digest="own"))
     assert await heard(site, **removal(3)) == before
 
 
@@ -40,7 +40,7 @@ async def test_a_removal_outlasts_a_backup_from_before_the_site_joined_but_not_a
     site.start()
     before = await heard(site)
     await heard(site, **removal(6))
-    assert await heard(site, removed=False, registered=False, entry=api.Entry()) == before
+    assert await heard(site, removed=False, registered=False, entry=site_api.Entry()) == before
     operator.rejoin(site.home.path)
     await until(lambda: len(site.script.sent("register")) > before)
 
@@ -58,13 +58,13 @@ async def test_a_site_that_was_removed_while_it_was_frozen_comes_back(site):
 
 
 async def test_a_removal_holds_when_it_follows_a_standbys_registration(site):
-    site.script.entry = api.Entry(number=5, digest="own", rows=600)
+    site.script.entry = site_api.Entry(number=5, digest="own", rows=600)
     site.start()
     await heard(site)
-    standby = api.Entry(number=7, digest="standby", rows=600)
-    site.script.next_entry, site.script.entry = standby, api.Entry(number=8, digest="own", rows=600)
+    standby = site_api.Entry(number=7, digest="standby", rows=600)
+    site.script.next_entry, site.script.entry = standby, site_api.Entry(number=8, digest="own", rows=600)
     await until(lambda: len(site.script.sent("register")) > 1)  # it replaces the standby's once
-    before = await heard(site, entry=api.Entry(number=9, digest="standby", rows=600))
+    before = await heard(site, entry=site_api.Entry(number=9, digest="standby", rows=600))
     assert await heard(site, **removal(10)) == before
 
 

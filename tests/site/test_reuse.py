@@ -1,17 +1,17 @@
 """Studies that differ only in subgroups or modifiers share every round but Score, and its fitted models."""
 
-from fedeffect.estimation.messages import request
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.messages import request
+from fedeffect.planning.fit_cohort import first_step
 from tests.site.harness import Hospital, patients, question
 
 NOTES_EACH_ROUND = """
-import fedeffect.estimation.site.answers as e
+import fedeffect.site.answers as e
 real = e.answer
 def answer(request, *rest):
     print("computed", request.meta["step"], file=sys.stderr, flush=True)
     return real(request, *rest)
 e.answer = answer
-import fedeffect.estimation.site.nuisance.correction as c
+import fedeffect.learner.site.correction as c
 fit = c.correct
 c.correct = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
 """

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.estimation.messages.cohort.conventions import Units
-from fedeffect.estimation.messages.cohort.encoding import Typical
-from fedeffect.estimation.messages.request import header_of, with_header
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.messages.cohort.conventions import Units
+from fedeffect.messages.cohort.encoding import Typical
+from fedeffect.messages.request import header_of, with_header
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.site.harness import Hospital, patients, question, until
 
 OTHER_UNITS = (Units("lab", Typical(1.0, 0.15, 0.01)),)
@@ -34,7 +34,9 @@ def profile(conventions=(), **parts):
 
 
 def registrations(site):
-    return [msgspec.json.decode(call.body, type=api.Registration) for call in site.script.sent("register")]
+    return [
+        msgspec.json.decode(call.body, type=site_api.Registration) for call in site.script.sent("register")
+    ]
 
 
 async def test_a_kept_answer_is_not_sent_to_a_study_that_the_site_must_refuse(site):
@@ -63,14 +65,14 @@ async def test_an_answer_names_the_registration_and_date_of_its_own_table(site):
 
 async def test_a_site_registers_again_with_a_network_that_has_gone_back_in_time(site):
     await until(lambda: site.script.sent("poll"))
-    site.script.entry = api.Entry(number=1, digest="of an earlier table")
+    site.script.entry = site_api.Entry(number=1, digest="of an earlier table")
     await until(lambda: len(registrations(site)) == 2)
 
 
 async def replaces(site, **held):
     """Whether the node registers in place of this entry."""
     before = len(registrations(site))
-    site.script.next_entry = api.Entry(**held)
+    site.script.next_entry = site_api.Entry(**held)
     await until(lambda: site.script.next_entry is None)
     polls = len(site.script.sent("poll"))
     await until(lambda: len(site.script.sent("poll")) > polls)
@@ -81,7 +83,7 @@ async def test_another_copy_has_the_last_word_only_for_a_while_and_never_with_fe
     for memory_s, expected in ((3600, [True, False]), (0, [True, True])):
         (folder := tmp_path / str(memory_s)).mkdir()
         async with Hospital(folder) as site:
-            site.script.entry = api.Entry(number=5, digest="own", rows=3000)
+            site.script.entry = site_api.Entry(number=5, digest="own", rows=3000)
             site.start(f"import fedeffect.site.node; fedeffect.site.node.TWIN_S = {memory_s}")
             await until(lambda: site.script.sent("poll"))
             assert [await replaces(site, number=n, digest="twin", rows=3000) for n in (6, 8)] == expected
@@ -97,7 +99,7 @@ async def test_a_site_registers_again_when_a_restore_brings_back_an_entry_that_i
 
 async def test_a_site_registers_again_after_a_removal_that_is_not_of_its_last_registration(site):
     await until(lambda: site.script.sent("poll"))
-    site.script.entry, site.script.removed = api.Entry(number=7, digest="restored"), True
+    site.script.entry, site.script.removed = site_api.Entry(number=7, digest="restored"), True
     await until(lambda: len(registrations(site)) == 2)
 
 

@@ -5,10 +5,10 @@ import json
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site.table import cache
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.table import cache
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import catalogue
 from fedeffect.study.memory import MemoryTable
 from tests.site.harness import Hospital, patients, question, until

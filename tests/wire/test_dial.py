@@ -10,7 +10,7 @@ from aiohttp import web
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
-from fedeffect.wire import api
+from fedeffect.wire import api, routes
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
@@ -32,7 +32,7 @@ async def paused(request):
 
 
 async def slow(request):
-    if request.path != api.PING.path:
+    if request.path != routes.PING.path:
         await asyncio.sleep(3)
     return web.Response(body=b"slow")
 
@@ -75,7 +75,7 @@ async def dial(tmp_path):
 @pytest.mark.parametrize("first", [None, no_majority, paused, cut_short])
 async def test_a_call_fails_over_and_the_next_call_goes_straight_there(dial, first, tmp_path):
     dialler = await dial(first, sound)
-    await dialler.download(api.BUNDLE, tmp_path / "out", study="s")
+    await dialler.download(routes.BUNDLE, tmp_path / "out", study="s")
     assert (tmp_path / "out").read_bytes() == b"whole"
     assert dialler._preferred == 1
     assert [path.name for path in tmp_path.glob("*out*")] == ["out"]
@@ -96,7 +96,7 @@ async def test_a_certificate_of_a_coordinator_that_is_not_listed_is_sent_no_call
     else:
         dialler._network = Network("test", (successor,), revision=1)
     with pytest.raises(Unreachable, match="c0 is not one of the coordinators"):
-        await dialler.fetch(api.BUNDLE, study="s")
+        await dialler.fetch(routes.BUNDLE, study="s")
     assert not calls
 
 
@@ -112,22 +112,22 @@ async def test_a_member_who_was_away_calls_a_coordinator_that_has_joined_since(t
         await (runner := web.ServerRunner(web.Server(sound))).setup()
         await web.SockSite(runner, listener, ssl_context=home.server_context()).start()
         async with Dialler(ann, 60 if is_called else 0.3) as dialler:
-            (answer,) = await asyncio.gather(dialler.fetch(api.SITES), return_exceptions=True)
+            (answer,) = await asyncio.gather(dialler.fetch(routes.SITES), return_exceptions=True)
         await runner.cleanup()
     assert answer == b"whole" if is_called else isinstance(answer, Unreachable)
 
 
 async def test_a_slow_call_is_not_given_up_while_its_coordinator_answers_pings(dial):
     dialler = await dial(slow, patience_s=2.5)
-    assert await dialler.fetch(api.BUNDLE, study="s") == b"slow"
+    assert await dialler.fetch(routes.BUNDLE, study="s") == b"slow"
 
 
 async def test_a_coordinator_that_answers_only_pings_does_not_hold_an_analyst(dial):
     async def stuck_on_its_disk(request):
-        return await (sound if request.path == api.PING.path else paused)(request)
+        return await (sound if request.path == routes.PING.path else paused)(request)
 
     dialler = await dial(stuck_on_its_disk, sound)
-    assert await dialler.fetch(api.SITES) == b"whole"
+    assert await dialler.fetch(routes.SITES) == b"whole"
     assert dialler._preferred == 1
 
 
@@ -138,7 +138,7 @@ async def test_a_call_that_is_later_than_usual_goes_elsewhere_unless_its_answer_
     seen = []
 
     async def first(request):
-        if request.path == api.PING.path:
+        if request.path == routes.PING.path:
             return await sound(request)
         seen.append("first")
         response = web.StreamResponse()
@@ -155,8 +155,8 @@ async def test_a_call_that_is_later_than_usual_goes_elsewhere_unless_its_answer_
 
     dialler = await dial(first, second)
     for _ in range(2):
-        await dialler.fetch(api.PING)
-    assert await dialler.fetch(api.SITES) == b"whole"
+        await dialler.fetch(routes.PING)
+    assert await dialler.fetch(routes.SITES) == b"whole"
     assert seen == asked
 
 
@@ -168,7 +168,7 @@ async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notic
         return await sound(request)
 
     dialler = await dial(napping, sound)
-    await dialler.fetch(api.SITES)
+    await dialler.fetch(routes.SITES)
     napped, other = dialler._endpoints
     awake.set()
     while not napped._slowness_s:
@@ -181,14 +181,14 @@ async def test_a_pause_that_has_ended_does_not_make_the_next_one_slower_to_notic
 async def test_a_refusal_is_final(dial):
     dialler = await dial(says_no, says_no)
     with pytest.raises(Rejected, match="no such study") as refusal:
-        await dialler.fetch(api.SHOW, study="s")
+        await dialler.fetch(routes.SHOW, study="s")
     assert refusal.value.status == 404
 
 
 async def test_giving_up_names_each_coordinators_trouble(dial):
     dialler = await dial(None, no_majority, paused, patience_s=3)
     with pytest.raises(Unreachable) as failure:
-        await dialler.fetch(api.SITES)
+        await dialler.fetch(routes.SITES)
     assert all(cause in str(failure.value) for cause in ("not running", "no majority here", "no answer"))
     assert "ssl" not in str(failure.value) and "Connect call" not in str(failure.value)
 
@@ -196,7 +196,7 @@ async def test_giving_up_names_each_coordinators_trouble(dial):
 async def test_a_call_is_given_up_though_coordinators_that_refuse_slowly_answer_pings(dial):
     def refusing_after(seconds):
         async def handler(request):
-            if request.path == api.PING.path:
+            if request.path == routes.PING.path:
                 return await sound(request)
             await asyncio.sleep(seconds)
             return await no_majority(request)
@@ -205,7 +205,7 @@ async def test_a_call_is_given_up_though_coordinators_that_refuse_slowly_answer_
 
     dialler = await dial(*map(refusing_after, (1.6, 1.7, 1.8)), patience_s=5)
     with pytest.raises(Unreachable, match="no majority here"):
-        await asyncio.wait_for(dialler.fetch(api.SITES), 25)
+        await asyncio.wait_for(dialler.fetch(routes.SITES), 25)
 
 
 async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
@@ -213,7 +213,7 @@ async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
         calls = []
 
         async def handler(request):
-            if request.path != api.PING.path:
+            if request.path != routes.PING.path:
                 calls.append(request)
                 await asyncio.sleep(6 if len(calls) == 1 else 3)
                 if len(calls) == 1:
@@ -223,16 +223,16 @@ async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
         return handler
 
     async def away(request):
-        return await (sound if request.path == api.PING.path else no_majority)(request)
+        return await (sound if request.path == routes.PING.path else no_majority)(request)
 
     dialler = await dial(restarting(), restarting(), away, patience_s=4)
-    assert await dialler.fetch(api.BUNDLE, study="s") == b"whole"
+    assert await dialler.fetch(routes.BUNDLE, study="s") == b"whole"
 
 
 async def test_a_site_cannot_pose_as_a_coordinator(dial):
     dialler = await dial(sound, role="site", patience_s=0)
     with pytest.raises(Unreachable, match=r"certificate verify failed|no answer"):
-        await dialler.fetch(api.SITES)
+        await dialler.fetch(routes.SITES)
 
 
 async def says_it_is_slow(request):
@@ -241,7 +241,7 @@ async def says_it_is_slow(request):
 
 async def test_a_caller_leaves_a_coordinator_that_says_it_is_slow(dial):
     dialler = await dial(says_it_is_slow, sound)
-    assert [await dialler.fetch(api.HEALTH) for _ in range(3)] == [b"slow", b"whole", b"whole"]
+    assert [await dialler.fetch(routes.HEALTH) for _ in range(3)] == [b"slow", b"whole", b"whole"]
 
 
 async def test_a_caller_bears_with_a_slow_coordinator_if_it_reaches_no_other(dial):
@@ -252,8 +252,8 @@ async def test_a_caller_bears_with_a_slow_coordinator_if_it_reaches_no_other(dia
         return await no_majority(request)
 
     dialler = await dial(says_it_is_slow, refuses)
-    assert [await dialler.fetch(api.HEALTH) for _ in range(5)] == [b"slow"] * 5
-    assert refused.count(api.HEALTH.path) == 1
+    assert [await dialler.fetch(routes.HEALTH) for _ in range(5)] == [b"slow"] * 5
+    assert refused.count(routes.HEALTH.path) == 1
 
 
 @pytest.mark.parametrize("trouble", [no_majority, says_it_is_slow])
@@ -263,13 +263,13 @@ async def test_a_site_goes_back_to_its_own_coordinator_once_that_has_recovered(d
 
     async def home(request):
         paths.append(request.path)
-        if paths.count(api.PING.path) < 3:
+        if paths.count(routes.PING.path) < 3:
             return await trouble(request)
         return web.Response(body=b"home")
 
     dialler = await dial(home, sound)
     dialler._is_site = True
     async with asyncio.timeout(60):
-        while await dialler.fetch(api.HEALTH) != b"home":
+        while await dialler.fetch(routes.HEALTH) != b"home":
             pass
-    assert paths.count(api.HEALTH.path) == 2
+    assert paths.count(routes.HEALTH.path) == 2

@@ -3,7 +3,7 @@ from pathlib import Path
 
 from openapi_spec_validator import validate
 
-from fedeffect.wire import api, openapi
+from fedeffect.wire import openapi, routes
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -21,4 +21,4 @@ def test_the_description_is_valid_openapi():
 
 def test_the_manual_lists_every_route():
     manual = (DOCS / "http-api.md").read_text()
-    assert [route.name for route in api.ROUTES if f"`{route.method} {route.path}`" not in manual] == []
+    assert [route.name for route in routes.ROUTES if f"`{route.method} {route.path}`" not in manual] == []

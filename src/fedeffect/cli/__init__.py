@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import click
 
-from fedeffect import importing
+from fedeffect.support import importing
 
 
 class Entry(NamedTuple):

@@ -26,7 +26,7 @@ from fedeffect.study.parse import read_study
 from fedeffect.study.series import parse_series
 from fedeffect.study.spelling import some_of
 from fedeffect.study.strict import read_toml
-from fedeffect.wire.api import Series, Status
+from fedeffect.wire.study_api import Series, Status
 
 
 def run_file(

@@ -20,7 +20,7 @@ from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import MEMBER_DAYS, Credential, Identity
 from fedeffect.identity.revocations import is_revoked
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, routes
 
 _authority = click.option(
     "--authority", type=options.EXISTING_FOLDER, required=True, help="The folder that `network create` made."
@@ -94,7 +94,7 @@ def _require_its_own(authority: Authority, home: Path) -> None:
 
 def _network_revocations(authority: Authority, home: Path, client: Client) -> set[str]:
     _require_its_own(authority, home)
-    listed: api.Revoked = client.call(api.REVOKED)
+    listed: network_api.Revoked = client.call(routes.REVOKED)
     return {*listed.serials, *listed.members}
 
 
@@ -149,7 +149,7 @@ def revoke(role: api.Role, name: str, authority: Path, home: Path, reason: str) 
     with Client(home) as client:
         refused = _network_revocations(Authority(authority), home, client)
         revocation = Authority(authority).revocation(member, reason, refused)
-        client.call(api.REVOKE, revocation)
+        client.call(routes.REVOKE, revocation)
     _record(Authority(authority), refused.union(revocation.serials, revocation.members))
     if not revocation.serials:
         raise Failure(
@@ -170,7 +170,7 @@ def remove(site: str, home: Path) -> None:
     """Take a SITE out of new studies. It rejoins when its node starts, or returns from being away."""
     with Client(home) as client:
         running = [each for each in client.sites() if each.site == site and each.state in ("online", "stuck")]
-        client.call(api.WITHDRAW, site=site)
+        client.call(routes.WITHDRAW, site=site)
     is_outdated = any(each.protocol and each.protocol < api.PROTOCOL for each in running)
     when = "once it is upgraded" if is_outdated else "at a restart"
     note(
@@ -182,14 +182,14 @@ def remove(site: str, home: Path) -> None:
 def _change(authority: Path, home: Path, revise: Callable[[Network], dict[str, Replica]]) -> Network:
     """Changes the coordinators in the ledger and then in the authority, so it is safe to run again."""
     with Client(home) as client:
-        before: Network = client.call(api.NETWORK)
+        before: Network = client.call(routes.NETWORK)
         _require_its_own(Authority(authority), home)
-        change = api.Change(
+        change = network_api.Change(
             revision=before.revision,
             coordinators=tuple(revise(before).values()),
             signed_until=Authority(authority).signed_until(),
         )
-        after: Network = client.call(api.CHANGE, change)
+        after: Network = client.call(routes.CHANGE, change)
     Authority(authority).keep_network(after)
     with suppress(OSError):  # a home that cannot be written learns the list in each run
         Home(home).learn(after)
@@ -232,7 +232,7 @@ def shrink(names: Sequence[str], authority: Path, home: Path) -> None:
     after, give_up = _change(authority, home, revise), time.monotonic() + WAIT_S
     with Client(home) as client:
         while True:
-            health: api.Health = client.call(api.COORDINATORS)
+            health: network_api.Health = client.call(routes.COORDINATORS)
             if not health.leaving and health.coordinator in after.by_name:
                 Authority(authority).keep_network(after.left_with(()))
                 return note(f"Stop {', '.join(names)}, and destroy the keys.")

@@ -17,11 +17,11 @@ from fedeffect.console import tables, wording
 from fedeffect.console.methods import who_shaped
 from fedeffect.console.wording import count, interval, plural
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import SiteCount
 from fedeffect.wire.shown import Shown
+from fedeffect.wire.study_api import SiteCount
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.combining.estimate.types import Estimate, Site
+    from fedeffect.combining.estimate.types import Estimate, Site
 
 MOST_SITES = 50  # listed in a terminal; by judgement, enough for a network of the usual size
 _STYLES = {

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import click
 
-from fedeffect import importing
 from fedeffect.cli import options
 from fedeffect.local.head_start import head_start
+from fedeffect.support import importing
 
 
 @click.command()

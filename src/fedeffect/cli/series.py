@@ -16,7 +16,8 @@ from fedeffect.console import wording
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
 from fedeffect.study.strict import read_toml
-from fedeffect.wire.api import SERIES_PREFIX, Member, Series
+from fedeffect.wire.api import SERIES_PREFIX
+from fedeffect.wire.study_api import Member, Series
 
 _PLOT_WIDTH, _LEAST_WIDTH_FOR_RATIOS = 21, 120
 

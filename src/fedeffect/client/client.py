@@ -19,7 +19,7 @@ from fedeffect.client.result import Result
 from fedeffect.client.series import SeriesCalls
 from fedeffect.identity.home import Home
 from fedeffect.study.model import Study
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, routes, study_api
 from fedeffect.wire.dial import Body, Query, Unreachable
 
 if TYPE_CHECKING:
@@ -28,9 +28,9 @@ if TYPE_CHECKING:
 File: TypeAlias = str | PathLike[str]
 StudyLike: TypeAlias = File | Mapping[str, Any] | Study
 """A study file's path, its keys as a dictionary, or a `Study`."""
-Named: TypeAlias = str | Result | api.Status
+Named: TypeAlias = str | Result | study_api.Status
 """A study's id, or anything that carries it."""
-Watcher: TypeAlias = Callable[[api.Status], None]
+Watcher: TypeAlias = Callable[[study_api.Status], None]
 
 WATCH_EVERY_S = 0.25  # between updates of progress, by judgement: smooth enough, for few calls
 OUTAGE_S = 60.0
@@ -86,12 +86,12 @@ class Client:
             checked = read_study(Path(study).expanduser())
         else:
             checked = parse_study(msgspec.to_builtins(study if isinstance(study, Study) else dict(study)))
-        submission = api.Submission(
+        submission = study_api.Submission(
             key=secrets.token_hex(16) if key is None else key,
             study=msgspec.to_builtins(checked),
             dry_run=dry_run,
         )
-        status = self.call(api.SUBMIT, submission)
+        status = self.call(routes.SUBMIT, submission)
         return self.show(status) if status.state == "published" else Result(msgspec.json.encode(status))
 
     def show(self, study: Named, *, version: int | None = None) -> Result:
@@ -136,41 +136,43 @@ class Client:
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"Study {status.study} is still running after {timeout_s:g} seconds.")
 
-    def studies(self, *, owner: str | None = None, state: api.State | None = None) -> Iterator[api.Status]:
+    def studies(
+        self, *, owner: str | None = None, state: api.State | None = None
+    ) -> Iterator[study_api.Status]:
         """Every study, newest first. Pages are fetched as they are needed."""
         query: dict[str, str | int | None] = {"owner": owner, "state": state, "limit": 100}
         while True:
-            listing = self.call(api.LIST, query=query)
+            listing = self.call(routes.LIST, query=query)
             yield from listing.studies
             if listing.before is None:
                 return
             query["before"] = listing.before
 
-    def cancel(self, study: Named) -> api.Status:
+    def cancel(self, study: Named) -> study_api.Status:
         """Stop a pending study, at the sites too."""
-        return self.call(api.CANCEL, study=_id(study))
+        return self.call(routes.CANCEL, study=_id(study))
 
-    def close(self, study: Named) -> api.Status:
+    def close(self, study: Named) -> study_api.Status:
         """Make a published study's latest version its last: late sites no longer add to it."""
-        return self.call(api.CLOSE, study=_id(study))
+        return self.call(routes.CLOSE, study=_id(study))
 
-    def columns(self) -> tuple[api.OfferedColumn, ...]:
-        return self.call(api.COLUMNS).columns
+    def columns(self) -> tuple[network_api.OfferedColumn, ...]:
+        return self.call(routes.COLUMNS).columns
 
-    def sites(self) -> tuple[api.SiteHealth, ...]:
-        return self.call(api.SITES).sites
+    def sites(self) -> tuple[network_api.SiteHealth, ...]:
+        return self.call(routes.SITES).sites
 
-    def health(self) -> api.Health:
-        return self.call(api.COORDINATORS)
+    def health(self) -> network_api.Health:
+        return self.call(routes.COORDINATORS)
 
     def definition(self, study: Named) -> Study:
-        return msgspec.convert(self.call(api.DEFINITION, study=_id(study)), Study)
+        return msgspec.convert(self.call(routes.DEFINITION, study=_id(study)), Study)
 
     def export(self, study: Named, out: File, *, version: int | None = None) -> None:
         """Write a bundle for `fedeffect audit`. For the study's owner and auditors only, and logged."""
         query = {"version": _version(study, version)}
         self._connection.run(
-            self._connection.dialler.download(api.BUNDLE, Path(out).expanduser(), query, study=_id(study))
+            self._connection.dialler.download(routes.BUNDLE, Path(out).expanduser(), query, study=_id(study))
         )
 
     def report(
@@ -182,7 +184,7 @@ class Client:
         result = self.show(study, version=_version(study, version))
         others = [site.site for site in self.sites()] if hide_names else []
         series = result.status.series
-        members = self.call(api.SHOW_SERIES, series=series).members if hide_names and series else ()
+        members = self.call(routes.SHOW_SERIES, series=series).members if hide_names and series else ()
         page = report_page(
             result, self.definition(study), hide_names=hide_names, others=others, members=members
         )
@@ -196,21 +198,21 @@ class Client:
         It is computed here from the study's bundle, so the profiles never leave this machine.
         """
         from fedeffect.client.frames import with_effects
-        from fedeffect.estimation.combining.bundle import read_bundle
+        from fedeffect.combining.bundle import read_bundle
 
         with tempfile.TemporaryDirectory() as folder:
             self.export(study, path := Path(folder, "bundle"), version=version)
             return with_effects(read_bundle(path), profiles, site)
 
     def call(
-        self, route: api.Route, body: Body = None, query: Query | None = None, **parts: str | int
+        self, route: routes.Route, body: Body = None, query: Query | None = None, **parts: str | int
     ) -> Any:
         """Any call in `fedeffect.wire.api`."""
         return self._connection.run(self._connection.dialler.call(route, body, query or {}, **parts))
 
     def _show(self, study: Named, query: Query) -> Result:
         return Result(
-            self._connection.run(self._connection.dialler.fetch(api.SHOW, None, query, study=_id(study)))
+            self._connection.run(self._connection.dialler.fetch(routes.SHOW, None, query, study=_id(study)))
         )
 
 

@@ -11,10 +11,9 @@ import pandas as pd
 import pyarrow as pa
 
 from fedeffect.client.profiles import answers, causes, needed
-from fedeffect.console import tables
-from fedeffect.estimation.combining.bundle import Bundle
-from fedeffect.estimation.combining.estimate.assemble import PredictionError, intervals_of
-from fedeffect.estimation.combining.estimate.types import (
+from fedeffect.combining.bundle import Bundle
+from fedeffect.combining.estimate.assemble import PredictionError, intervals_of
+from fedeffect.combining.estimate.types import (
     Attrition,
     Balance,
     Characteristic,
@@ -24,9 +23,10 @@ from fedeffect.estimation.combining.estimate.types import (
     Interval,
     Totals,
 )
+from fedeffect.console import tables
 from fedeffect.study.table import fold
-from fedeffect.wire.api import Series
 from fedeffect.wire.shown import NotPublished, Shown
+from fedeffect.wire.study_api import Series
 
 _ENDS, _ARMS = ["estimate", "low", "high"], ["treated", "control"]
 

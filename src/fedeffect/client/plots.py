@@ -7,13 +7,13 @@ import numpy as np
 from matplotlib import pyplot as plt
 from matplotlib.axes import Axes
 
+from fedeffect.combining.estimate.types import BALANCE_LIMIT, Estimate
 from fedeffect.console import charts, wording
 from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
-from fedeffect.estimation.combining.estimate.types import BALANCE_LIMIT, Estimate
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
-from fedeffect.wire.api import Series
+from fedeffect.wire.study_api import Series
 
 MAIN, OWN, OTHER, BAD = "#0b6e8a", "#93a1ae", "#d98324", "#b42318"
 

@@ -7,15 +7,15 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from fedeffect.estimation.combining.bundle import Bundle
-from fedeffect.estimation.combining.estimate.assemble import PredictionError, effects_or_causes, intervals_of
-from fedeffect.estimation.combining.estimate.types import Interval
-from fedeffect.estimation.messages.cohort.encoding import Category, Number
-from fedeffect.estimation.messages.request import ScoreRequest, question_of
-from fedeffect.sources.datetimes import LOOKS_LIKE, from_typed
-from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
-from fedeffect.sources.readers import is_number
-from fedeffect.sources.source import Source
+from fedeffect.combining.bundle import Bundle
+from fedeffect.combining.estimate.assemble import PredictionError, effects_or_causes, intervals_of
+from fedeffect.combining.estimate.types import Interval
+from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_typed
+from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.data.sources.readers import is_number
+from fedeffect.data.sources.source import Source
+from fedeffect.messages.cohort.encoding import Category, Number
+from fedeffect.messages.request import ScoreRequest, question_of
 from fedeffect.study.codes import are_spelt_numbers, is_numeral
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.derived import behind

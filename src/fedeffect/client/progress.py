@@ -9,7 +9,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TaskID, TextColumn
 
 from fedeffect.console.wording import plain, step_name
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import Series, Status
+from fedeffect.wire.study_api import Series, Status
 
 
 class Steps:

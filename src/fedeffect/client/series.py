@@ -16,7 +16,7 @@ from fedeffect.client.result import Result, framed, notebook_module
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import read_toml
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
 
@@ -33,7 +33,7 @@ SeriesLike: TypeAlias = str | PathLike[str] | Mapping[str, Any]
 class SeriesResult:
     """`status` is the comparison table. `series["main"]` is one member's own result."""
 
-    status: api.Series
+    status: study_api.Series
     results: Mapping[str, Result]
 
     @property
@@ -101,8 +101,8 @@ class SeriesCalls:
         document = read_toml(Path(series).expanduser(), StudyError) if is_file else dict(series)  # type: ignore[arg-type]
         parse_series(document)
         key = secrets.token_hex(16) if key is None else key
-        submission = api.Submission(key=key, study=document, dry_run=dry_run)
-        return self._with_results(self._client.call(api.SUBMIT_SERIES, submission))
+        submission = study_api.Submission(key=key, study=document, dry_run=dry_run)
+        return self._with_results(self._client.call(routes.SUBMIT_SERIES, submission))
 
     def show(self, series: str | SeriesResult) -> SeriesResult:
         return self._with_results(self._status(series))
@@ -112,7 +112,7 @@ class SeriesCalls:
         series: str | SeriesResult,
         *,
         timeout_s: float = math.inf,
-        progress: bool | Callable[[api.Series], None] = True,
+        progress: bool | Callable[[study_api.Series], None] = True,
     ) -> SeriesResult:
         """Wait until none of its studies is pending. A `TimeoutError` leaves them running."""
         if progress is True:
@@ -155,10 +155,10 @@ class SeriesCalls:
         hidden = [site.site for site in self._client.sites()] if hide_names else None
         Path(out).expanduser().write_text(series_report(shown.status, studies, hidden), encoding="utf-8")
 
-    def _status(self, series: str | SeriesResult) -> api.Series:
-        return self._client.call(api.SHOW_SERIES, series=series if isinstance(series, str) else series.id)
+    def _status(self, series: str | SeriesResult) -> study_api.Series:
+        return self._client.call(routes.SHOW_SERIES, series=series if isinstance(series, str) else series.id)
 
-    def _with_results(self, status: api.Series) -> SeriesResult:
+    def _with_results(self, status: study_api.Series) -> SeriesResult:
         """The series with each study's result, fetched at the version that the table shows."""
         queued = (member for member in status.members if member.state != "unsubmitted")
         results = {each.name: self._client.show(each.study, version=each.version or None) for each in queued}

@@ -8,15 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedeffect.combining.estimate.types import BALANCE_LIMIT, Balance, Estimate, Interval, ModifierPoint, Site
 from fedeffect.console.wording import Bounded, number
-from fedeffect.estimation.combining.estimate.types import (
-    BALANCE_LIMIT,
-    Balance,
-    Estimate,
-    Interval,
-    ModifierPoint,
-    Site,
-)
 
 MOST_BANDS = 40  # about the most rows and columns in a heat map, by judgement, for legibility
 LEAST_WEIGHT = 0.0005  # anything less would read as 0.0%

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from fedeffect.study.table import fold
-from fedeffect.wire.api import Column
+from fedeffect.wire.site_api import Column
 
 Declarations = Iterable[tuple[Sequence[Column], Sequence[str]]]
 """Lists of columns, each with the sites that declare it."""

@@ -11,7 +11,7 @@ from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Publication
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.combining.estimate.types import Estimate
+    from fedeffect.combining.estimate.types import Estimate
 
 
 def methods(

@@ -15,14 +15,14 @@ import jinja2
 import msgspec
 from markupsafe import Markup
 
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console import charts, tables, wording
 from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
 from fedeffect.console.pseudonyms import Pseudonyms
-from fedeffect.estimation.combining.estimate.types import Estimate
 from fedeffect.study.model import Study
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, study_api
 from fedeffect.wire.shown import Publication, Shown
 
 ROOT = "/console/"
@@ -57,13 +57,15 @@ _templates.globals.update(
 )
 
 
-def queue_page(listing: api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]) -> str:
+def queue_page(
+    listing: study_api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]
+) -> str:
     """`filters` may hold `state`, `owner` and a search, `q`. `lacking` has each result's missing sites."""
     states, now = get_args(api.State), time.time()
     return _render("queue", listing=listing, filters=filters, lacking=lacking, states=states, now=now)
 
 
-def sites_page(sites: api.Sites, health: api.Health) -> str:
+def sites_page(sites: network_api.Sites, health: network_api.Health) -> str:
     ordered = sorted(sites.sites, key=lambda site: (site.state != "offline", site.site))
     return _render("sites", sites=ordered, health=health)
 
@@ -72,13 +74,13 @@ def columns_page(declarations: Declarations) -> str:
     return _render("columns", columns=offered(declarations))
 
 
-def version_page(status: api.Status, version: int) -> str:
+def version_page(status: study_api.Status, version: int) -> str:
     """A page that says whether there is a newer version than the one that a reader has open."""
     return _render("version", status=status, version=version)
 
 
 def study_page(shown: bytes, definition: Mapping[str, Any]) -> str:
-    """A study's progress or result, from the answers to `api.SHOW` and `api.DEFINITION`."""
+    """A study's progress or result, from the answers to `routes.SHOW` and `routes.DEFINITION`."""
     return _study(Shown(shown), msgspec.convert(definition, Study), live=True)
 
 
@@ -88,7 +90,7 @@ def report_page(
     *,
     hide_names: bool = False,
     others: Sequence[str] = (),
-    members: Sequence[api.Member] = (),
+    members: Sequence[study_api.Member] = (),
 ) -> str:
     """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate.
 
@@ -101,12 +103,12 @@ def report_page(
     return _result(*parts, live=False, names_hidden=hide_names)
 
 
-def series_page(series: api.Series, *, live: bool = True) -> str:
+def series_page(series: study_api.Series, *, live: bool = True) -> str:
     return _render("series", series=series, written=(), names_hidden=False, live=live)
 
 
 def series_report(
-    series: api.Series, studies: Mapping[str, tuple[Shown, Study]], hidden: Sequence[str] | None
+    series: study_api.Series, studies: Mapping[str, tuple[Shown, Study]], hidden: Sequence[str] | None
 ) -> str:
     """A series' report, with each estimate's methods. To hide names, give every site's as `hidden`."""
     parts = [
@@ -145,7 +147,7 @@ def _study(shown: Shown, study: Study | None, *, live: bool) -> str:
 
 
 def _result(
-    status: api.Status,
+    status: study_api.Status,
     study: Study | None,
     estimate: Estimate,
     publication: Publication,

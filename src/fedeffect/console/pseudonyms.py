@@ -8,9 +8,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from fedeffect.combining.estimate.types import Estimate, Omission
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
-from fedeffect.estimation.combining.estimate.types import Estimate, Omission
-from fedeffect.wire.api import Member
+from fedeffect.wire.study_api import Member
 
 T = TypeVar("T")
 

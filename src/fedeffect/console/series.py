@@ -1,7 +1,7 @@
 """How a series' comparison table reads, in the terminal, the console and notebooks."""
 
 from fedeffect.console import wording
-from fedeffect.wire.api import Member, Series
+from fedeffect.wire.study_api import Member, Series
 
 _STATES = {"pending": "pending", "unsubmitted": "not submitted"}
 

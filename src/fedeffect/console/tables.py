@@ -23,7 +23,7 @@ from fedeffect.console.wording import (
 from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.combining.estimate import types as t
+    from fedeffect.combining.estimate import types as t
 
 
 @dataclass(frozen=True)

@@ -10,9 +10,10 @@ from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.combining.estimate.types import Estimate
+    from fedeffect.combining.estimate.types import Estimate
     from fedeffect.study.model import Coverage
-    from fedeffect.wire.api import SiteHealth, Status
+    from fedeffect.wire.network_api import SiteHealth
+    from fedeffect.wire.study_api import Status
 
 NOTHING = "\N{EN DASH}"
 CONTRIBUTED = ("included", "discordant")

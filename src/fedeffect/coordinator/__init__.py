@@ -9,7 +9,7 @@ Each worker process imports this package afresh while a study waits, so it must 
 import os
 from pathlib import Path
 
-from fedeffect import importing
+from fedeffect.support import importing
 
 
 def found(home: Path) -> None:

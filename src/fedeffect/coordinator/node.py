@@ -31,13 +31,13 @@ from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.coordinator.web.handlers import Handlers
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.pages import Pages
-from fedeffect.disk import is_disposable
-from fedeffect.full_disk import run_despite_full_disk
 from fedeffect.identity.addresses import HomeError, Replica
+from fedeffect.identity.full_disk import run_despite_full_disk
 from fedeffect.identity.home import Home
 from fedeffect.ledger.shortages import RETRY_S, is_memory_shortage
-from fedeffect.logs import log_as_json
-from fedeffect.threads import Threads, bound_starts
+from fedeffect.support.disk import is_disposable
+from fedeffect.support.logs import log_as_json
+from fedeffect.support.threads import Threads, bound_starts
 from fedeffect.wire.draining import draining_runner
 
 log = logging.getLogger(__name__)

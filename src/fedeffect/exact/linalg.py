@@ -10,9 +10,9 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike
 
-from fedeffect import checkpoints
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.support import checkpoints
 
 _PANEL = 32
 _MOST_SWEEPS = 30

@@ -12,9 +12,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.caching import cached_property
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats
+from fedeffect.support.caching import cached_property
 
 ONE = float(1 << 26)
 """Each row's term is rounded to a whole multiple of 1 / ONE before it is summed."""

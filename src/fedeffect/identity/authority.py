@@ -14,7 +14,7 @@ from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Grant, Home, read_certificate, read_key, read_toml, write_file, write_toml
 from fedeffect.identity.revocations import generation_mark, is_revoked, next_generation, revocation_of
-from fedeffect.wire.api import Revocation
+from fedeffect.wire.network_api import Revocation
 
 
 @dataclass(frozen=True)

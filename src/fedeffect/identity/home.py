@@ -26,12 +26,12 @@ from typing import TypeVar
 import msgspec
 import tomli_w
 
-from fedeffect.disk import sync_path
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.owner import give_file
 from fedeffect.identity.revocations import marks_of
 from fedeffect.study import strict
+from fedeffect.support.disk import sync_path
 
 T = TypeVar("T")
 

@@ -11,7 +11,8 @@ from collections.abc import Collection, Iterable, Set
 from typing import get_args
 
 from fedeffect.identity.pki import Credential, Identity
-from fedeffect.wire.api import Revocation, Role
+from fedeffect.wire.api import Role
+from fedeffect.wire.network_api import Revocation
 
 GENERATION_MARK = re.compile(
     rf"({'|'.join(sorted({*get_args(Role)} - {'coordinator'}))})/[^/]+/(0|[1-9][0-9]*)(/[0-9a-f]{{12}})?"

@@ -12,7 +12,6 @@ from pathlib import Path
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from fedeffect.disk import sync_path
 from fedeffect.ledger import reached
 from fedeffect.ledger.files import digest_of, kept_whole, make_shelves, path_of
 from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked
@@ -22,6 +21,7 @@ from fedeffect.ledger.rows import StoreDamaged, StoreView
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import log
+from fedeffect.support.disk import sync_path
 
 FETCHED_WITHIN_S = 10.0
 """A running replica may have a record a moment before its files, so a backup waits this long for one."""

@@ -25,13 +25,13 @@ from typing import TypeVar
 
 from cachetools import LRUCache
 
-from fedeffect.disk import NO_ROOM, UNREADABLE, sync_path
 from fedeffect.ledger.doubts import Doubts
 from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, log, pages
-from fedeffect.threads import Threads
+from fedeffect.support.disk import NO_ROOM, UNREADABLE, sync_path
+from fedeffect.support.threads import Threads
 
 S = TypeVar("S")
 T = TypeVar("T")

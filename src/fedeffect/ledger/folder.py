@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from fedeffect.disk import sync_path
 from fedeffect.ledger import reached
 from fedeffect.ledger.inspection import Inspector, inspect, is_damage, sum_records
 from fedeffect.ledger.interface import LedgerError
@@ -16,6 +15,7 @@ from fedeffect.ledger.record import BUCKETS
 from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, StoreDamaged
 from fedeffect.ledger.store import Store, save_sums
 from fedeffect.ledger.tasks import log
+from fedeffect.support.disk import sync_path
 
 RECORDS, FILES, REACHED = "records.db", "files", "records.db-reached"
 

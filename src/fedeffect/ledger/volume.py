@@ -13,7 +13,7 @@ from fedeffect.ledger.backup import set_aside
 from fedeffect.ledger.folder import REACHED, RECORDS
 from fedeffect.ledger.interface import DiskFull
 from fedeffect.ledger.store import Store
-from fedeffect.threads import Threads
+from fedeffect.support.threads import Threads
 
 T = TypeVar("T")
 

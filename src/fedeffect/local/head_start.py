@@ -13,12 +13,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-from fedeffect import importing
+from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.local.scratch import scratch_home
 from fedeffect.site import without_pandas
 from fedeffect.site.tasks import memory
-from fedeffect.sources.site_folder import find_sources
-from fedeffect.sources.source import Source, TableError
+from fedeffect.support import importing
 
 _FOLDER = "head-start"
 _THREADS = 2  # as a site's usual policy allows

@@ -7,26 +7,26 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from fedeffect.caching import cached_property
-from fedeffect.estimation.combining.estimate.assemble import combine, predict
-from fedeffect.estimation.combining.estimate.types import Estimate, Interval
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits, NonContributor, NotEstimable
-from fedeffect.estimation.messages.summaries import check_summary
-from fedeffect.estimation.planning.cohort.bound import bounding_columns
-from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.planning.step import Step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.profile.tallying import descriptions, standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.profile.tallying import descriptions, standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.estimate.assemble import combine, predict
+from fedeffect.combining.estimate.types import Estimate, Interval
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import Limits, NonContributor, NotEstimable
+from fedeffect.messages.summaries import check_summary
+from fedeffect.planning.cohort.bound import bounding_columns
+from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.step import Step
+from fedeffect.site import answers
 from fedeffect.site.access.policy import Release
 from fedeffect.site.release.gate import broken_limit
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import Question, Study
 from fedeffect.study.roles import operands, profile_sources, uses
 from fedeffect.study.table import Table
+from fedeffect.support.caching import cached_property
 
 Mapper = Callable[..., Iterable[Any]]
 

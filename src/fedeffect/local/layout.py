@@ -16,6 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedeffect import coordinator, site
+from fedeffect.data.sources.source import Source
 from fedeffect.identity.addresses import LOOPBACK, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
@@ -26,7 +27,6 @@ from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import open_policy, read_policy, write_policy
 from fedeffect.site.home import SiteHome, SiteSettings
-from fedeffect.sources.source import Source
 from fedeffect.wire.api import Role
 
 NAME = "local"

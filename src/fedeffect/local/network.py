@@ -11,17 +11,17 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from fedeffect import importing
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.progress import Steps
+from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.identity.home import Home, write_file
 from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import GRACE_S, Death, NodeProcess, Processes
 from fedeffect.site.home import SiteHome
-from fedeffect.sources.site_folder import find_sources
 from fedeffect.study.spelling import some_of
+from fedeffect.support import importing
 
 SITES_PER_CORE = 8
 """How many sites may be starting at once for each core. Like the times below, it is a judgement."""

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from fedeffect import disk
+from fedeffect.support import disk
 
 _SWEEP = 'read -r _; rm -rf -- "$0"'
 

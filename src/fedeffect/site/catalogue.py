@@ -10,20 +10,20 @@ import msgspec
 import numpy as np
 from msgspec.structs import asdict
 
-from fedeffect import checked
-from fedeffect.estimation.disclosure.decisions import margins
-from fedeffect.estimation.messages.cohort.pairs import Pairs
-from fedeffect.estimation.messages.cohort.standing import ColumnProfile
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.cohort.selection import first_rows
-from fedeffect.estimation.site.profile.next_to_nobody import few_have_a_value, is_constant
-from fedeffect.estimation.site.profile.pair_counts import count_pairs
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.table.cache import TableCache
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.selection import first_rows
+from fedeffect.cohort.profile.next_to_nobody import few_have_a_value, is_constant
+from fedeffect.cohort.profile.pair_counts import count_pairs
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.table.cache import TableCache
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.decisions import margins
+from fedeffect.messages.cohort.pairs import Pairs
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.check import Offer
 from fedeffect.study.table import Labels, Table, spans
-from fedeffect.wire import api
+from fedeffect.support import checked
+from fedeffect.wire import api, site_api
 
 MOST_LEVELS = 32
 """Text with more values than this, and a margin of noise, is not a category that a study would misspell.
@@ -36,7 +36,7 @@ _Kept = tuple[dict[str, Offer], dict[str, ColumnProfile], Pairs]
 
 def registration(
     table: Table, allowed: Sequence[str], selecting: Sequence[str], limits: Limits, workspace: Workspace
-) -> api.Registration:
+) -> site_api.Registration:
     """The table's registration: a profile of the `allowed` columns, and pair counts for the `selecting` ones,
     which cohorts may use. A large table's is cached for a restart."""
     table_cache, found = TableCache.of(table, workspace), None
@@ -51,8 +51,8 @@ def registration(
         found = offers, profile, pairs
         if path:
             checked.write(path, [msgspec.json.encode(found)])
-    columns = tuple(api.Column(name=name, **asdict(each)) for name, each in found[0].items())
-    return api.Registration(
+    columns = tuple(site_api.Column(name=name, **asdict(each)) for name, each in found[0].items())
+    return site_api.Registration(
         rows=table.rows, columns=columns, profile=found[1], pairs=found[2], protocol=api.PROTOCOL
     )
 

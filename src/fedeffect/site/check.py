@@ -11,14 +11,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedeffect.estimation.site.cohort.selection import first_rows
+from fedeffect.cohort.flat.selection import first_rows
+from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
-from fedeffect.sources.source import TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Labels, spans

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
+from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
-from fedeffect.sources.source import TableError
 
 _log = logging.getLogger(__name__)
 _WARNINGS = ("trouble", "retrying", "fault", "damaged", "record_lost", "policy_restored")

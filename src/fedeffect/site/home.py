@@ -8,12 +8,12 @@ from typing import Annotated
 
 import msgspec
 
-from fedeffect.disk import sync_path
+from fedeffect.data.sources.source import Source
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import Home, write_file, write_toml
 from fedeffect.site.access.policy import Policy, read_policy, write_policy
-from fedeffect.sources.source import Source
 from fedeffect.study.strict import read_settings
+from fedeffect.support.disk import sync_path
 from fedeffect.wire.api import MAX_LEAVINGS
 
 _SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file

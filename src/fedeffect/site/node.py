@@ -18,9 +18,7 @@ import uvloop
 from cachetools import TTLCache
 from msgspec.structs import replace
 
-from fedeffect.checked import Damaged
-from fedeffect.full_disk import run_despite_full_disk
-from fedeffect.logs import log_as_json
+from fedeffect.identity.full_disk import run_despite_full_disk
 from fedeffect.site.access.last_word import LastWord
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
@@ -35,8 +33,10 @@ from fedeffect.site.tasks.responder import Responder
 from fedeffect.site.tasks.scheduler import Scheduler
 from fedeffect.site.tasks.worker import Worker
 from fedeffect.site.troubles import PASSING_FAULTS, TROUBLE, trouble_of
-from fedeffect.threads import Threads, bound_starts
-from fedeffect.wire import api
+from fedeffect.support.checked import Damaged
+from fedeffect.support.logs import log_as_json
+from fedeffect.support.threads import Threads, bound_starts
+from fedeffect.wire import api, site_api
 from fedeffect.wire.dial import Dialler
 from fedeffect.wire.endpoint import Rejected
 
@@ -114,12 +114,14 @@ class SiteNode:
         self._approval, self._node = policy.approval, secrets.token_hex(8)
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
-        self._told: tuple[api.Registration, Policy] | Withdrawal | None = None
-        self._told_alone: tuple[Policy | None, api.Entry] | None = None  # the last policy sent with no offer
+        self._told: tuple[site_api.Registration, Policy] | Withdrawal | None = None
+        self._told_alone: tuple[Policy | None, site_api.Entry] | None = (
+            None  # the last policy sent with no offer
+        )
         self._kept: dict[str, tuple[int, str]] | None = None  # the policies that its last withdrawal found
-        self._held = api.Entry()  # the network's latest record, whoever made it
+        self._held = site_api.Entry()  # the network's latest record, whoever made it
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
-        self._entry, self._withdraw_at = api.Entry(), 0.0
+        self._entry, self._withdraw_at = site_api.Entry(), 0.0
         self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
         self._seen: int | None = None  # the number of its latest record, unless contact has broken since
         self._removed_at: tuple[str | None] | None = None  # its last rejoining, when it saw itself removed
@@ -130,7 +132,7 @@ class SiteNode:
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
 
-    def _first_offer(self) -> api.Registration | None:
+    def _first_offer(self) -> site_api.Registration | None:
         """The first registration. A bad table stops a new site; one that has run waits for a
         missing table."""
         if self._home.withdrawn_file.exists():
@@ -188,7 +190,7 @@ class SiteNode:
                 await self._stay_withdrawn()
                 return
             asked_at = time.monotonic()
-            work: api.Work = await self._tell(self._next_poll())
+            work: site_api.Work = await self._tell(self._next_poll())
         except PASSING_FAULTS:
             if self._disk_full_poll and not self._home.withdrawn_file.exists():
                 await self._link.send(self._disk_full_poll)
@@ -212,9 +214,9 @@ class SiteNode:
         if self._home.withdrawn_file.exists() or self._told_alone == (self._home.policy(), held):
             return
         if not self._home.policy_is_fresh():
-            self._told_alone = await self._send_policy(api.Enquiry(policy_only=True)), held
+            self._told_alone = await self._send_policy(site_api.Enquiry(policy_only=True)), held
 
-    async def _send_policy(self, enquiry: api.Enquiry) -> Policy | None:
+    async def _send_policy(self, enquiry: site_api.Enquiry) -> Policy | None:
         """Returns the policy, unless it has just made a record, which a restore may lose before any poll."""
         received = await self._enquire(enquiry)
         sealed = await asyncio.to_thread(self._last_word.sealed, policy := self._home.policy())
@@ -233,14 +235,14 @@ class SiteNode:
             return
         try:
             may_be_behind = not isinstance(self._told, tuple) or self._told[1] != offer[1]
-            enquiry = api.Enquiry(policy_only=True, rejoin=rejoin, rejoined_at=at)
+            enquiry = site_api.Enquiry(policy_only=True, rejoin=rejoin, rejoined_at=at)
             if may_be_behind and (received := await self._enquire(enquiry)).withdrawn:
                 self._withdraw_again(rejoin, received.left_at)
                 return
             if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
                 return
             sealed = await asyncio.to_thread(self._last_word.sealed, offer[1])
-            registered: api.Registered = await self._tell(replace(offer[0], policy=sealed))
+            registered: site_api.Registered = await self._tell(replace(offer[0], policy=sealed))
         except (PolicyError, Recalled):
             return
         if registered.withdrawn:
@@ -254,12 +256,12 @@ class SiteNode:
         self._events.log("registered")
         self._scheduler.look_again()
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
-        poll = api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._node)
+        poll = site_api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._node)
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
 
-    def _naming_withdrawals(self, registration: api.Registration) -> api.Registration:
+    def _naming_withdrawals(self, registration: site_api.Registration) -> site_api.Registration:
         last, *before = self._home.ended_withdrawals() or [0]
         return replace(registration, left_at=last, left_before=tuple(before))
 
@@ -273,11 +275,11 @@ class SiteNode:
             await self._worker.call(self._make_offer)
         await self._register()
 
-    def _next_poll(self) -> api.Poll:
+    def _next_poll(self) -> site_api.Poll:
         listed = {job.task.study for job in self._scheduler.jobs.values()}
         resting = tuple(study for study in self._open_studies if study not in listed)
         troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
-        return api.Poll(
+        return site_api.Poll(
             cursor=self._cursor,
             activity=self._scheduler.activity(time.monotonic()),
             pinned=resting[: api.MAX_PENDING_STUDIES],
@@ -297,14 +299,14 @@ class SiteNode:
             self._events.log("record_lost", recovered=missing)
         self._is_behind.clear()
 
-    async def _enquire(self, enquiry: api.Enquiry) -> api.Received:
-        received: api.Received = await self._tell(replace(enquiry, key=self._last_word.key()))
+    async def _enquire(self, enquiry: site_api.Enquiry) -> site_api.Received:
+        received: site_api.Received = await self._tell(replace(enquiry, key=self._last_word.key()))
         if await asyncio.to_thread(self._last_word.catch_up, received.policy):
             self._events.log("policy_restored", file=str(self._home.policy_file))
             self._must_tidy.set()
         return received
 
-    def _take(self, work: api.Work, asked_at: float) -> None:
+    def _take(self, work: site_api.Work, asked_at: float) -> None:
         self._cursor, self._held = work.cursor, work.entry
         if not work.registered or self._is_forgotten(work.entry):
             self._told = None
@@ -330,7 +332,7 @@ class SiteNode:
         for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
 
-    def _note_removal(self, work: api.Work, was_away: bool) -> None:
+    def _note_removal(self, work: site_api.Work, was_away: bool) -> None:
         """A site that was taken for gone comes back. So does one whose return a restore has undone."""
         follows = not was_away and work.entry.number - 1 == self._seen
         if work.entry.number and not work.removed:
@@ -344,7 +346,7 @@ class SiteNode:
     def _is_removed(self) -> bool:
         return self._removed_at == (self._home.last_rejoin(),)
 
-    def _is_forgotten(self, held: api.Entry) -> bool:
+    def _is_forgotten(self, held: site_api.Entry) -> bool:
         """Whether the network holds another registration than this node's, as after it is restored.
 
         A later one may be that of another copy of the site. They must not take turns for ever, so it is
@@ -389,7 +391,9 @@ class SiteNode:
                 self._kept = None
         await asyncio.sleep(PAUSE_S)
 
-    async def _tell(self, message: api.Registration | api.Poll | api.Enquiry | Withdrawal) -> Any:
+    async def _tell(
+        self, message: site_api.Registration | site_api.Poll | site_api.Enquiry | Withdrawal
+    ) -> Any:
         """A message that repeats the last, as an idle site's poll does, is logged only the first time."""
         said = message, self._policy
         if (last := self._last) is None or last[0] != said:

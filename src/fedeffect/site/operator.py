@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from fedeffect.disk import NO_ROOM
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.access.policy import Policy
@@ -21,6 +20,7 @@ from fedeffect.site.release.link import AlreadyRunning, Link, open_gate
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
+from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire.dial import Dialler
 
 __all__ = [

@@ -5,9 +5,9 @@ import sqlite3
 
 import msgspec
 
-from fedeffect.disk import NO_ROOM
+from fedeffect.data.sources.source import TableError
 from fedeffect.site.access.policy import PolicyError
-from fedeffect.sources.source import TableError
+from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire import api
 from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.endpoint import Rejected

@@ -15,11 +15,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect import checkpoints
 from fedeffect.study import codes
 from fedeffect.study.dates import TEMPORAL, Temporal, kind_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.table import Kind, Labels, Values, is_blank, to_precision
+from fedeffect.support import checkpoints
 
 Mask = NDArray[np.bool_]
 Constant = float | str

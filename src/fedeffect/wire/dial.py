@@ -23,10 +23,11 @@ import msgspec
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.holders import trust_only
 from fedeffect.identity.home import Home
-from fedeffect.wire.api import BEAT_S, MARK_HEADER, NETWORK, PING, Route
+from fedeffect.wire.api import BEAT_S, MARK_HEADER
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
 from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
+from fedeffect.wire.routes import NETWORK, PING, Route
 
 __all__ = ["Body", "Dialler", "Query", "Rejected", "Unreachable"]
 

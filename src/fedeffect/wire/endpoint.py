@@ -20,7 +20,8 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, PING, REVISION_HEADER, SLOW_HEADER, Problem
+from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
+from fedeffect.wire.routes import PING
 
 T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]

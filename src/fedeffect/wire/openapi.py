@@ -7,9 +7,9 @@ from typing import Any
 
 import msgspec
 
-from fedeffect.estimation.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.study.model import Study
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.shown import Publication
 
 Json = dict[str, Any]
@@ -19,7 +19,7 @@ _SERIES = {"type": "object", "description": "For /v1/series: a study, with `outc
 
 
 def describe() -> Json:
-    bodies = (kind for route in api.ROUTES for kind in (route.body, route.reply))
+    bodies = (kind for route in routes.ROUTES for kind in (route.body, route.reply))
     kinds = [kind for kind in dict.fromkeys(bodies) if kind and issubclass(kind, msgspec.Struct)]
     kinds += [api.Problem, Publication, Estimate, Study]
     references, schemas = msgspec.json.schema_components(kinds, ref_template=_REFERENCE)
@@ -30,11 +30,14 @@ def describe() -> Json:
     schemas["Submission"]["properties"]["study"] = {"anyOf": [named[Study], _SERIES]}
     schemas["Result"] = {
         "description": "A status, and once the study has an estimate, all the estimate's fields beside it.",
-        "anyOf": [{"allOf": [named[api.Status], named[Publication], named[Estimate]]}, named[api.Status]],
+        "anyOf": [
+            {"allOf": [named[study_api.Status], named[Publication], named[Estimate]]},
+            named[study_api.Status],
+        ],
     }
-    named |= {api.Status: {"$ref": _REFERENCE.format(name="Result")}, dict: named[Study]}
+    named |= {study_api.Status: {"$ref": _REFERENCE.format(name="Result")}, dict: named[Study]}
     paths: Json = {}
-    for route in api.ROUTES:
+    for route in routes.ROUTES:
         paths.setdefault(route.path, {})[route.method.lower()] = _operation(route, named)
     return {
         "openapi": "3.1.0",
@@ -49,7 +52,7 @@ def render() -> str:
     return json.dumps(describe(), indent=1) + "\n"
 
 
-def _operation(route: api.Route, named: dict[type, Json]) -> Json:
+def _operation(route: routes.Route, named: dict[type, Json]) -> Json:
     in_path = [
         {
             "name": name,
@@ -61,7 +64,7 @@ def _operation(route: api.Route, named: dict[type, Json]) -> Json:
     ]
     in_query = [
         {"name": name, "in": "query", "description": meaning, "schema": msgspec.json.schema(kind)}
-        for name, (kind, meaning) in api.QUERY.items()
+        for name, (kind, meaning) in routes.QUERY.items()
         if name in route.query
     ]
     operation: Json = {

@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from fedeffect.caching import cached_property
-from fedeffect.wire.api import State, Status, Wire
+from fedeffect.support.caching import cached_property
+from fedeffect.wire.api import State, Wire
+from fedeffect.wire.study_api import Status
 
 if TYPE_CHECKING:
-    from fedeffect.estimation.combining.estimate.types import Estimate, Totals
+    from fedeffect.combining.estimate.types import Estimate, Totals
 
 _FACTORED = b'"transfer":{"factors":'  # no text can hold this, since its quotes would be escaped
 
@@ -58,7 +59,7 @@ class Shown:
     @cached_property
     def estimate(self) -> "Estimate":
         # Here, so that passing an answer on as JSON does not load NumPy.
-        from fedeffect.estimation.combining.estimate.types import Estimate
+        from fedeffect.combining.estimate.types import Estimate
 
         self._require_estimate()
         return Estimate.decode(self.json)
@@ -68,7 +69,7 @@ class Shown:
         """A finished dry run's totals. One stored by release 0.2.0 or earlier has none."""
         if self.status.totals is None:
             return None
-        from fedeffect.estimation.combining.estimate.types import Totals
+        from fedeffect.combining.estimate.types import Totals
 
         return msgspec.convert(self.status.totals, Totals)
 

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteMembership
-from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE
 from fedeffect.exact.message import canonical_json
+from fedeffect.planning.fit_cohort import WIDER_SCORE
 from fedeffect.study.model import StudyError
-from fedeffect.wire import api
+from fedeffect.wire import site_api, study_api
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT, ONE_ARM
 from tests.coordinator.toy import COLUMNS, STUDY, ToyCompute, ToySite, key_of
 from tests.simulation.loop import now
@@ -236,7 +236,9 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         await net.start(FIVE | {"s3": {"rows": 9000}})
         net.sites["s3"].stop()
         main = await net.analyst.submit("main")
-        lax = api.Submission(key="lax", study=STUDY | {"coverage": {"min_patient_share": 0.1, "wait_s": 0}})
+        lax = study_api.Submission(
+            key="lax", study=STUDY | {"coverage": {"min_patient_share": 0.1, "wait_s": 0}}
+        )
         variant = await net.analyst.call(lambda c: c.studies.submit("ann", lax, "series", main))
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
 
@@ -266,13 +268,13 @@ def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simul
         if change == "leaves":
             await withdraw(net, "s2")
         if change == "declines":
-            refusal = api.Refusal(status="declined", reason="It bars a column.")
+            refusal = site_api.Refusal(status="declined", reason="It bars a column.")
             net.sites["s2"]._answer = lambda task: net.sites["s2"].call(
                 lambda c: c.sites.refuse("s2", key_of(task), refusal, None)
             )
         net.sites["s1"].rows += 500 * (change == "refreshes")
         await net.sites["s1"].register()
-        submission = api.Submission(key="variant", study=STUDY)
+        submission = study_api.Submission(key="variant", study=STUDY)
         variant = await net.analyst.call(lambda c: c.studies.submit("ann", submission, "series", main))
         assert (await net.analyst.until(variant.id)).state == "published"
         assert any(offered) == (change is None)

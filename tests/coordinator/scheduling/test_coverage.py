@@ -7,13 +7,13 @@ import pytest
 from fedeffect.coordinator.scheduling.stragglers import GRACE_S
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.identity.pki import Identity
-from fedeffect.wire import api
+from fedeffect.wire import site_api, study_api
 from tests.coordinator.toy import SET_ASIDE_ROWS, STUDY
 from tests.simulation.loop import now
 
 FIVE = {name: {"rows": 1000} for name in ("s1", "s2", "s3", "s4", "s5")}
 LENIENT = {"min_site_share": 0.6, "min_patient_share": 0.6, "wait_s": 10}
-ONE_ARM = api.Refusal(status="not_estimable", reason="It has one arm only.")
+ONE_ARM = site_api.Refusal(status="not_estimable", reason="It has one arm only.")
 ANN = Identity("analyst", "ann")
 
 
@@ -172,7 +172,7 @@ def test_a_study_never_waits_for_a_site_that_it_leaves_out(simulated):
     @simulated
     async def _(net):
         await net.start(FIVE)
-        submission = api.Submission(key="k", study=STUDY | {"sites": {"exclude": ["s2"]}})
+        submission = study_api.Submission(key="k", study=STUDY | {"sites": {"exclude": ["s2"]}})
 
         async def submit(coordinator):
             return coordinator.studies.status(await coordinator.studies.submit("ann", submission))
@@ -262,7 +262,7 @@ def test_a_rule_that_cannot_be_met_fails_at_once_with_the_cause(simulated, rule,
 def test_a_site_with_no_such_patients_counts_neither_way_unless_it_is_required(simulated):
     @simulated
     async def _(net):
-        none = api.Refusal(status="not_estimable", reason="It has no eligible patients.", cohort_rows=0)
+        none = site_api.Refusal(status="not_estimable", reason="It has no eligible patients.", cohort_rows=0)
         await net.start(FIVE | {name: {"rows": 1000, "refusal": none} for name in ("s3", "s4", "s5")})
         every = {"min_site_share": 1.0, "min_patient_share": 1.0}
         study = await net.analyst.submit("every", coverage=every)
@@ -309,7 +309,7 @@ def test_a_closed_study_takes_no_late_site(simulated):
         with pytest.raises(Denied, match="its estimate stands"):
             await net.analyst.call(lambda c: c.studies.cancel(ANN, study))
         await net.analyst.call(lambda c: c.studies.close(ANN, study))
-        work = await net.sites["s3"].work(api.Poll(pinned=(study,)))
+        work = await net.sites["s3"].work(site_api.Poll(pinned=(study,)))
         assert (work.tasks, work.finished) == ((), (study,))
         assert (await net.analyst.status(study)).versions == 1
 

@@ -7,7 +7,7 @@ import pytest
 
 from fedeffect.coordinator.scheduling.admission import admit
 from fedeffect.coordinator.services.denied import Denied
-from fedeffect.wire import api
+from fedeffect.wire import api, study_api
 from tests.coordinator.toy import STUDY, Analyst
 
 TWO = {name: {"rows": 1000} for name in ("s1", "s2")}
@@ -86,7 +86,7 @@ def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated)
 
 def test_a_series_that_was_cut_short_is_completed_by_its_key(simulated, monkeypatch):
     variants = {"a": {"seed": 1}, "b": {"seed": 2}}
-    submission = api.Submission(key="k", study=STUDY | {"variants": variants})
+    submission = study_api.Submission(key="k", study=STUDY | {"variants": variants})
 
     @simulated
     async def _(net):

@@ -6,13 +6,13 @@ from dataclasses import replace
 import pytest
 
 from fedeffect.coordinator.compute.interface import ComputeError
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score
 from tests.coordinator.scheduling.test_coverage import FIVE, ONE_ARM
 from tests.coordinator.toy import ToyCompute
 
 SITES = FIVE | {"s1": {"rows": 3000}, "s3": {"rows": 3000}}
-DECLINED = api.Refusal(status="declined", reason="Its table has gone.")
+DECLINED = site_api.Refusal(status="declined", reason="Its table has gone.")
 
 
 async def waiting_for_s3(net, sites=SITES):
@@ -55,7 +55,7 @@ def test_a_study_publishes_from_its_first_plan_if_the_second_loses_a_site(simula
         status = await net.analyst.until(study)
         assert (status.state, status.closed, status.missed_planning) == ("published", True, ("s3",))
         assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
-        received = await net.analyst.call(lambda c: c.sites.received("s3", api.Enquiry()))
+        received = await net.analyst.call(lambda c: c.sites.received("s3", site_api.Enquiry()))
         scored = [answer.summary for answer in received.answers if answer.note == "score"]
         assert len(scored) == len(set(scored)) > 0
 

@@ -5,7 +5,7 @@ import pytest
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.state.records import Answer, Participant, Round
 from fedeffect.study.model import Coverage
-from fedeffect.wire.api import Refusal
+from fedeffect.wire.site_api import Refusal
 
 SCORE = Round(5, "score", "request", "memo", None, True)
 RULE = Coverage(min_patient_share=0.9, wait_s=0)

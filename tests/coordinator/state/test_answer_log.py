@@ -3,7 +3,7 @@ from contextlib import closing
 from fedeffect.coordinator.state.answer_log import BackgroundAnswerLog, FileAnswerLog
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer
-from fedeffect.wire.api import Refusal
+from fedeffect.wire.site_api import Refusal
 
 ROUND = RoundKey("study", 2, "ab" * 32)
 ENTRIES = [

@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.roster import Roster
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.messages.protocol import Limits
 from tests.estimation.pipeline.wards import study, tables, wards
 
 FAULTS = {

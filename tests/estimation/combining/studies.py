@@ -4,8 +4,8 @@ from functools import cache
 
 import numpy as np
 
-from fedeffect.estimation.messages.protocol import Limits
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.estimation.combining.transfer.evidence import EvidenceSums
-from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.combining.transfer.evidence import EvidenceSums
+from fedeffect.messages.methods import METHOD
 
 NAMED = 3
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.combining.bundle import SEAL_BYTES, AuditError, audit, pack_bundle, read_bundle
-from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.combining.bundle import SEAL_BYTES, AuditError, audit, pack_bundle, read_bundle
 from fedeffect.exact.message import Message, sha256
+from fedeffect.messages.methods import METHOD
 from tests.estimation.combining.studies import binary
 
 

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.contributors import Contributors
-from fedeffect.estimation.combining.estimate.discordance import OUTLIER
-from fedeffect.estimation.combining.transfer.outliers import outlier_chances
-from fedeffect.estimation.combining.transfer.posterior import borrow
-from fedeffect.estimation.messages.score.moments import Effect, Moments
+from fedeffect.combining.estimate.contributors import Contributors
+from fedeffect.combining.estimate.discordance import OUTLIER
+from fedeffect.combining.transfer.outliers import outlier_chances
+from fedeffect.combining.transfer.posterior import borrow
+from fedeffect.messages.score.moments import Effect, Moments
 from tests.estimation.combining.sums import NAMED, summed
 
 SHARES = np.r_[0.3, 0.7 * np.geomspace(12, 1, 9) / np.geomspace(12, 1, 9).sum()]

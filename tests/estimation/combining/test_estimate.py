@@ -6,9 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.assemble import PredictionError, combine
-from fedeffect.estimation.combining.estimate.types import Estimate
-from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.combining.estimate.assemble import PredictionError, combine
+from fedeffect.combining.estimate.types import Estimate
+from fedeffect.messages.protocol import NonContributor
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.combining.studies import binary, hospitals, patients, run, sound, true_effect
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.messages.score import summary as at
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.exact.message import Message
+from fedeffect.messages.score import summary as at
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.follow_up import SURVIVAL, network
 from tests.estimation.pipeline.wards import BINARY, run, wards

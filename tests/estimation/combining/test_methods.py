@@ -3,10 +3,10 @@
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.combining.bundle import AuditError, audit, read_bundle, write_bundle
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.combining.bundle import AuditError, audit, read_bundle, write_bundle
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.exact.message import Message
+from fedeffect.messages.methods import METHOD
 from tests.estimation.combining.studies import sound
 from tests.fixtures.make_bundles import FOLDER
 

@@ -5,11 +5,11 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.messages.protocol import BadSummary
-from fedeffect.estimation.messages.summaries import check_summary
-from fedeffect.estimation.planning import planner
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import BadSummary
+from fedeffect.messages.summaries import check_summary
+from fedeffect.planning import planner
 from tests.estimation.combining.studies import binary, hospitals, run, sound
 
 SEEDS = 40

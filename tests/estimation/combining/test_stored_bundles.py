@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
-from fedeffect.estimation.combining.bundle import audit
-from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.combining.bundle import audit
+from fedeffect.messages.methods import METHOD
 from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
@@ -33,7 +33,7 @@ def test_a_stored_bundle_predicts_what_it_first_did(path):
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():
     script = (
-        "import sys, pathlib; from fedeffect.estimation.combining.bundle import audit\n"
+        "import sys, pathlib; from fedeffect.combining.bundle import audit\n"
         "print(len([audit(pathlib.Path(name)) for name in sys.argv[1:]]))"
     )
     done = subprocess.run(

@@ -3,12 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
-from fedeffect.estimation.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
-from fedeffect.estimation.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
-from fedeffect.estimation.combining.transfer.family_prior import family_priors
-from fedeffect.estimation.combining.transfer.posterior import borrow
-from fedeffect.estimation.messages.methods import METHOD
+from fedeffect.combining.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
+from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
+from fedeffect.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
+from fedeffect.combining.transfer.family_prior import family_priors
+from fedeffect.combining.transfer.posterior import borrow
+from fedeffect.messages.methods import METHOD
 from tests.estimation.combining import sums as network
 from tests.estimation.combining.sums import basis, common_effect, draw, summed
 

@@ -5,12 +5,12 @@ import json
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate import weights
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.combining.estimate.types import Estimate
-from fedeffect.estimation.combining.estimate.weights import published
-from fedeffect.estimation.combining.transfer.family_prior import family_priors
-from fedeffect.estimation.combining.transfer.posterior import borrow
+from fedeffect.combining.estimate import weights
+from fedeffect.combining.estimate.assemble import combine
+from fedeffect.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.weights import published
+from fedeffect.combining.transfer.family_prior import family_priors
+from fedeffect.combining.transfer.posterior import borrow
 from fedeffect.exact.message import canonical_json
 from fedeffect.wire.shown import Shown
 from tests.estimation.combining.studies import sound
@@ -52,7 +52,7 @@ def test_the_chain_of_families_is_the_same_when_it_is_filtered_in_blocks(sites):
 def test_a_reader_gets_the_weights_in_full_and_the_same_estimates(monkeypatch):
     run, in_full = sound(), sound().estimate
     monkeypatch.setattr(weights, "MOST_IN_FULL", 5)
-    monkeypatch.setattr("fedeffect.estimation.combining.estimate.types._BLOCK_ROWS", 4)
+    monkeypatch.setattr("fedeffect.combining.estimate.types._BLOCK_ROWS", 4)
     content = combine(run.request, run.summaries, []).encode()
     assert "weights" not in json.loads(content)["transfer"]
     head = b'{"study":"a","state":"published","title":"\\"transfer\\":{\\"factors\\":","owner":"ann",'

@@ -6,15 +6,15 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance import fit_summary
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance.rounds import SharedModels, advance, begin
-from fedeffect.estimation.site.nuisance import correction, map_and_fit
-from fedeffect.estimation.site.nuisance.bias import remaining_bias
-from fedeffect.estimation.site.nuisance.rows import LOTS, ModelRows
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.model_rows import LOTS, ModelRows
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import Message
+from fedeffect.learner.planning.rounds import SharedModels, advance, begin
+from fedeffect.learner.site import correction, map_and_fit
+from fedeffect.learner.site.bias import remaining_bias
+from fedeffect.messages.learner import fit_summary
+from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
+from fedeffect.messages.protocol import Limits
 
 ONE_THREAD = Workspace(Path())
 COVARIATES = (*[Covariate()] * 6, Covariate(2), Covariate(2), Covariate(4))

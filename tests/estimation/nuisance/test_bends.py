@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.terms import DesignColumns
-from fedeffect.estimation.site.nuisance import bends
-from fedeffect.estimation.site.nuisance.constant import or_constant
-from fedeffect.estimation.site.nuisance.fit_sample import FitSample
-from fedeffect.estimation.site.nuisance.likelihood import Likelihood
+from fedeffect.learner.site import bends
+from fedeffect.learner.site.constant import or_constant
+from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.site.likelihood import Likelihood
+from fedeffect.messages.learner.terms import DesignColumns
 from tests.estimation.nuisance.network import COVARIATES, make_site, problem
 
 

@@ -6,15 +6,15 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate
-from fedeffect.estimation.messages.nuisance.terms import DesignColumns
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance import rounds
-from fedeffect.estimation.planning.nuisance.fourier_fit import normal_curvature
-from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound
 from fedeffect.exact.message import Message
+from fedeffect.learner.planning import rounds
+from fedeffect.learner.planning.fourier_fit import normal_curvature
+from fedeffect.learner.planning.rounds import NuisanceRound
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
+from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
+from fedeffect.messages.learner.terms import DesignColumns
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance.network import (
     checked_answer,
     make_site,

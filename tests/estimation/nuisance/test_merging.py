@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.messages.nuisance import plan
-from fedeffect.estimation.planning.nuisance import sizing
-from fedeffect.estimation.site.nuisance import correction
-from fedeffect.estimation.site.nuisance.merging import for_rows, pruned
+from fedeffect.learner.planning import sizing
+from fedeffect.learner.site import correction
+from fedeffect.learner.site.merging import for_rows, pruned
+from fedeffect.messages.learner import plan
 from tests.estimation.nuisance import network
 
 

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT
-from fedeffect.estimation.messages.nuisance.quadratic import Prior, Quadratic
-from fedeffect.estimation.messages.nuisance.terms import directions_of
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.problem import CODE_UNIT
+from fedeffect.messages.learner.quadratic import Prior, Quadratic
+from fedeffect.messages.learner.terms import directions_of
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
     allowance,
@@ -47,7 +47,7 @@ def test_a_threshold_on_a_points_score_is_learned_by_the_second_layer(monkeypatc
     sites = make_sites([60_000], score, "identity")
     shared = share(problem("identity"), sites)
     assert shared.message.arrays["nuisance.units"].any()
-    monkeypatch.setattr("fedeffect.estimation.site.search.points_scores._LEAST_UNITS", 999)
+    monkeypatch.setattr("fedeffect.learner.search.points_scores._LEAST_UNITS", 999)
     shallow = share(problem("identity"), sites)
     assert outcome_error(shared, sites["site 0"]) < 0.7 * outcome_error(shallow, sites["site 0"])
 

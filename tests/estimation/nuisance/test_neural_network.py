@@ -6,14 +6,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.problem import Covariate
-from fedeffect.estimation.messages.nuisance.terms import Atom, column, pack, unit
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance import neural_averaging, rounds
-from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message, sha256
+from fedeffect.learner.planning import neural_averaging, rounds
+from fedeffect.learner.planning.rounds import NuisanceRound
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.problem import Covariate
+from fedeffect.messages.learner.terms import Atom, column, pack, unit
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance.network import (
     checked_answer,
     make_site,

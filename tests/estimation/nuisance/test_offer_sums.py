@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance.design import NO_RIVAL, Design
-from fedeffect.estimation.messages.nuisance.terms import Atom, column, unit
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance.sizing import make_plan
 from fedeffect.exact.features import INDICATOR, Shape
+from fedeffect.learner.planning.sizing import make_plan
+from fedeffect.messages.learner.design import NO_RIVAL, Design
+from fedeffect.messages.learner.terms import Atom, column, unit
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import checked_answer, make_site, make_sites, problem
 

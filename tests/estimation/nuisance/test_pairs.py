@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance import packed_curvature
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.nuisance.small_overlaps import Crossing, safe_factor
+from fedeffect.learner.site.small_overlaps import Crossing, safe_factor
+from fedeffect.messages.learner import packed_curvature
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance.network import checked_answer, make_site, make_sites, problem, rounds
 
 ROWS = 4000

@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.estimation.messages.nuisance.plan import SEARCH_ROWS
-from fedeffect.estimation.planning.nuisance import sizing
+from fedeffect.learner.planning import sizing
+from fedeffect.messages.learner.plan import SEARCH_ROWS
 from fedeffect.synth.scenarios import MERIDIAN, ORDINARY, THOUSAND
 from tests.estimation.nuisance.network import problem
 

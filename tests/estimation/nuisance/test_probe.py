@@ -8,14 +8,14 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Model
-from fedeffect.estimation.messages.score.bias_evidence import SIZES
-from fedeffect.estimation.site.nuisance import correction, probe
-from fedeffect.estimation.site.nuisance.bias import remaining_bias
-from fedeffect.estimation.site.nuisance.linearisation import linearise
-from fedeffect.estimation.site.nuisance.predictor import Predictions
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site import correction, probe
+from fedeffect.learner.site.bias import remaining_bias
+from fedeffect.learner.site.linearisation import linearise
+from fedeffect.learner.site.predictor import Predictions
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.problem import CODE_UNIT, Model
+from fedeffect.messages.score.bias_evidence import SIZES
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import make_site, make_sites, problem, share
 from tests.estimation.nuisance.test_neural_network import (

@@ -3,14 +3,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance import fit_summary
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.terms import REACH, Atom, DesignColumns, column, opposite, product
-from fedeffect.estimation.messages.protocol import BadSummary, Limits
-from fedeffect.estimation.planning.nuisance.rounds import NuisanceRound, advance
-from fedeffect.estimation.site.nuisance.fit_sample import FitSample
-from fedeffect.estimation.site.nuisance.small_cells import WITHHELD, view
 from fedeffect.exact.features import Shape
+from fedeffect.learner.planning.rounds import NuisanceRound, advance
+from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.site.small_cells import WITHHELD, view
+from fedeffect.messages.learner import fit_summary
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.terms import REACH, Atom, DesignColumns, column, opposite, product
+from fedeffect.messages.protocol import BadSummary, Limits
 from tests.estimation.nuisance.network import (
     COVARIATES,
     checked_answer,

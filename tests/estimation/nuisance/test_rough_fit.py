@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.pooled_gradient import GradientNoise
-from fedeffect.estimation.messages.nuisance import packed_curvature
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.quadratic import MAIN, Prior
-from fedeffect.estimation.planning.nuisance import pooling
-from fedeffect.estimation.site.nuisance import map_and_fit
+from fedeffect.disclosure.pooled_gradient import GradientNoise
+from fedeffect.learner.planning import pooling
+from fedeffect.learner.site import map_and_fit
+from fedeffect.messages.learner import packed_curvature
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.quadratic import MAIN, Prior
 from tests.estimation.nuisance.network import make_sites, problem, rule, share
 
 

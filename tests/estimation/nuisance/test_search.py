@@ -7,10 +7,22 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.fixed_terms import ladder_terms
-from fedeffect.estimation.messages.nuisance.problem import CODE_UNIT, Covariate
-from fedeffect.estimation.messages.nuisance.terms import (
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.exact.features import Shape
+from fedeffect.exact.random import Stream
+from fedeffect.learner.planning.proposals import seconded
+from fedeffect.learner.search import local
+from fedeffect.learner.search.choose import renew
+from fedeffect.learner.search.cross_tables import residual_sums
+from fedeffect.learner.search.grow import additive, by_relevance, grow
+from fedeffect.learner.search.narrowing import narrowed
+from fedeffect.learner.search.offers import Scope
+from fedeffect.learner.site import correction
+from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.fixed_terms import ladder_terms
+from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
+from fedeffect.messages.learner.terms import (
     Atom,
     DesignColumns,
     MapCapacity,
@@ -20,19 +32,7 @@ from fedeffect.estimation.messages.nuisance.terms import (
     product,
     unpack,
 )
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.nuisance.proposals import seconded
-from fedeffect.estimation.site.nuisance import correction
-from fedeffect.estimation.site.nuisance.fit_sample import FitSample
-from fedeffect.estimation.site.search import local
-from fedeffect.estimation.site.search.choose import renew
-from fedeffect.estimation.site.search.cross_tables import residual_sums
-from fedeffect.estimation.site.search.grow import additive, by_relevance, grow
-from fedeffect.estimation.site.search.narrowing import narrowed
-from fedeffect.estimation.site.search.offers import Scope
-from fedeffect.estimation.site.workspace import Workspace
-from fedeffect.exact.features import Shape
-from fedeffect.exact.random import Stream
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance.network import (
     make_site,
     make_sites,
@@ -124,7 +124,7 @@ def test_a_tree_four_cuts_deep_is_followed_by_long_rules(monkeypatch):
 
     site = make_site(60_000, 0, tree, "identity")
     long = outcome_error(share(problem("identity"), {"site": site}), site)
-    monkeypatch.setattr("fedeffect.estimation.messages.nuisance.plan.LONGEST_RULE", 3)
+    monkeypatch.setattr("fedeffect.messages.learner.plan.LONGEST_RULE", 3)
     assert long < 0.7 * outcome_error(share(problem("identity"), {"site": site}), site)
 
 

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.nuisance.problem import BLANK, Covariate, Model, NuisanceProblem
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.learner.problem import BLANK, Covariate, Model, NuisanceProblem
+from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import (
     COVARIATES,

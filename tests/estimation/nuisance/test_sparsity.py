@@ -1,6 +1,6 @@
 import numpy as np
 
-from fedeffect.estimation.messages.nuisance.sparsity import sparse_variances
+from fedeffect.messages.learner.sparsity import sparse_variances
 
 
 def test_the_few_flags_that_matter_are_spared_and_the_rest_shrunk():

@@ -6,14 +6,14 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedeffect.estimation.combining.estimate.dry_run import count
-from fedeffect.estimation.combining.estimate.types import Criterion
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.estimate.dry_run import count
+from fedeffect.combining.estimate.types import Criterion
+from fedeffect.disclosure.protect import protect
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.planning.fit_cohort import first_step
+from fedeffect.site import answers
 from tests.estimation.pipeline.wards import BINARY, EXACT, joined, run, study, tables, wards
 
 TERMS = ["age BETWEEN 50 AND 85", "(lab > 137 OR diabetes)", "payer <> 'c'"]

@@ -3,8 +3,8 @@
 import threading
 import time
 
-from fedeffect.estimation.site import blocks
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.workspace import Workspace
 
 
 def test_one_pass_after_another_starts_no_more_threads(tmp_path):

@@ -6,14 +6,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.cohort.pairs import Pairs
-from fedeffect.estimation.messages.cohort.standing import ColumnProfile
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.cohort.bound import most_rows
-from fedeffect.estimation.site.cohort.selection import select
-from fedeffect.estimation.site.profile.pair_counts import count_pairs
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.selection import select
+from fedeffect.cohort.profile.pair_counts import count_pairs
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.cohort.pairs import Pairs
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.cohort.bound import most_rows
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study

@@ -5,11 +5,11 @@ import math
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.disclosure.noise import Noise
-from fedeffect.estimation.disclosure.score import VERDICTS
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.disclosure.noise import Noise
+from fedeffect.disclosure.score import VERDICTS
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import BINARY, covers, entry, rows_of, run, ward, wards
 
 CHOSEN = "n = 700 AND hiv = 1"

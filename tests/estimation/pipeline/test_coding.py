@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.request import header_of
+from fedeffect.messages.request import header_of
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, entry, run, wards
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.messages.protocol import NotEstimable
-from fedeffect.estimation.site.nuisance import newton
+from fedeffect.learner.site import newton
+from fedeffect.messages.learner.design import Design
+from fedeffect.messages.protocol import NotEstimable
 from fedeffect.site.access.policy import Release
 from fedeffect.site.release.gate import ProposedRefusal, _safe_reason
 from tests.estimation.nuisance.network import make_site, predictions, problem, share

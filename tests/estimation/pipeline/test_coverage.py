@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.estimate.intervals import reach
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.combining.estimate.intervals import reach
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import EXACT, run
 
 DRAWS, ROWS = 150, 500

@@ -7,14 +7,14 @@ import pyarrow as pa
 import pytest
 
 from fedeffect.client.profiles import effects
-from fedeffect.estimation.combining.bundle import Bundle
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.cohort.bound import bounding_columns, most_rows
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.bundle import Bundle
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.cohort.bound import bounding_columns, most_rows
+from fedeffect.planning.fit_cohort import first_step
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

@@ -5,17 +5,17 @@ import itertools
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.attrition import steps
-from fedeffect.estimation.combining.sums.decoding import lost_rows, read_summary
-from fedeffect.estimation.messages.cohort.profile_summary import read_profile
-from fedeffect.estimation.messages.protocol import BadSummary, Limits
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.score import survey
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.estimate.attrition import steps
+from fedeffect.combining.sums.decoding import lost_rows, read_summary
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.profile_summary import read_profile
+from fedeffect.messages.protocol import BadSummary, Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.planning.fit_cohort import first_step
+from fedeffect.scoring.score import survey
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, EXACT, run, study, ward, wards
 

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import essence, header_of, with_header
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE, first_step, next_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.nuisance import correction
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.learner.site import correction
 from fedeffect.local.inprocess import run_study, standing_of
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import essence, header_of, with_header
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.fit_cohort import WIDER_SCORE, first_step, next_step
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from fedeffect.study.series import parse_series

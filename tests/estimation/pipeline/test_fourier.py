@@ -7,16 +7,16 @@ import numpy as np
 import pytest
 from scipy.stats import norm
 
-from fedeffect.estimation.combining.transfer.population import matching
-from fedeffect.estimation.messages.cohort.encoding import Category, Encoding, Number, Outcome
-from fedeffect.estimation.messages.nuisance.problem import BLANK
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.modifier_features import ModifierFeatures
-from fedeffect.estimation.planning.effect_basis import plan_basis
-from fedeffect.estimation.site.score.fourier_sums import FourierAccumulator
+from fedeffect.combining.transfer.population import matching
 from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.cohort.encoding import Category, Encoding, Number, Outcome
+from fedeffect.messages.learner.problem import BLANK
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.score.modifier_features import ModifierFeatures
+from fedeffect.planning.effect_basis import plan_basis
+from fedeffect.scoring.score.fourier_sums import FourierAccumulator
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from tests.exact.test_kernels import assert_twins

@@ -11,11 +11,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site import answers, blocks
-from fedeffect.estimation.site.score.fixed_point import product
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
+from fedeffect.messages.protocol import Limits
+from fedeffect.scoring.score.fixed_point import product
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward, wards
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.bundle import audit, write_bundle
-from fedeffect.estimation.combining.estimate import bias_allowance
+from fedeffect.combining.bundle import audit, write_bundle
+from fedeffect.combining.estimate import bias_allowance
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, check, covers, entry, run
 

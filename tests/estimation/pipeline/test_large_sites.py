@@ -6,17 +6,18 @@ import numpy as np
 import pytest
 
 from fedeffect import synth
-from fedeffect.estimation.messages.nuisance import plan
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.score import summary
-from fedeffect.estimation.planning.nuisance import sizing
-from fedeffect.estimation.site import answers, blocks
-from fedeffect.estimation.site.cohort import encoded, packing
-from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.site.nuisance import merging
-from fedeffect.estimation.site.score import row_pass, sampled_figures, scoring
-from fedeffect.estimation.site.table import cache
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat import encoded, packing
+from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.table import cache
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.planning import sizing
+from fedeffect.learner.site import merging
+from fedeffect.messages.learner import plan
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.score import summary
+from fedeffect.scoring.score import row_pass, sampled_figures, scoring
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.test_reuse import score_request

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.messages.request import header_of
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.request import header_of
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import entry, run
 

@@ -3,9 +3,9 @@
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.combining.estimate.assemble import combine
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import EXACT, check, run, wards
 
 STUDY = {"outcome": "y", "covariates": ["a", "b", "c"], "features": 6}  # too few to search for more

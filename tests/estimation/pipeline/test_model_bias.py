@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.moments import pooled
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.score.moments import pooled
 from tests.estimation.pipeline.bedside import interactions, linear, network, studied, two_signs
 
 

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.estimate.assemble import effects_or_causes
-from fedeffect.estimation.combining.estimate.types import Omission
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.combining.estimate.assemble import effects_or_causes
+from fedeffect.combining.estimate.types import Omission
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.request import ScoreRequest
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import EXACT, covers, run
 

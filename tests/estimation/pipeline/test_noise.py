@@ -8,17 +8,17 @@ from tempfile import TemporaryDirectory
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.disclosure.noise import Noise, Share
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.disclosure.score import VERDICTS
-from fedeffect.estimation.disclosure.sketch import sketch
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.moments import Effect, without
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.disclosure.noise import Noise, Share
+from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.score import VERDICTS
+from fedeffect.disclosure.sketch import sketch
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.score.moments import Effect, without
+from fedeffect.site import answers
 from tests.estimation.pipeline.test_invariance import KINDS
 from tests.estimation.pipeline.wards import run, tables, wards
 

@@ -5,11 +5,11 @@ from functools import cache
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.estimate.assemble import predict
-from fedeffect.estimation.messages.protocol import BadSummary
-from fedeffect.estimation.messages.summaries import check_summary
+from fedeffect.combining.estimate.assemble import predict
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import BadSummary
+from fedeffect.messages.summaries import check_summary
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits
 from tests.estimation.pipeline.wards import covers, rows_of, run, top_coding, wards
 
 UNPROTECTED = {"limits": Limits(min_cell=1)}

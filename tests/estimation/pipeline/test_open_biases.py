@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.messages.nuisance.design import Design
+from fedeffect.messages.learner.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_chosen_patient import long_stays

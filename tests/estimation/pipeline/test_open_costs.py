@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from benchmarks.accuracy import real
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import test_misfit as misfit
 from tests.estimation.pipeline import test_modifier_levels as levels

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.bundle import audit, write_bundle
+from fedeffect.combining.bundle import audit, write_bundle
 from tests.estimation.pipeline import test_unplanned_sites as unplanned
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_mirrored_sites import is_warned

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.nuisance.design import Design
-from fedeffect.estimation.planning.nuisance.pooled_offers import subject
+from fedeffect.learner.planning.pooled_offers import subject
+from fedeffect.messages.learner.design import Design
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 
 

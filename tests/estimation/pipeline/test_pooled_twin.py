@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score.moments import pooled
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.score.moments import pooled
 from tests.estimation.pipeline.wards import BINARY, EXACT, check, covers, joined, run, true_effect, wards
 
 

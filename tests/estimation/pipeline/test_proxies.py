@@ -12,15 +12,16 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy import real
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import BadSummary, Limits
-from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
-from fedeffect.estimation.planning.fit_cohort import next_step
-from fedeffect.estimation.planning.step import Step
-from fedeffect.estimation.site import answers, blocks
-from fedeffect.estimation.site.proximal import expansion, scorer
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import BadSummary, Limits
+from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.planning.fit_cohort import next_step
+from fedeffect.planning.step import Step
+from fedeffect.scoring.proximal import expansion, scorer
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study

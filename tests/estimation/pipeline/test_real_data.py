@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.accuracy import real
-from fedeffect.estimation.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 BOOSTED = {"rhc": -0.79}

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.estimation.combining.sums.decoding import read_summary
-from fedeffect.estimation.messages.request import ScoreRequest
+from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import BINARY, EXACT, rows_of, run, ward, wards
 
 

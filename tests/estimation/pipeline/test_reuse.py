@@ -6,16 +6,17 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import header_of
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers, blocks
-from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.site.nuisance.predictor import Predictor
-from fedeffect.estimation.site.score import kept_predictions, row_pass, sampled_figures, scoring
-from fedeffect.estimation.site.table import cache
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.table import cache
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
+from fedeffect.learner.site.predictor import Predictor
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.scoring.score import kept_predictions, row_pass, sampled_figures, scoring
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.harness import patients, question

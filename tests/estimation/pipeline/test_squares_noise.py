@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
+from fedeffect.messages.protocol import Limits
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import run
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.site.score import hazards
+from fedeffect.scoring.score import hazards
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
 from tests.estimation.pipeline.wards import EXACT, check, covers, entry, joined, rows_of, run
 

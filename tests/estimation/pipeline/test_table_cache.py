@@ -3,16 +3,17 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers, blocks
-from fedeffect.estimation.site.cohort import codes, membership, packing
-from fedeffect.estimation.site.cohort.selection import first_rows, select
-from fedeffect.estimation.site.profile.pair_counts import count_pairs
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.table import cache, distinct, masks
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat import codes, membership, packing
+from fedeffect.cohort.flat.selection import first_rows, select
+from fedeffect.cohort.profile.pair_counts import count_pairs
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.table import cache, distinct, masks
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.rows import unpack
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 

@@ -9,13 +9,13 @@ import pytest
 from scipy.special import expit
 
 from benchmarks import table_one
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.combining.estimate.assemble import combine
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console import tables as text_tables
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.combining.estimate.types import Estimate
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.disclosure.protect import protect
+from fedeffect.messages.protocol import Limits
+from fedeffect.site import answers
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, tables, ward, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedeffect.estimation.combining.transfer.curve import Pooled, pooled_curve
-from fedeffect.estimation.messages.score.basis import UNIT
-from fedeffect.estimation.site.score import sampled_figures
+from fedeffect.combining.transfer.curve import Pooled, pooled_curve
+from fedeffect.messages.score.basis import UNIT
+from fedeffect.scoring.score import sampled_figures
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import run
 

@@ -6,11 +6,11 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.cohort.top_coding import cohort_fence
-from fedeffect.estimation.site.profile.sample import PatientSample
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.top_coding import cohort_fence
+from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

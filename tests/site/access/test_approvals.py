@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.database import Database
-from fedeffect.wire.api import Task
+from fedeffect.wire.site_api import Task
 from tests.site.harness import question
 
 

@@ -10,18 +10,17 @@ import numpy as np
 import pytest
 from msgspec.structs import asdict, replace
 
-from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
-from fedeffect.estimation.disclosure.protect import Cell, Protected, protect
-from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED, term_units
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import ScoreRequest
-from fedeffect.estimation.messages.score import summary as at
-from fedeffect.estimation.messages.score.baseline_terms import sampled_rows
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.selection import truth
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.selection import truth
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.profile import DRY_RUN_COST
+from fedeffect.disclosure.protect import Cell, Protected, protect
+from fedeffect.disclosure.table_one import PLAIN, WEIGHTED, term_units
 from fedeffect.exact.message import Message
-from fedeffect.site import operator
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.score import summary as at
+from fedeffect.messages.score.baseline_terms import sampled_rows
+from fedeffect.site import answers, operator
 from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import exposure
@@ -33,7 +32,7 @@ from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.series import parse_series
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.estimation.pipeline import wards
 from tests.site.harness import Hospital, question, until
 
@@ -531,12 +530,12 @@ def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charg
     campaign, now = in_turn(FOR_ONE), time.time()
     old, log = Database(tmp_path / "site.sqlite"), ReleaseLog(tmp_path / "log")
     assert answered(campaign[:charged], ledger=Budget(old)) == charged
-    Gate("site", log, old).release(api.Poll(), Policy())
+    Gate("site", log, old).release(site_api.Poll(), Policy())
     for table in ("accounted", "accounted_until"):  # which release 0.3.0 lacks
         old.change(f"DROP TABLE IF EXISTS {table}")
     old.close()
     told = tuple(
-        api.AnsweredStudy(
+        site_api.AnsweredStudy(
             str(k),
             "ann",
             msgspec.to_builtins(replace(question(), **each)),
@@ -546,7 +545,7 @@ def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charg
         for k, each in enumerate(campaign[:20])
     )
     new = Database(tmp_path / "site.sqlite")
-    Gate("site", ReleaseLog(tmp_path / "log"), new).account_for(api.Received(studies=told), Policy())
+    Gate("site", ReleaseLog(tmp_path / "log"), new).account_for(site_api.Received(studies=told), Policy())
     assert charged + answered(campaign[charged:], ledger=Budget(new)) == answered(campaign)
 
 

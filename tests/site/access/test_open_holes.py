@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.messages.request import Header
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable

@@ -5,14 +5,14 @@ import time
 import msgspec
 import pytest
 
-from fedeffect.estimation.disclosure.protect import Protected
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.disclosure.protect import Protected
 from fedeffect.exact.message import Message
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.site.access.test_budget import answered
 from tests.site.harness import Hospital, question, until
 
@@ -21,7 +21,7 @@ pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see t
 
 def estimate(study, asked):
     definition = msgspec.to_builtins(asked)
-    return api.AnsweredStudy(
+    return site_api.AnsweredStudy(
         study=study, analyst="ann", definition=definition, submitted=time.time(), answer="estimate"
     )
 
@@ -42,7 +42,7 @@ async def test_a_standbys_estimate_is_charged_while_its_study_is_still_pending(t
         site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.5')
         site.start()
         await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
-        site.script.received = api.Received(studies=(estimate("first", aimed),))
+        site.script.received = site_api.Received(studies=(estimate("first", aimed),))
         site.script.post("second", first_step(question(outcome="died AND n = 17", seed=1)))
         await until(lambda: operator.held_studies(site.home.path) or not site.script.tasks)
         assert operator.held_studies(site.home.path)

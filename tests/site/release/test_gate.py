@@ -4,15 +4,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedeffect.estimation.disclosure.draft import PartSize
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.cohort.conventions import Codes, Prefix
-from fedeffect.estimation.messages.cohort.description import Description, Kind
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.draft import PartSize
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.conventions import Codes, Prefix
+from fedeffect.messages.cohort.description import Description, Kind
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.fit_cohort import first_step
+from fedeffect.site import answers
 from fedeffect.site.access.policy import ColumnRules, Policy, open_policy
 from fedeffect.site.catalogue import offer
 from fedeffect.site.database import Database
@@ -21,10 +21,10 @@ from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import ReleaseLog, read_log
 from fedeffect.study.check import Offer
 from fedeffect.study.memory import MemoryTable
-from fedeffect.wire import api
+from fedeffect.wire import api, site_api
 from tests.site.harness import SITE, patients, question
 
-TASK = api.Task(study="s", round=0, step="profile", request="", owner="ann")
+TASK = site_api.Task(study="s", round=0, step="profile", request="", owner="ann")
 
 
 @pytest.fixture
@@ -72,7 +72,7 @@ def test_a_sound_summary_is_logged_and_remembered(gate, answer, database, tmp_pa
 )
 def test_a_summary_that_breaks_a_limit_becomes_a_refusal(gate, answer, database, tmp_path, changes):
     envelope = gate.release(answer(**changes), open_policy())
-    assert msgspec.json.decode(envelope.body, type=api.Refusal).status == "declined"
+    assert msgspec.json.decode(envelope.body, type=site_api.Refusal).status == "declined"
     assert [entry.kind for entry in read_log(tmp_path / "log")] == ["refusal"]
     assert Outbox(database).answer("key") is None
 
@@ -104,7 +104,8 @@ def test_a_refusal_under_like_gives_its_cause_and_no_code(gate):
 def test_a_refusal_never_understates_the_patients_who_are_left_out(gate, rows, told):
     refusal = ProposedRefusal(TASK, None, "not_estimable", "The site has only one arm.", question(), rows)
     assert (
-        msgspec.json.decode(gate.release(refusal, open_policy()).body, type=api.Refusal).cohort_rows == told
+        msgspec.json.decode(gate.release(refusal, open_policy()).body, type=site_api.Refusal).cohort_rows
+        == told
     )
 
 
@@ -125,6 +126,8 @@ def test_seconds_leave_only_rounded_and_do_not_change_an_answers_length(gate, an
     ]
     assert [msgspec.convert(each, api.Seconds, strict=False) for each in sent] == [0, 1, 120]
     assert len(set(map(len, sent))) == 1
-    poll = api.Poll(activity=(api.Activity(study="s", round=0, state="computing", computed_s=0.6789),))
+    poll = site_api.Poll(
+        activity=(site_api.Activity(study="s", round=0, state="computing", computed_s=0.6789),)
+    )
     body = gate.release(poll, open_policy()).body
-    assert msgspec.json.decode(body, type=api.Poll).activity[0].computed_s == 0.5
+    assert msgspec.json.decode(body, type=site_api.Poll).activity[0].computed_s == 0.5

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.protocol import Limits
 from fedeffect.site.catalogue import MOST_LEVELS, offer, registration
 from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.memory import MemoryTable

@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyreadstat
 import pytest
 
+from fedeffect.data.sources import readers
 from fedeffect.site.access.permitted import Permitted
-from fedeffect.sources import readers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.parse import parse_study

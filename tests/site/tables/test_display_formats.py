@@ -7,8 +7,8 @@ import pandas as pd
 import pyreadstat
 import pytest
 
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source, TableError
 from tests.site.tables.test_dates import from_parquet
 from tests.site.tables.test_snapshots import snapshot_of
 

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pyreadstat
 
+from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.local.inprocess import run_study
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.source import Source
 from fedeffect.study.parse import parse_study
 from tests.site.tables.sas import write_table
 from tests.site.tables.test_postgres import INITDB, execute, server  # noqa: F401

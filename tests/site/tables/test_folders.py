@@ -5,8 +5,8 @@ import zipfile
 
 import pytest
 
-from fedeffect.sources.site_folder import find_sources
-from fedeffect.sources.source import TableError
+from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.data.sources.source import TableError
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 

@@ -13,9 +13,9 @@ import pyarrow.parquet as pq
 import pyreadstat
 import pytest
 
-from fedeffect.sources import statistical
-from fedeffect.sources.sas_pages import SasPages
-from fedeffect.sources.source import TableError
+from fedeffect.data.sources import statistical
+from fedeffect.data.sources.sas_pages import SasPages
+from fedeffect.data.sources.source import TableError
 from tests.site.tables.sas import write_sas7bdat, write_table
 from tests.site.tables.test_dates import matches
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedeffect.sources.source import TableError
+from fedeffect.data.sources.source import TableError
 from fedeffect.study.keys import identifier_hashes, text_hashes
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 

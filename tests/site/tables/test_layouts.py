@@ -9,24 +9,24 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedeffect.checked import Damaged
-from fedeffect.estimation.messages.cohort.encoding import Category
-from fedeffect.estimation.messages.protocol import Limits
-from fedeffect.estimation.site.cohort.packing import flag_masks
-from fedeffect.estimation.site.profile.pair_counts import count_pairs
-from fedeffect.estimation.site.profile.tallying import standing_profile
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.packing import flag_masks
+from fedeffect.cohort.profile.pair_counts import count_pairs
+from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.sources import readers
+from fedeffect.data.sources.files import signature
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.rows import unpack
+from fedeffect.messages.cohort.encoding import Category
+from fedeffect.messages.protocol import Limits
 from fedeffect.site.database import Database
 from fedeffect.site.tables import ordering, permutation, spill
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tasks.pins import Pins, token
-from fedeffect.sources import readers
-from fedeffect.sources.files import signature
-from fedeffect.sources.source import Source, TableError
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.table import Labels
+from fedeffect.support.checked import Damaged
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"

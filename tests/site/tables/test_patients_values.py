@@ -6,8 +6,8 @@ import uuid
 import pandas as pd
 import pytest
 
-from fedeffect.sources import delimited
-from fedeffect.sources.source import TableError
+from fedeffect.data.sources import delimited
+from fedeffect.data.sources.source import TableError
 from tests.site.harness import Hospital, patients, until
 from tests.site.tables.test_snapshots import snapshot_of
 

@@ -11,11 +11,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.data.sources.postgres import _with_timeouts
+from fedeffect.data.sources.source import Source, TableError
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site.tables import snapshots as building
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.postgres import _with_timeouts
-from fedeffect.sources.source import Source, TableError
 from tests.site.harness import Hospital, question, until
 
 dbapi = pytest.importorskip("adbc_driver_postgresql.dbapi")

@@ -13,10 +13,10 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.tables import ingest, ordering, permutation, snapshots, spill
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.sources.site_folder import find_sources
-from fedeffect.sources.source import Source, TableError
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.memory import MemoryTable

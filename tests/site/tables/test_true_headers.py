@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedeffect.sources.source import TableError
+from fedeffect.data.sources.source import TableError
 from tests.site.tables.test_patients_values import saved, snapshot_of
 
 

@@ -6,10 +6,10 @@ import threading
 import psutil
 import pytest
 
-from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.site.tasks import child_process
@@ -19,7 +19,7 @@ from tests.site.harness import SITE, Hospital, question, until
 two_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core works on one task")
 
 SEED_1_WAITS_FOR_A_FILE = """
-import time, fedeffect.estimation.site.answers as e, fedeffect.site.tasks.child_process as child
+import time, fedeffect.site.answers as e, fedeffect.site.tasks.child_process as child
 child.LEAST_ROWS, real, home = 0, e.answer, pathlib.Path(sys.argv[1])
 def answer(request, *rest):
     while e.header_of(request).question.seed == 1 and not (home / "go").exists():

@@ -8,19 +8,19 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedeffect import checkpoints
-from fedeffect.estimation.planning.fit_cohort import first_step
-from fedeffect.estimation.site import blocks
-from fedeffect.estimation.site.nuisance.likelihood import Gram
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort import blocks
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.identity.addresses import HomeError
+from fedeffect.learner.site.likelihood import Gram
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site.events import Events
 from fedeffect.study.grammar import parse_condition
+from fedeffect.support import checkpoints
 from tests.site.harness import Hospital, patients, question, until
 
 ALLOW_ALL = '[columns]\nany = ["*"]\n[resources]\n'
 NO_THREADS_WHILE_TOLD = """
-import fedeffect.estimation.site.answers as e
+import fedeffect.site.answers as e
 real = e.answer
 def answer(*arguments):
     if pathlib.Path(sys.argv[1], "told").exists():
@@ -48,7 +48,7 @@ def run(self):
 node.SiteNode._run = run
 """
 SEED_1_IS_KILLED = """
-import os, fedeffect.estimation.site.answers as e, fedeffect.site.tasks.memory as memory
+import os, fedeffect.site.answers as e, fedeffect.site.tasks.memory as memory
 real, kills = e.answer, pathlib.Path(sys.argv[1], "kills")
 kills.touch()
 memory.system_kills = lambda: {counted} * len(kills.read_text())
@@ -60,7 +60,7 @@ def answer(request, *rest):
 e.answer = answer
 """
 SEEDS_NEVER_END = """
-import time, fedeffect.estimation.site.answers as e, fedeffect.site.tasks.scheduler as scheduler
+import time, fedeffect.site.answers as e, fedeffect.site.tasks.scheduler as scheduler
 real, scheduler.LONG_S, scheduler.LAG_S = e.answer, 0.3, 0.3
 def answer(request, site, table, limits, workspace):
     while e.header_of(request).question.seed:
@@ -90,7 +90,7 @@ async def test_a_fault_of_the_machine_is_reported_and_waited_out(site):
 
 @pytest.mark.parametrize(
     ("module", "name"),
-    [("fedeffect.estimation.site.answers", "answer"), ("fedeffect.site.tasks.memory", "give_back")],
+    [("fedeffect.site.answers", "answer"), ("fedeffect.site.tasks.memory", "give_back")],
 )
 async def test_a_machine_short_of_memory_is_waited_out(site, module, name):
     (told := site.home.path / "told").touch()
@@ -104,11 +104,7 @@ async def test_a_machine_short_of_memory_is_waited_out(site, module, name):
 async def test_an_array_beyond_the_limit_is_declined_even_if_the_machine_refuses_it_first(site):
     (site.home.path / "told").touch()
     shortage = "__import__('numpy').empty(1 << 58)"
-    site.start(
-        NO_MEMORY_WHILE_TOLD.format(
-            module="fedeffect.estimation.site.answers", name="answer", shortage=shortage
-        )
-    )
+    site.start(NO_MEMORY_WHILE_TOLD.format(module="fedeffect.site.answers", name="answer", shortage=shortage))
     assert "more memory" in (await site.script.ask("s", first_step(question()))).refusal.reason
 
 

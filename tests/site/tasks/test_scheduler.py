@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedeffect.site.tasks.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Job, Scheduler
-from fedeffect.wire.api import Task
+from fedeffect.wire.site_api import Task
 
 
 def task(study, owner="ann", **parts):

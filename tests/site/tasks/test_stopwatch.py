@@ -6,15 +6,15 @@ import signal
 import msgspec
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
 from fedeffect.site.tasks.scheduler import Scheduler
 from fedeffect.site.tasks.stopwatch import LONGEST_TICK_S, Stopwatch, coarse_s
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 from tests.site.harness import Hospital, question, until
 
 COMPUTES_UNTIL_TOLD = """
-import time, fedeffect.estimation.site.answers as e
+import time, fedeffect.site.answers as e
 real = e.answer
 def answer(*arguments):
     while not pathlib.Path(sys.argv[1], "done").exists():
@@ -35,7 +35,7 @@ def test_seconds_are_rounded_down_in_steps_that_grow(seconds, told):
 def test_the_seconds_that_a_site_reports_have_noise(edge):
     def told(seconds):
         scheduler = Scheduler()
-        scheduler.update([api.Task(study="s", round=0, step="profile", request="s", owner="ann")], 0)
+        scheduler.update([site_api.Task(study="s", round=0, step="profile", request="s", owner="ann")], 0)
         scheduler.take(0).stopwatch.counted_s = seconds
         return scheduler.activity(0)[0].computed_s
 
@@ -58,7 +58,9 @@ def test_neither_a_pause_nor_a_standstill_counts():
 
 def test_only_a_computing_task_has_seconds_and_each_try_starts_afresh():
     scheduler = Scheduler()
-    scheduler.update([api.Task(study=s, round=0, step="profile", request=s, owner="ann") for s in "ab"], 0)
+    scheduler.update(
+        [site_api.Task(study=s, round=0, step="profile", request=s, owner="ann") for s in "ab"], 0
+    )
     job = scheduler.take(50)
     job.stopwatch.noise = 0
     assert [each.computed_s for each in scheduler.activity(50.6)] == [0.5, 0]
@@ -72,7 +74,7 @@ def test_only_a_computing_task_has_seconds_and_each_try_starts_afresh():
 
 async def test_a_site_reports_and_logs_its_seconds_but_not_those_when_it_was_frozen(tmp_path):
     def told():
-        polls = (msgspec.json.decode(call.body, type=api.Poll) for call in site.script.sent("poll"))
+        polls = (msgspec.json.decode(call.body, type=site_api.Poll) for call in site.script.sent("poll"))
         return max((each.computed_s for poll in polls for each in poll.activity), default=0)
 
     async with Hospital(tmp_path) as site:

@@ -4,13 +4,13 @@ import os
 
 import pytest
 
-from fedeffect.estimation.planning.fit_cohort import first_step
+from fedeffect.planning.fit_cohort import first_step
 from tests.site.harness import Hospital, question, until
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core works on one task")
 
 MEET_UNLESS_SEED_0 = """
-import threading, time, fedeffect.estimation.site.answers as e, fedeffect.site.tasks.worker as worker
+import threading, time, fedeffect.site.answers as e, fedeffect.site.tasks.worker as worker
 real, met, here = e.answer, threading.Event(), set()
 worker.memory_share = lambda _: {share} if met.is_set() else 0
 def answer(request, site, table, limits, workspace):
@@ -24,7 +24,7 @@ def answer(request, site, table, limits, workspace):
 e.answer = answer
 """
 SEED_1_COUNTS_ITS_BLOCKS = """
-import time, fedeffect.estimation.site.answers as e
+import time, fedeffect.site.answers as e
 real, blocks = e.answer, []
 def answer(request, site, table, limits, workspace):
     while e.header_of(request).question.seed == 1 and not pathlib.Path(sys.argv[1], "go").exists():
@@ -39,7 +39,7 @@ def answer(request, site, table, limits, workspace):
 e.answer = answer
 """
 SEED_1_PAUSES_WITH_A_LOCK = """
-import threading, time, fedeffect.estimation.site.answers as e
+import threading, time, fedeffect.site.answers as e
 real, lock, wanted = e.answer, threading.Lock(), threading.Event()
 def answer(request, site, table, limits, workspace):
     if e.header_of(request).question.seed == 2:
@@ -54,7 +54,7 @@ def answer(request, site, table, limits, workspace):
 e.answer = answer
 """
 FITS_ON_THE_SECOND_TRY = """
-import fedeffect.estimation.site.answers as e
+import fedeffect.site.answers as e
 real, tries = e.answer, []
 def answer(request, site, table, limits, workspace):
     tries.append(workspace.threads)

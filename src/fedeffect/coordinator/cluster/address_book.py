@@ -33,7 +33,7 @@ from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home, read_key, write_file, write_toml
 from fedeffect.ledger.epoch import majority
 from fedeffect.ledger.membership import SILENCE_S, Greet
-from fedeffect.wire import api
+from fedeffect.wire import network_api
 
 log = logging.getLogger(__name__)
 
@@ -105,14 +105,14 @@ class AddressBook:
         """The revision up to which every list's names are in `_named`."""
 
     async def run(self) -> None:
-        def tidings() -> api.Tidings:
-            return api.Tidings(network=self.network, veterans=tuple(sorted(self._noted)))
+        def tidings() -> network_api.Tidings:
+            return network_api.Tidings(network=self.network, veterans=tuple(sorted(self._noted)))
 
         async with asyncio.TaskGroup() as group:
             group.create_task(tell_the_absent(self._home, tidings, self._ledger.status))
             await self._follow()
 
-    async def hear(self, tidings: api.Tidings) -> None:
+    async def hear(self, tidings: network_api.Tidings) -> None:
         """The ledger learns whom to wait for before anything is written, since it may be about to start."""
         if tidings.network.revision < self.network.revision:
             return
@@ -172,7 +172,7 @@ class AddressBook:
             self._recalled = self.network.revision
         return stored if stored and stored.revision == self.network.revision else self.network
 
-    async def change(self, change: api.Change) -> Network:
+    async def change(self, change: network_api.Change) -> Network:
         if (network := await self.latest()).coordinators == change.coordinators:
             return network
         try:

@@ -14,7 +14,7 @@ import msgspec
 from fedeffect.identity.holders import trust_only
 from fedeffect.identity.home import Home
 from fedeffect.ledger import ReplicaStatus
-from fedeffect.wire import api
+from fedeffect.wire import network_api, routes
 
 EVERY_S, CONNECT_S, CALL_S = 0.2, 1.0, 5.0  # judgements
 LISTEN_S = 1.6
@@ -22,7 +22,7 @@ LISTEN_S = 1.6
 
 
 async def tell_the_absent(
-    home: Home, news: Callable[[], api.Tidings], status: Callable[[], ReplicaStatus]
+    home: Home, news: Callable[[], network_api.Tidings], status: Callable[[], ReplicaStatus]
 ) -> None:
     """Until cancelled."""
     calls: dict[str, asyncio.Task[None]] = {}
@@ -31,9 +31,9 @@ async def tell_the_absent(
     context = trust_only(home.client_context(), lambda held: held.identity.name in news().network.by_name)
     connector = aiohttp.TCPConnector(ssl=context)
 
-    async def tell(url: str, tidings: api.Tidings) -> None:
+    async def tell(url: str, tidings: network_api.Tidings) -> None:
         with suppress(aiohttp.ClientError, OSError):
-            async with session.post(url + api.TELL.path, data=msgspec.json.encode(tidings)) as response:
+            async with session.post(url + routes.TELL.path, data=msgspec.json.encode(tidings)) as response:
                 await response.read()
 
     async with (

@@ -26,13 +26,13 @@ from fedeffect.identity.addresses import Network
 from fedeffect.identity.home import Home, read_certificate, write_file
 from fedeffect.identity.revocations import marks_of, revocation_of
 from fedeffect.ledger.tasks import pages
-from fedeffect.wire import api
+from fedeffect.wire import network_api
 
 log = logging.getLogger(__name__)
 
 SAVE_EVERY_S, RETRY_S = 0.5, 5.0  # judgements
 RESTATING_S, _LOOK_S = 2.0, 0.02  # judgements
-SERIALS_A_RECORD = 1000  # the most that an `api.Revocation` holds
+SERIALS_A_RECORD = 1000  # the most that an `network_api.Revocation` holds
 
 
 def ledger_folder(home: Home) -> Path:
@@ -168,7 +168,9 @@ class HomeRecord:
 
     async def _revoke_again(self) -> None:
         """Tells the other coordinators of revocations that a restored ledger has lost."""
-        listed = (json.decode(v, type=api.Revocation) for _, v in await self._ledger.scan(records.REVOKED))
+        listed = (
+            json.decode(v, type=network_api.Revocation) for _, v in await self._ledger.scan(records.REVOKED)
+        )
         lost = sorted(self._saved.difference(*(marks_of(each.serials + each.members) for each in listed)))
         for serials in pages(lost, SERIALS_A_RECORD):
             value = records.encode(revocation_of(serials, records.RESTATED))

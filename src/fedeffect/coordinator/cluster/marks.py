@@ -29,7 +29,7 @@ from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
-from fedeffect.wire.api import Revocation
+from fedeffect.wire.network_api import Revocation
 
 log = logging.getLogger(__name__)
 

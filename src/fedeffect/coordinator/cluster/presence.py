@@ -16,7 +16,8 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator import waiting
-from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, Poll, Trouble
+from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, Trouble
+from fedeffect.wire.site_api import Poll
 
 POLLS_A_SECOND = 300
 """The network's rate of idle polls, which sets how long each is held."""

@@ -19,7 +19,7 @@ from fedeffect.exact.message import sha256
 from fedeffect.identity.home import Home, write_file
 from fedeffect.ledger import Ledger, View
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.wire.api import SealedPolicy
+from fedeffect.wire.site_api import SealedPolicy
 
 log = logging.getLogger(__name__)
 

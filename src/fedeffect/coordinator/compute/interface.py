@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import Any, Protocol, TypeVar
 
 from fedeffect.coordinator.state.records import Round
-from fedeffect.estimation.messages.protocol import NonContributor
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
+from fedeffect.messages.protocol import NonContributor
+from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question
 
 T = TypeVar("T")

@@ -10,18 +10,18 @@ from typing import Any, TypeVar
 
 import threadpoolctl
 
+from fedeffect.combining.bundle import write_bundle
+from fedeffect.combining.estimate import dry_run as combining_dry_run
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
 from fedeffect.coordinator.state.records import Round
-from fedeffect.estimation.combining.bundle import write_bundle
-from fedeffect.estimation.combining.estimate import dry_run as combining_dry_run
-from fedeffect.estimation.combining.estimate.assemble import combine
-from fedeffect.estimation.messages.protocol import NonContributor, NotEstimable
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.estimation.planning.fit_cohort import first_step, next_step
-from fedeffect.estimation.planning.step import Step
 from fedeffect.exact.message import Message, sha256
-from fedeffect.faults import follows_a_shortage, is_inherent
+from fedeffect.messages.protocol import NonContributor, NotEstimable
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.step import Step
 from fedeffect.study.model import Question, StudyError
+from fedeffect.support.faults import follows_a_shortage, is_inherent
 
 T = TypeVar("T")
 

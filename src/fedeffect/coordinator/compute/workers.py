@@ -17,14 +17,14 @@ from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, WorkersKeepDying
 from fedeffect.coordinator.compute.pool import ProcessPool, WorkerDied
 from fedeffect.coordinator.state.records import Round
-from fedeffect.estimation.messages.protocol import BadSummary, NonContributor
-from fedeffect.estimation.messages.summaries import check_summary, cohort_rows, summary_bytes
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.faults import is_inherent
 from fedeffect.ledger import Ledger, Unavailable
+from fedeffect.messages.protocol import BadSummary, NonContributor
+from fedeffect.messages.summaries import check_summary, cohort_rows, summary_bytes
+from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question, StudyError
-from fedeffect.threads import Threads
+from fedeffect.support.faults import is_inherent
+from fedeffect.support.threads import Threads
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

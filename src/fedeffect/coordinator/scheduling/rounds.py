@@ -13,10 +13,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round, Stage
-from fedeffect.estimation.messages.protocol import NonContributor
+from fedeffect.messages.protocol import NonContributor
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
-from fedeffect.wire.api import Need, Refusal
+from fedeffect.wire.site_api import Need, Refusal
 
 EVERY_SITE = Coverage(wait_s=math.inf)
 """The rule of a study that states none."""

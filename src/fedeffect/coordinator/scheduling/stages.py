@@ -30,12 +30,13 @@ from fedeffect.coordinator.state.records import (
 )
 from fedeffect.coordinator.state.roster import Roster, standing_of
 from fedeffect.coordinator.waiting import now
-from fedeffect.estimation.planning.cohort.registered import RegisteredSites
-from fedeffect.estimation.planning.fit_cohort import WIDER_SCORE
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger, Unavailable
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.fit_cohort import WIDER_SCORE
 from fedeffect.study.model import StudyError
-from fedeffect.wire.api import PROTOCOL, SiteCount
+from fedeffect.wire.api import PROTOCOL
+from fedeffect.wire.study_api import SiteCount
 
 log = logging.getLogger(__name__)
 

@@ -20,7 +20,7 @@ from fedeffect.identity.revocations import (
     with_issuer,
 )
 from fedeffect.ledger import Unavailable, View
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api
 
 log = logging.getLogger(__name__)
 
@@ -41,14 +41,14 @@ class NetworkService:
         self._components, self._ledger_cache = components, components.ledger_cache
         self._release = version("fedeffect")
 
-    async def columns(self) -> api.Catalogue:
+    async def columns(self) -> network_api.Catalogue:
         await self._ledger_cache.sync()
         return self._ledger_cache.roster.columns.catalogue
 
-    async def sites(self) -> api.Sites:
+    async def sites(self) -> network_api.Sites:
         revoked = self._revoked_sites(await self._ledger_cache.sync())
         listed = map(self._site_health, sorted(self._ledger_cache.roster.sites))
-        return api.Sites(
+        return network_api.Sites(
             sites=tuple(
                 replace(each, state="revoked") if each.site in revoked and each.state != "withdrawn" else each
                 for each in listed
@@ -63,16 +63,16 @@ class NetworkService:
         if not components.ledger.mesh.has_prompt_majority(components.presence.beat_s / 2):
             raise Unavailable("the other coordinators have fallen silent")
 
-    async def health(self) -> api.Health:
+    async def health(self) -> network_api.Health:
         health = await self.coordinators()
         if health.coordinator in health.sick:
             raise Unavailable(f"{health.coordinator} is not healthy: {health.sick[health.coordinator]}")
         return health
 
-    async def coordinators(self) -> api.Health:
+    async def coordinators(self) -> network_api.Health:
         await self._ledger_cache.sync()
         gossip, mesh = self._components.gossip, self._components.ledger.mesh
-        return api.Health(
+        return network_api.Health(
             coordinator=gossip.name,
             release=self._release,
             replicas=len(gossip.others) + 1,
@@ -84,7 +84,7 @@ class NetworkService:
             leaving=tuple(name for name in mesh.voters if name not in mesh.wanted),
         )
 
-    async def revoke(self, revocation: api.Revocation, by: str, issuer: str = "") -> None:
+    async def revoke(self, revocation: network_api.Revocation, by: str, issuer: str = "") -> None:
         if not (revocation.serials or revocation.members):
             raise Denied(400, "The revocation names no certificate.")
         if odd := [text for text in revocation.serials if serial_number(text) is None]:
@@ -96,10 +96,10 @@ class NetworkService:
         await self._components.ledger.create(records.REVOKED + sha256(value), value)
         log.warning("revoked", extra={"serials": revocation.serials + revocation.members, "by": by})
 
-    async def revoked(self) -> api.Revoked:
+    async def revoked(self) -> network_api.Revoked:
         await self._ledger_cache.sync()
         everything = revocation_of(self._ledger_cache.roster.revoked)
-        return api.Revoked(serials=everything.serials, members=everything.members)
+        return network_api.Revoked(serials=everything.serials, members=everything.members)
 
     async def note_certificate(self, site: str, serial: str, generation: int = 0, issuer: str = "") -> None:
         key = f"{CERTIFICATES}{site}/{serial}" + f"/{generation}/{issuer}" * bool(issuer)
@@ -127,10 +127,10 @@ class NetworkService:
             return "offline"
         return "stuck" if self._components.presence.workload(site).trouble else "online"
 
-    def _site_health(self, site: str) -> api.SiteHealth:
+    def _site_health(self, site: str) -> network_api.SiteHealth:
         presence, member = self._components.presence, self._ledger_cache.roster.sites[site]
         workload, silent_s = presence.workload(site), presence.silent_s(site, now())
-        return api.SiteHealth(
+        return network_api.SiteHealth(
             site=site,
             state=(state := self._state(site)),
             rows=member.rows,

@@ -16,7 +16,7 @@ from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.state.records import Answer, Round
 from fedeffect.ledger import View
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 
 PAGE = 200  # studies in one reply, by judgement
 
@@ -46,7 +46,7 @@ def last_ended(ledger_cache: LedgerCache) -> str | None:
     )
 
 
-async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> api.Received:
+async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> site_api.Received:
     """The site's answers from the study `since` on, or from the first if the ledger has no such study."""
     view = await ledger_cache.sync()
     first = ledger_cache.lines[since].turn() if since and since in ledger_cache.lines else (0, "")
@@ -55,10 +55,12 @@ async def received_from(ledger_cache: LedgerCache, site: str, since: str | None)
     found = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
     answers = tuple(answer for each in found for answer in each)
     studies = tuple(filter(None, (_answered(view, each) for each in found)))
-    return api.Received(answers=answers, studies=studies, next=lines[PAGE].id if len(lines) > PAGE else None)
+    return site_api.Received(
+        answers=answers, studies=studies, next=lines[PAGE].id if len(lines) > PAGE else None
+    )
 
 
-def _answered(view: View, answers: list[api.ReceivedAnswer]) -> api.AnsweredStudy | None:
+def _answered(view: View, answers: list[site_api.ReceivedAnswer]) -> site_api.AnsweredStudy | None:
     """The study of these answers, unless they served only to plan it."""
     if not answers or (value := view.get(records.STUDIES + answers[0].study)) is None:
         return None
@@ -68,7 +70,7 @@ def _answered(view: View, answers: list[api.ReceivedAnswer]) -> api.AnsweredStud
     )
     if is_refused and all(answer.summary for answer in answers):
         return None
-    return api.AnsweredStudy(
+    return site_api.AnsweredStudy(
         study=answers[0].study,
         analyst=submitted.owner,
         definition=msgspec.json.decode(submitted.study),
@@ -79,7 +81,7 @@ def _answered(view: View, answers: list[api.ReceivedAnswer]) -> api.AnsweredStud
 
 async def _in_study(
     ledger_cache: LedgerCache, view: View, site: str, line: ArchiveEntry
-) -> list[api.ReceivedAnswer]:
+) -> list[site_api.ReceivedAnswer]:
     found: list[tuple[Round, Answer | None]] = []
     stages = [records.decode_stage(value) for _, value in view.scan(f"{records.STAGES}{line.id}/")]
     carried: set[int] = set()  # rounds that opened with the site's answer to an earlier one
@@ -94,12 +96,12 @@ async def _in_study(
             found.append((opening.round, participant.answer if participant else None))
     if (active := await ledger_cache.current(line.id)) and active.stage.round:
         found.append((active.stage.round, active.answers.get(site)))
-    sent: dict[tuple[int, str | None], api.ReceivedAnswer] = {}
+    sent: dict[tuple[int, str | None], site_api.ReceivedAnswer] = {}
     for round, answer in found:
         if round.number in carried:
             continue
         if answer and (answer.summary or answer.pin):  # any other may be the coordinators' own stand-in
-            sent[round.number, answer.summary] = api.ReceivedAnswer(
+            sent[round.number, answer.summary] = site_api.ReceivedAnswer(
                 study=line.id,
                 round=round.number,
                 analyst=line.owner,

@@ -18,7 +18,7 @@ from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.series import SeriesMember, measure_of, parse_series
 from fedeffect.study.spelling import some_of
-from fedeffect.wire import api
+from fedeffect.wire import api, study_api
 
 SERIES = "series/"
 FIGURES_CACHED = 5000  # results; a judgement
@@ -50,16 +50,16 @@ class _Site(msgspec.Struct, gc=False):
 
 
 class _Estimands(msgspec.Struct):
-    risk_ratio: api.Span | None = None
+    risk_ratio: study_api.Span | None = None
 
 
 class _Headline(msgspec.Struct):
     """The little of an estimate that a comparison shows."""
 
     rows: int
-    effect: api.Span
-    face_value: api.Span
-    whole_network: api.Bounds
+    effect: study_api.Span
+    face_value: study_api.Span
+    whole_network: study_api.Bounds
     estimands: _Estimands
     warnings: tuple[str, ...]
     sites: tuple[_Site, ...]
@@ -68,9 +68,9 @@ class _Headline(msgspec.Struct):
 class SeriesService:
     def __init__(self, components: Components, studies: StudyService) -> None:
         self._components, self._studies = components, studies
-        self._figures: AsyncCache[api.Figures] = AsyncCache(FIGURES_CACHED, lambda _: 1)
+        self._figures: AsyncCache[study_api.Figures] = AsyncCache(FIGURES_CACHED, lambda _: 1)
 
-    async def submit(self, owner: str, submission: api.Submission) -> api.Series:
+    async def submit(self, owner: str, submission: study_api.Submission) -> study_api.Series:
         id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
         try:
             members, digest = await self._components.compute.aside(owner, partial(_parsed, submission))
@@ -97,7 +97,7 @@ class SeriesService:
             )
         for member in members:
             study = msgspec.to_builtins(member.study)
-            one = api.Submission(key=_key(id, member.name), study=study, dry_run=submission.dry_run)
+            one = study_api.Submission(key=_key(id, member.name), study=study, dry_run=submission.dry_run)
             wider = member.wider and records.study_id(owner, _key(id, member.wider))
             try:
                 await self._studies.submit(owner, one, id, None if submission.dry_run else wider)
@@ -106,13 +106,13 @@ class SeriesService:
                 raise Denied(error.status, f"In {member.name!r}: {error} {rest}") from error
         return await self.show(id)
 
-    async def show(self, id: str) -> api.Series:
+    async def show(self, id: str) -> study_api.Series:
         if (value := (view := await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
             raise Denied(404, f"There is no series {id!r}.")
         listed, members = msgspec.json.decode(value, type=_Listed), []
         for entry in listed.members:
             study = records.study_id(listed.owner, _key(id, entry.name))
-            member = api.Member(
+            member = study_api.Member(
                 name=entry.name,
                 study=study,
                 state="unsubmitted",
@@ -134,7 +134,7 @@ class SeriesService:
                     is_open=bool(stage.version) and not stage.closed,
                 )
             members.append(member)
-        return api.Series(
+        return study_api.Series(
             series=id,
             state=min((member.state for member in members), key=_BY_URGENCY.index),
             title=listed.title,
@@ -153,15 +153,15 @@ class SeriesService:
             except StudyError as error:
                 raise Denied(400, f"In {member.name!r}: {error}") from error
 
-    async def _read(self, result: str, is_dry_run: bool) -> api.Figures:
-        async def read() -> api.Figures:
+    async def _read(self, result: str, is_dry_run: bool) -> study_api.Figures:
+        async def read() -> study_api.Figures:
             content = await self._components.ledger.read_file(result)
             return _counted(content) if is_dry_run else _estimated(content, result)
 
         return await self._figures.get(result, read)
 
 
-def _parsed(submission: api.Submission) -> tuple[list[SeriesMember], str]:
+def _parsed(submission: study_api.Submission) -> tuple[list[SeriesMember], str]:
     members = parse_series(submission.study)
     return members, sha256(canonical_json({member.name: member.study for member in members}))
 
@@ -170,7 +170,7 @@ def _key(series: str, name: str) -> str:
     return f"{series}/{name}"
 
 
-def _counted(content: bytes) -> api.Figures:
+def _counted(content: bytes) -> study_api.Figures:
     sites = records.Counted.decode(content).sites
     rows = [site.rows or 0 for site in sites if site.status == "included"]
     uncounted: dict[str, list[str]] = {}
@@ -180,12 +180,12 @@ def _counted(content: bytes) -> api.Figures:
     warnings = tuple(
         f"Not counted at {some_of(names, MOST_NAMED)}: {reason}" for reason, names in uncounted.items()
     )
-    return api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
+    return study_api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
 
 
-def _estimated(content: bytes, digest: str) -> api.Figures:
+def _estimated(content: bytes, digest: str) -> study_api.Figures:
     headline = msgspec.json.decode(content, type=_Headline)
-    return api.Figures(
+    return study_api.Figures(
         rows=headline.rows,
         contributed=sum(site.status in ("included", "discordant") for site in headline.sites),
         sites=len(headline.sites),

@@ -20,19 +20,19 @@ from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer, SiteMembership
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.estimation.messages.cohort.pairs import Pairs
-from fedeffect.estimation.messages.cohort.standing import ColumnProfile
-from fedeffect.estimation.messages.protocol import BadSummary
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.ledger.tasks import for_each
-from fedeffect.wire import api
+from fedeffect.messages.cohort.pairs import Pairs
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.messages.protocol import BadSummary
+from fedeffect.wire import api, site_api
 
 log = logging.getLogger(__name__)
 
-ACCEPTED, DUPLICATE = api.Receipt(outcome="accepted"), api.Receipt(outcome="duplicate")
-CLOSED = api.Receipt(outcome="closed")
+ACCEPTED, DUPLICATE = site_api.Receipt(outcome="accepted"), site_api.Receipt(outcome="duplicate")
+CLOSED = site_api.Receipt(outcome="closed")
 CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next two are judgements
 FENCES_AT_ONCE = 8
 IDLE_SYNC_S = 0.5
@@ -46,7 +46,7 @@ class SiteService:
         self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
         self.work_changed = Signals()
 
-    async def register(self, site: str, registration: api.Registration) -> api.Registered:
+    async def register(self, site: str, registration: site_api.Registration) -> site_api.Registered:
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
         try:
             profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
@@ -86,13 +86,13 @@ class SiteService:
             return self._with_latest(site, member, registration.policy)
 
         await self._record(site, registered)
-        return api.Registered(
+        return site_api.Registered(
             withdrawn=site in roster.withdrawn, left_at=roster.left_at(site), entry=roster.entry(site)
         )
 
     async def withdraw(
         self, site: str, rejoin: str | None = None, left_at: int = 0, *, by_operator: bool = False
-    ) -> api.Withdrawn:
+    ) -> site_api.Withdrawn:
         await self._ledger_cache.sync()
         if site not in (roster := self._ledger_cache.roster).sites:
             raise Denied(404, f"No site named {site!r} has registered.")
@@ -111,7 +111,7 @@ class SiteService:
             self.work_changed.wake(site)
             await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
         kept = {key: (each.number, sha256(each.content)) for key, each in self._policies(site).items()}
-        return api.Withdrawn(policies=kept)
+        return site_api.Withdrawn(policies=kept)
 
     async def _fence_versions(self, key: str) -> None:
         """A coordinator may have read the register just before a withdrawal, and be about to publish.
@@ -133,12 +133,12 @@ class SiteService:
         )
         await self._components.ledger.create(key, b"")
 
-    async def poll(self, site: str, poll: api.Poll) -> api.Work:
+    async def poll(self, site: str, poll: site_api.Poll) -> site_api.Work:
         """A long poll, held until the site's work changes. The removal of an answered task is no change."""
         with self._components.presence.polled(site, poll, now()):
             return await self._news(site, poll)
 
-    async def _news(self, site: str, poll: api.Poll) -> api.Work:
+    async def _news(self, site: str, poll: site_api.Poll) -> site_api.Work:
         presence, began = self._components.presence, now()
         await presence.hold_if_busy(site)
         await self._components.site_throttle()
@@ -160,7 +160,7 @@ class SiteService:
             work = self._work(site, poll)
         return replace(work, just_removed=True) if known and work.removed and not known.removed else work
 
-    def _hold_s(self, work: api.Work) -> float:
+    def _hold_s(self, work: site_api.Work) -> float:
         """The last few sites that rounds wait for are heard more often, to tell stragglers among them."""
         if all(task.late or task.need == "spare" for task in work.tasks):
             return self._components.presence.hold_s
@@ -170,7 +170,7 @@ class SiteService:
             self._components.presence.hold_s,
         )
 
-    def _has_answered(self, site: str, task: api.Task) -> bool:
+    def _has_answered(self, site: str, task: site_api.Task) -> bool:
         active = self._ledger_cache.active.get(task.study)
         return (
             active is not None
@@ -178,7 +178,7 @@ class SiteService:
             and site in active.answers
         )
 
-    async def received(self, site: str, enquiry: api.Enquiry) -> api.Received:
+    async def received(self, site: str, enquiry: site_api.Enquiry) -> site_api.Received:
         with self._components.presence.attending(site, now()):
             if enquiry.policy_only:
                 await self._ledger_cache.sync()
@@ -186,12 +186,12 @@ class SiteService:
                 if enquiry.policy and site in roster.sites:
                     await self._keep_policy(site, enquiry.policy)
                 is_out = roster.keeps_out(site, enquiry.rejoin, enquiry.rejoined_at)
-                received = api.Received(withdrawn=is_out, left_at=roster.left_at(site))
+                received = site_api.Received(withdrawn=is_out, left_at=roster.left_at(site))
             else:
                 received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
             return replace(received, policy=self._policies(site).get(enquiry.key))
 
-    async def _keep_policy(self, site: str, policy: api.SealedPolicy) -> None:
+    async def _keep_policy(self, site: str, policy: site_api.SealedPolicy) -> None:
         def with_policy() -> SiteMembership:
             member = self._ledger_cache.roster.sites[site]
             if len(records.encode(later := self._with_latest(site, member, policy))) > MAX_VALUE_BYTES:
@@ -201,12 +201,12 @@ class SiteService:
         await self._record(site, with_policy)
 
     def _with_latest(
-        self, site: str, member: SiteMembership, policy: api.SealedPolicy | None
+        self, site: str, member: SiteMembership, policy: site_api.SealedPolicy | None
     ) -> SiteMembership:
         member = replace(member, policies=(*self._policies(site).values(),))
         return member.keeping(policy) if policy else member
 
-    def _policies(self, site: str) -> dict[str, api.SealedPolicy]:
+    def _policies(self, site: str) -> dict[str, site_api.SealedPolicy]:
         member = self._ledger_cache.roster.sites.get(site)
         return {each.key: each for each in member.policies} if member else {}
 
@@ -223,8 +223,8 @@ class SiteService:
         content: AsyncIterable[bytes],
         pin: str | None,
         computed_s: float,
-        extract: api.Extract | None = None,
-    ) -> api.Receipt:
+        extract: site_api.Extract | None = None,
+    ) -> site_api.Receipt:
         """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
         async def arriving() -> AsyncIterator[bytes]:
@@ -239,10 +239,10 @@ class SiteService:
         self,
         site: str,
         round: RoundKey,
-        refusal: api.Refusal,
+        refusal: site_api.Refusal,
         pin: str | None,
-        extract: api.Extract | None = None,
-    ) -> api.Receipt:
+        extract: site_api.Extract | None = None,
+    ) -> site_api.Receipt:
         answer = Answer(None, refusal, None, pin, extract)
         with self._components.presence.attending(site, now()):
             if (active := await self._open_round(site, round)) is None:
@@ -253,7 +253,7 @@ class SiteService:
 
     async def _take(
         self, site: str, round: RoundKey, content: AsyncIterable[bytes], source: Answer, computed_s: float
-    ) -> api.Receipt:
+    ) -> site_api.Receipt:
         """`source` says only which table the summary is from."""
         active = await self._open_round(site, round)
         if active is None or active.stage.round is None or site in active.answers:
@@ -283,7 +283,7 @@ class SiteService:
             roster.apply(key, await self._components.ledger.create(key, records.encode(member)))
             log.info("withdrawn" if member.withdrawn else "registered", extra={"site": site})
 
-    def _work(self, site: str, poll: api.Poll) -> api.Work:
+    def _work(self, site: str, poll: site_api.Poll) -> site_api.Work:
         ledger_cache = self._ledger_cache
         member = ledger_cache.roster.sites.get(site)
         registered = member is not None and not member.withdrawn
@@ -295,7 +295,7 @@ class SiteService:
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
         entry, era = ledger_cache.roster.entry(site), self._components.ledger.era
         cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered, entry))).hexdigest()[:16]
-        return api.Work(
+        return site_api.Work(
             cursor=cursor,
             tasks=tasks,
             finished=finished,
@@ -322,7 +322,7 @@ class SiteService:
 
     async def _settle(
         self, site: str, round: RoundKey, answer: Answer, computed_s: float = 0.0
-    ) -> api.Receipt:
+    ) -> site_api.Receipt:
         answer_store = self._components.answer_store
         if await self._is_wanted(site, round):
             held = answer_store.entries(round).get(site)
@@ -339,7 +339,7 @@ class SiteService:
         active = await self._open_round(site, round)
         return active is not None and site in active.silent
 
-    async def _compare(self, site: str, round: RoundKey, answer: Answer) -> api.Receipt:
+    async def _compare(self, site: str, round: RoundKey, answer: Answer) -> site_api.Receipt:
         """The receipt for an answer that is not wanted, because the round has one or is over."""
         active = await self._open_round(site, round)
         if active is not None and site in active.silent:
@@ -378,14 +378,14 @@ class SiteService:
         return participant.answer if participant else None
 
 
-def _takes_away(work: api.Work, poll: api.Poll) -> bool:
+def _takes_away(work: site_api.Work, poll: site_api.Poll) -> bool:
     """Whether the site would drop something, which it must not do on the word of a stale coordinator."""
     listed = {(task.study, task.round) for task in work.tasks}
     is_stopped = any((each.study, each.round) not in listed for each in poll.activity)
     return work.cursor != poll.cursor and (is_stopped or bool(work.finished) or not work.registered)
 
 
-def _listed(wanted: list[ActiveStudy], poll: api.Poll) -> list[ActiveStudy]:
+def _listed(wanted: list[ActiveStudy], poll: site_api.Poll) -> list[ActiveStudy]:
     """Oldest first. If there are too many, analysts take turns, and those held for approval count apart."""
     wanted.sort(key=lambda active: (active.published, active.submitted.place))
     if len(wanted) <= api.MAX_TASKS:

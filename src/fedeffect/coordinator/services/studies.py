@@ -25,7 +25,7 @@ from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.check import check_columns, check_sites
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.parse import folded, parse_study
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, study_api
 
 log = logging.getLogger(__name__)
 
@@ -52,7 +52,11 @@ class StudyService:
         )
 
     async def submit(
-        self, owner: str, submission: api.Submission, series: str | None = None, wider: str | None = None
+        self,
+        owner: str,
+        submission: study_api.Submission,
+        series: str | None = None,
+        wider: str | None = None,
     ) -> StudyLookup:
         id = records.study_id(owner, submission.key)
         try:
@@ -82,7 +86,7 @@ class StudyService:
 
     async def list(
         self, limit: int, before: int | None, owner: str | None, state: str | None, search: str = ""
-    ) -> api.Listing:
+    ) -> study_api.Listing:
         view = await self._ledger_cache.sync()
         matching = (
             line
@@ -96,7 +100,7 @@ class StudyService:
         cursor = self._ledger_cache.cursor(lines[limit - 1]) if len(lines) > limit else None
         found = [self.found(view, line.id) for line in lines[:limit]]
         shown = [self.status(await self._shown(each)) for each in found]
-        return api.Listing(
+        return study_api.Listing(
             studies=tuple(each for each in shown if state in (None, each.state)), before=cursor
         )
 
@@ -124,18 +128,21 @@ class StudyService:
             raise Denied(
                 403, f"Only {found.submitted.owner}, who owns study {study}, or an auditor may export it."
             )
-        line = api.Export(
+        line = network_api.Export(
             role=caller.role, name=caller.name, version=found.shown.version, time=self._components.calendar()
         )
         await self._components.ledger.create(f"{records.EXPORTS}{study}/{nonce}", records.encode(line))
         log.info("export", extra={"study": study, "version": line.version, "by": caller.name})
         return found
 
-    async def exports(self, study: str) -> api.Exports:
+    async def exports(self, study: str) -> network_api.Exports:
         view = await self._ledger_cache.sync()
         _find(view, study, None)
-        lines = (msgspec.json.decode(v, type=api.Export) for _, v in view.scan(f"{records.EXPORTS}{study}/"))
-        return api.Exports(exports=tuple(sorted(lines, key=lambda line: line.time)))
+        lines = (
+            msgspec.json.decode(v, type=network_api.Export)
+            for _, v in view.scan(f"{records.EXPORTS}{study}/")
+        )
+        return network_api.Exports(exports=tuple(sorted(lines, key=lambda line: line.time)))
 
     async def published(self, study: str, version: int | None) -> StudyLookup:
         found = await self.find(study, version)
@@ -151,10 +158,10 @@ class StudyService:
         await self._ledger_cache.current(found.id)
         return self.found(self._ledger_cache.view, found.id)
 
-    def status(self, found: StudyLookup) -> api.Status:
+    def status(self, found: StudyLookup) -> study_api.Status:
         stage, submitted = found.latest, found.submitted
         waiting_for, progress = self._progress(found) if stage.state == "pending" else ((), None)
-        return api.Status(
+        return study_api.Status(
             study=found.id,
             state=stage.state,
             title=submitted.title,
@@ -182,7 +189,7 @@ class StudyService:
                 self._latest[study] = found
         return found
 
-    def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], api.Progress]:
+    def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], study_api.Progress]:
         active = self._ledger_cache.active.get(found.id)
         stuck = self._components.gossip.health_monitor.why_stuck(found.id)
         if active is None or active.stage.round is None:
@@ -192,9 +199,9 @@ class StudyService:
                 else self._ledger_cache.roster.participants(_definition(found).question())
             )
             staying = sorted(sites.keys() - self._ledger_cache.roster.withdrawn)
-            return tuple(staying), api.Progress(step="queued", asked=len(sites), stuck=stuck)
+            return tuple(staying), study_api.Progress(step="queued", asked=len(sites), stuck=stuck)
         round, answered = active.stage.round, len(active.answers)
-        progress = api.Progress(
+        progress = study_api.Progress(
             step=round.step,
             round=round.number,
             answered=answered,

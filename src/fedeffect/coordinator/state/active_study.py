@@ -10,7 +10,7 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer, Participants, Stage, Submitted
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.study.model import Study
-from fedeffect.wire.api import Need, Task
+from fedeffect.wire.site_api import Need, Task
 
 _UNTOLD = Answer()
 

@@ -15,10 +15,10 @@ from pathlib import Path
 import msgspec
 
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
-from fedeffect.disk import sync_path
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
-from fedeffect.threads import Threads
+from fedeffect.support.disk import sync_path
+from fedeffect.support.threads import Threads
 
 
 class FileAnswerLog:

@@ -20,7 +20,9 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.wire.api import PROTOCOL, Extract, Refusal, SealedPolicy, SiteCount, State
+from fedeffect.wire.api import PROTOCOL, State
+from fedeffect.wire.site_api import Extract, Refusal, SealedPolicy
+from fedeffect.wire.study_api import SiteCount
 
 if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
     from fedeffect.ledger import View

@@ -11,24 +11,25 @@ import msgspec
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from fedeffect.caching import cached_property
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import Participant, Participants, SiteMembership
-from fedeffect.estimation.messages.cohort.description import Description
-from fedeffect.estimation.messages.cohort.pairs import Pairs
-from fedeffect.estimation.messages.cohort.standing import ColumnProfile
-from fedeffect.estimation.messages.protocol import SMALLEST_CELL
-from fedeffect.estimation.planning.cohort.agreed_conventions import trusted_columns
-from fedeffect.estimation.planning.cohort.bound import most_rows
-from fedeffect.estimation.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.revocations import marks_of
 from fedeffect.ledger import Ledger
+from fedeffect.messages.cohort.description import Description
+from fedeffect.messages.cohort.pairs import Pairs
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.messages.protocol import SMALLEST_CELL
+from fedeffect.planning.cohort.agreed_conventions import trusted_columns
+from fedeffect.planning.cohort.bound import most_rows
+from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
-from fedeffect.wire.api import Catalogue, Column, Entry, OfferedColumn, Revocation
+from fedeffect.support.caching import cached_property
+from fedeffect.wire.network_api import Catalogue, OfferedColumn, Revocation
+from fedeffect.wire.site_api import Column, Entry
 
 _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 """For `keep_ready`: the lull in registrations that it waits for, its rest after each column, and the most

@@ -17,17 +17,17 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import Call, Handler, message
 from fedeffect.coordinator.web.metrics import Metrics
-from fedeffect.faults import is_inherent
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home
 from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import MissingFile, Unavailable
-from fedeffect.wire import api
+from fedeffect.support.faults import is_inherent
+from fedeffect.wire import api, routes
 
 log = logging.getLogger(__name__)
 
 _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
-_UNMARKED = api.PING, api.TELL, api.METRICS
+_UNMARKED = routes.PING, routes.TELL, routes.METRICS
 """These calls must not wait for the ledger."""
 
 
@@ -47,7 +47,7 @@ class Authoriser:
         self._gossip, self._sites_turn = components.gossip, components.site_throttle
         self._app = web.Application()
 
-    def add(self, handlers: Mapping[api.Route, Handler], *, sync_first: bool) -> None:
+    def add(self, handlers: Mapping[routes.Route, Handler], *, sync_first: bool) -> None:
         """A revocation counts from the moment that it is acknowledged, on any coordinator.
 
         So a call that changes something first catches up with the ledger. One that only reads has caught
@@ -72,7 +72,7 @@ class Authoriser:
             if transport is not None and (held := _holder(transport)) and self._is_revoked(held):
                 transport.abort()
 
-    def _guarded(self, route: api.Route, handler: Handler, sync_first: bool) -> Any:
+    def _guarded(self, route: routes.Route, handler: Handler, sync_first: bool) -> Any:
         async def handle(request: web.Request) -> web.StreamResponse:
             began = time.monotonic()
             try:
@@ -91,7 +91,7 @@ class Authoriser:
         return handle
 
     async def _admit(
-        self, request: web.Request, route: api.Route, handler: Handler, sync_first: bool
+        self, request: web.Request, route: routes.Route, handler: Handler, sync_first: bool
     ) -> web.StreamResponse:
         if (held := _holder(request.transport)) is None:
             raise ConnectionError("the caller has gone")

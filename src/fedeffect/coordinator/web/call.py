@@ -15,7 +15,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.identity.pki import Identity
 from fedeffect.study.spelling import unknown
-from fedeffect.wire import api
+from fedeffect.wire import api, routes
 
 T = TypeVar("T")
 
@@ -49,9 +49,9 @@ class Call:
     def takes_gzip(self) -> bool:
         return "gzip" in self.request.headers.get("Accept-Encoding", "")
 
-    def check_query(self, route: api.Route) -> None:
+    def check_query(self, route: routes.Route) -> None:
         """A person's slip must not be ignored. Nodes may send more than a neighbouring release knows."""
-        if self._is_from_a_person and route in api.ROUTES and "coordinator" not in route.roles:
+        if self._is_from_a_person and route in routes.ROUTES and "coordinator" not in route.roles:
             for name in self.request.query.keys() - {*route.query}:
                 place = " This call takes its settings in the body." if route.body else ""
                 raise Denied(400, unknown("query parameter", name, route.query) + place)
@@ -63,7 +63,7 @@ class Call:
 
     def query(self, name: str, default: Any = None) -> Any:
         text = self.request.query.get(name)
-        return default if text is None else _convert(name, text, api.QUERY[name][0])
+        return default if text is None else _convert(name, text, routes.QUERY[name][0])
 
     async def upload(self) -> AsyncIterator[bytes]:
         """The body, as it arrives. A connection that falls silent is cut, so no answer waits on it either."""

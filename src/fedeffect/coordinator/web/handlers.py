@@ -26,7 +26,7 @@ from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.send_window import SendWindow
 from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
-from fedeffect.wire import api
+from fedeffect.wire import api, network_api, routes, site_api, study_api
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """Limits on the requests that a poll's answer carries. A poll is also a heartbeat, so its answer stays small,
@@ -60,57 +60,57 @@ class Handlers:
             scratch,
         )
 
-    def reads(self) -> dict[api.Route, Handler]:
+    def reads(self) -> dict[routes.Route, Handler]:
         return {
-            api.POLL: self._poll,
-            api.SHOW: self._show,
-            api.SHOW_SERIES: lambda call: self._series.show(call.request.match_info["series"]),
-            api.LIST: self._list,
-            api.DEFINITION: self._definition,
-            api.ESTIMATE: self._estimate,
-            api.EXPORTS: lambda call: self._studies.exports(call.study),
-            api.COLUMNS: lambda _: self._network.columns(),
-            api.SITES: lambda _: self._network.sites(),
-            api.HEALTH: lambda _: self._network.health(),
-            api.COORDINATORS: self._coordinators,
-            api.REVOKED: lambda _: self._network.revoked(),
-            api.NETWORK: lambda _: self._book.latest(),
-            api.TELL: self._tell,
-            api.PING: self._ping,
-            api.METRICS: self._prometheus,
+            routes.POLL: self._poll,
+            routes.SHOW: self._show,
+            routes.SHOW_SERIES: lambda call: self._series.show(call.request.match_info["series"]),
+            routes.LIST: self._list,
+            routes.DEFINITION: self._definition,
+            routes.ESTIMATE: self._estimate,
+            routes.EXPORTS: lambda call: self._studies.exports(call.study),
+            routes.COLUMNS: lambda _: self._network.columns(),
+            routes.SITES: lambda _: self._network.sites(),
+            routes.HEALTH: lambda _: self._network.health(),
+            routes.COORDINATORS: self._coordinators,
+            routes.REVOKED: lambda _: self._network.revoked(),
+            routes.NETWORK: lambda _: self._book.latest(),
+            routes.TELL: self._tell,
+            routes.PING: self._ping,
+            routes.METRICS: self._prometheus,
         }
 
-    def changes(self) -> dict[api.Route, Handler]:
+    def changes(self) -> dict[routes.Route, Handler]:
         return {
-            api.REGISTER: self._register,
-            api.ENQUIRE: self._enquire,
-            api.REQUEST: self._request,
-            api.SUMMARY: self._summary,
-            api.REFUSE: self._refuse,
-            api.WITHDRAW: self._withdraw,
-            api.SUBMIT: self._submit,
-            api.SUBMIT_SERIES: self._submit_series,
-            api.BUNDLE: self._bundle,
-            api.CANCEL: self._cancel,
-            api.CLOSE: self._close,
-            api.REVOKE: self._revoke,
-            api.CHANGE: self._change,
+            routes.REGISTER: self._register,
+            routes.ENQUIRE: self._enquire,
+            routes.REQUEST: self._request,
+            routes.SUMMARY: self._summary,
+            routes.REFUSE: self._refuse,
+            routes.WITHDRAW: self._withdraw,
+            routes.SUBMIT: self._submit,
+            routes.SUBMIT_SERIES: self._submit_series,
+            routes.BUNDLE: self._bundle,
+            routes.CANCEL: self._cancel,
+            routes.CLOSE: self._close,
+            routes.REVOKE: self._revoke,
+            routes.CHANGE: self._change,
         }
 
-    async def _register(self, call: Call) -> api.Registered:
-        registered = await self._sites.register(call.caller.name, await call.body(api.Registration))
+    async def _register(self, call: Call) -> site_api.Registered:
+        registered = await self._sites.register(call.caller.name, await call.body(site_api.Registration))
         await self._network.note_certificate(call.caller.name, call.serial, call.generation, call.issuer)
         return registered
 
-    async def _enquire(self, call: Call) -> api.Received:
-        return await self._sites.received(call.caller.name, await call.body(api.Enquiry))
+    async def _enquire(self, call: Call) -> site_api.Received:
+        return await self._sites.received(call.caller.name, await call.body(site_api.Enquiry))
 
-    async def _poll(self, call: Call) -> api.Work:
+    async def _poll(self, call: Call) -> site_api.Work:
         """New tasks bring their requests along, which saves the site a round trip in every round.
 
         A poll never queues for the link, though. If that is busy, the site asks for the request apart.
         """
-        poll = await call.body(api.Poll)
+        poll = await call.body(site_api.Poll)
         if self._components.ledger_cache.roster.revoked:  # a restore may have lost the note of a new one
             with suppress(Unavailable):
                 await self._network.note_certificate(
@@ -139,7 +139,7 @@ class Handlers:
             await self._send_window.admit(call.request.transport, len(body))
         return content([body], headers)
 
-    async def _summary(self, call: Call) -> api.Receipt:
+    async def _summary(self, call: Call) -> site_api.Receipt:
         if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
         pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
@@ -147,13 +147,13 @@ class Handlers:
             call.caller.name, call.round, call.upload(), pin, computed_s, _extract(call)
         )
 
-    async def _refuse(self, call: Call) -> api.Receipt:
-        refusal = await call.body(api.Refusal)
+    async def _refuse(self, call: Call) -> site_api.Receipt:
+        refusal = await call.body(site_api.Refusal)
         return await self._sites.refuse(
             call.caller.name, call.round, refusal, call.query("pin"), _extract(call)
         )
 
-    async def _withdraw(self, call: Call) -> api.Withdrawn:
+    async def _withdraw(self, call: Call) -> site_api.Withdrawn:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
@@ -166,11 +166,11 @@ class Handlers:
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(
-            await self._studies.submit(call.caller.name, await call.body(api.Submission))
+            await self._studies.submit(call.caller.name, await call.body(study_api.Submission))
         )
 
-    async def _submit_series(self, call: Call) -> api.Series:
-        return await self._series.submit(call.caller.name, await call.body(api.Submission))
+    async def _submit_series(self, call: Call) -> study_api.Series:
+        return await self._series.submit(call.caller.name, await call.body(study_api.Submission))
 
     async def _show(self, call: Call) -> web.Response:
         version, wait_s, after = call.query("version"), call.query("wait_s", 0.0), call.query("after", 0)
@@ -181,7 +181,7 @@ class Handlers:
         body = await self._compressed.get(pieces[0], lambda: asyncio.to_thread(_compress, pieces))
         return content([body], JSON | GZIP)
 
-    async def _list(self, call: Call) -> api.Listing:
+    async def _list(self, call: Call) -> study_api.Listing:
         filters = call.query("before"), call.query("owner"), call.query("state")
         return await self._studies.list(call.query("limit", api.PAGE), *filters)
 
@@ -211,10 +211,10 @@ class Handlers:
         return await self._shown(await self._studies.close(call.caller, call.study))
 
     async def _revoke(self, call: Call) -> None:
-        await self._network.revoke(await call.body(api.Revocation), call.caller.name, call.issuer)
+        await self._network.revoke(await call.body(network_api.Revocation), call.caller.name, call.issuer)
         await self._record.save()
 
-    async def _coordinators(self, _: Call) -> api.Health:
+    async def _coordinators(self, _: Call) -> network_api.Health:
         """Reads the latest list first, so that a change of coordinators shows as soon as it
         is acknowledged."""
         await self._book.try_latest()
@@ -224,10 +224,10 @@ class Handlers:
         return replace(health, leaving=tuple(sorted({*health.leaving, *listed})))
 
     async def _tell(self, call: Call) -> None:
-        await self._book.hear(await call.body(api.Tidings))
+        await self._book.hear(await call.body(network_api.Tidings))
 
     async def _change(self, call: Call) -> Network:
-        return await self._book.change(await call.body(api.Change))
+        return await self._book.change(await call.body(network_api.Change))
 
     async def _ping(self, _: Call) -> None:
         self._network.ping()
@@ -249,5 +249,5 @@ async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
             yield chunk
 
 
-def _extract(call: Call) -> api.Extract:
-    return api.Extract(table=call.query("table"), date=call.query("extract_date"))
+def _extract(call: Call) -> site_api.Extract:
+    return site_api.Extract(table=call.query("table"), date=call.query("extract_date"))

@@ -15,7 +15,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.results import Results
 from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.web.call import Call, Handler, content
-from fedeffect.wire import api
+from fedeffect.wire import api, routes
 
 # The caches' sizes are judgements.
 PAGE_CACHE_BYTES = 16 << 20
@@ -32,7 +32,7 @@ class Pages:
         self._drawn_columns: AsyncCache[str] = AsyncCache(1, lambda _: 1)
         self._left_out: AsyncCache[list[str]] = AsyncCache(CACHED_NAMES, lambda sites: 1 + len(sites))
 
-    def handlers(self) -> dict[api.Route, Handler]:
+    def handlers(self) -> dict[routes.Route, Handler]:
         served = {
             pages.ROOT.rstrip("/"): _add_slash,
             pages.ROOT: self._queue,
@@ -43,7 +43,7 @@ class Pages:
             pages.ROOT + "version": self._version,
         }
         return {
-            api.Route("console", "GET", path, api.SHOW.roles, "A page."): handler
+            routes.Route("console", "GET", path, routes.SHOW.roles, "A page."): handler
             for path, handler in served.items()
         }
 

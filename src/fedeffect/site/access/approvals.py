@@ -8,7 +8,7 @@ import msgspec
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question
-from fedeffect.wire.api import Task
+from fedeffect.wire.site_api import Task
 
 Decision = Literal["approved", "rejected"]
 

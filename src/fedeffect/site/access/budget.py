@@ -15,9 +15,9 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.decisions import DECISION_COST
-from fedeffect.estimation.disclosure.profile import DRY_RUN_COST
-from fedeffect.estimation.disclosure.protect import Protected
+from fedeffect.disclosure.decisions import DECISION_COST
+from fedeffect.disclosure.profile import DRY_RUN_COST
+from fedeffect.disclosure.protect import Protected
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import FORMULA_SHARE, Asked, Counts, columns_read, derived_covariates
@@ -25,7 +25,7 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 
 Aside = Callable[[], AbstractContextManager[None]]
 
@@ -106,7 +106,7 @@ class Budget:
     def has_seen(self, study: str) -> bool:
         return bool(self._database.value("SELECT 1 FROM accounted WHERE study = ?", study))
 
-    def uncharged(self, studies: Iterable[api.AnsweredStudy]) -> list[api.AnsweredStudy]:
+    def uncharged(self, studies: Iterable[site_api.AnsweredStudy]) -> list[site_api.AnsweredStudy]:
         """The recent ones whose answer this record has not seen."""
         since = max(time.time() - WINDOW_S, self._database.value("SELECT at FROM accounted_until") or 0)
         return [
@@ -122,7 +122,7 @@ class Budget:
         if self._database.value("SELECT at IS NULL FROM accounted_until"):
             self._database.change("UPDATE accounted_until SET at = ?", last_sent)
 
-    def recover(self, studies: Iterable[api.AnsweredStudy], policy: Policy) -> None:
+    def recover(self, studies: Iterable[site_api.AnsweredStudy], policy: Policy) -> None:
         """Charges each recent study that this record has not seen, at the most that it could have cost."""
         for each in self.uncharged(studies):
             question = msgspec.convert(each.definition, Study).question()

@@ -26,14 +26,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect import checkpoints
-from fedeffect.estimation.site.cohort.selection import first_rows
+from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.site.access.groups import Asked, Group, groups
 from fedeffect.site.access.influence import Influence, trial_tables
 from fedeffect.study.conditions import Mask, Test
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import Formula, names, nodes
 from fedeffect.study.table import Labels, Table, spans
+from fedeffect.support import checkpoints
 
 _OTHERS_VARIANCE = 0.16
 """The variance assumed for another patient's unknown value: that of an outcome which one patient in five has.

@@ -10,17 +10,17 @@ from typing import NamedTuple
 from cachetools import LRUCache, cached
 from msgspec import UNSET, Struct
 
-from fedeffect import checkpoints
-from fedeffect.estimation.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
-from fedeffect.estimation.disclosure.effects import OTHER_SQUARES, SUBGROUPS
-from fedeffect.estimation.disclosure.protect import Cell
-from fedeffect.estimation.disclosure.table_one import PLAIN, WEIGHTED
-from fedeffect.estimation.messages.cohort.criteria import criteria
+from fedeffect.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
+from fedeffect.disclosure.effects import OTHER_SQUARES, SUBGROUPS
+from fedeffect.disclosure.protect import Cell
+from fedeffect.disclosure.table_one import PLAIN, WEIGHTED
+from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.study.conditions import All, Condition, Not, conjuncts
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names
 from fedeffect.study.model import Question
 from fedeffect.study.roles import condition_of, formulas, measures
+from fedeffect.support import checkpoints
 
 _SUBGROUPS_SHARE = SUBGROUPS.size + SUBGROUP_EVENTS.size + OTHER_SQUARES.size
 """The subgroups' share of what a study spends. They divide it equally."""

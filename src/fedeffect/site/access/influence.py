@@ -13,8 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.caching import cached_property
-from fedeffect.estimation.site.table.cache import CachedTable
+from fedeffect.cohort.table.cache import CachedTable
 from fedeffect.study.computing import WithDerived, typed_operands
 from fedeffect.study.conditions import All, ColumnMismatch, Condition, Mask, Not, Test
 from fedeffect.study.dates import TEMPORAL
@@ -22,6 +21,7 @@ from fedeffect.study.derived import Formulas, sources
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, nodes
 from fedeffect.study.ranges import ANYTHING, Range, range_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
+from fedeffect.support.caching import cached_property
 
 # By judgement: the values tried across a column's range, and the most with those that its tests tell apart.
 _SPREAD, _MOST_TRIALS = 5, 24

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from fedeffect.identity.home import write_file
 from fedeffect.site.access.policy import Policy, Resources, write_policy
 from fedeffect.site.home import SiteHome
-from fedeffect.wire.api import SealedPolicy
+from fedeffect.wire.site_api import SealedPolicy
 
 _PADDED_TO = 1024  # bytes, so that the length says little; a judgement
 _LINEAGE = 24  # replaced policies that are remembered; a judgement

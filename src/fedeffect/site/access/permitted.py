@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.estimation.messages.protocol import NotEstimable
 from fedeffect.exact.random import Keys
+from fedeffect.messages.protocol import NotEstimable
 from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.study.check import check_at_site
 from fedeffect.study.conditions import ColumnMismatch

@@ -11,8 +11,8 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedeffect.estimation.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.identity.home import write_toml
+from fedeffect.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.roles import Role
 from fedeffect.study.strict import read_settings

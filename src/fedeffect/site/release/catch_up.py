@@ -15,9 +15,9 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.release_log import Head, once_had
-from fedeffect.wire import api
+from fedeffect.wire import site_api
 
-Ask = Callable[[api.Enquiry], Awaitable[api.Received]]
+Ask = Callable[[site_api.Enquiry], Awaitable[site_api.Received]]
 
 
 class LogCatchUp:
@@ -37,7 +37,7 @@ class LogCatchUp:
         self._horizon = None
         self.done.clear()
 
-    def heard(self, work: api.Work) -> None:
+    def heard(self, work: site_api.Work) -> None:
         self._ended.update(work.finished)
         if work.last_ended and work.last_ended not in (
             self._last_ended,
@@ -63,7 +63,7 @@ class LogCatchUp:
         breaks, missing, ended = self._breaks, 0, set(self._ended)
         since = await asyncio.to_thread(self._whole_before)
         while True:
-            received = await ask(api.Enquiry(since=since))
+            received = await ask(site_api.Enquiry(since=since))
             missing += await asyncio.to_thread(self._gate.account_for, received, policy)
             if (since := received.next) is None:
                 break
@@ -78,7 +78,7 @@ class LogCatchUp:
         )
         if len(unseen) != 1:
             return bool(unseen)
-        answered = (await ask(api.Enquiry(since=unseen[0]))).studies
+        answered = (await ask(site_api.Enquiry(since=unseen[0]))).studies
         return bool(await asyncio.to_thread(self._budget.uncharged, answered))
 
     def note_progress(self) -> None:

@@ -17,13 +17,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedeffect.estimation.disclosure.decisions import margins
-from fedeffect.estimation.disclosure.draft import Draft
-from fedeffect.estimation.disclosure.protect import protect
-from fedeffect.estimation.messages.protocol import BadSummary, Limits
-from fedeffect.estimation.messages.request import header_of, question_of
-from fedeffect.estimation.messages.summaries import check_summary, summary_bytes
+from fedeffect.disclosure.decisions import margins
+from fedeffect.disclosure.draft import Draft
+from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message, canonical_json
+from fedeffect.messages.protocol import BadSummary, Limits
+from fedeffect.messages.request import header_of, question_of
+from fedeffect.messages.summaries import check_summary, summary_bytes
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import ROLES, Policy, Release
@@ -34,7 +34,7 @@ from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of, uses
-from fedeffect.wire import api
+from fedeffect.wire import api, routes, site_api
 
 REJECTED = "The hospital reviewed this study and declined it."
 
@@ -55,25 +55,25 @@ class ProposedSummary:
     With no draft, it proposes the summary that passed the gate under this key before.
     """
 
-    task: api.Task
+    task: site_api.Task
     pin: str
     request: Message
     limits: Limits
     key: str
     draft: Draft | None
     computed_s: float = 0.0
-    extract: api.Extract | None = None
+    extract: site_api.Extract | None = None
 
 
 @dataclass(frozen=True)
 class ProposedRefusal:
-    task: api.Task
+    task: site_api.Task
     pin: str | None
     status: Literal["declined", "not_estimable"]
     reason: str
     question: Question | None = None
     cohort_rows: int | None = None
-    extract: api.Extract | None = None
+    extract: site_api.Extract | None = None
     decided: tuple[str, Limits, Question] | None = None
     """If the patients decided it: a name for the question on this table, the limits, and what to charge."""
 
@@ -85,7 +85,7 @@ class Withdrawal:
     left_at: int = 0
 
 
-class EnquiryFromOutside(api.Enquiry, frozen=True):
+class EnquiryFromOutside(site_api.Enquiry, frozen=True):
     """By this a site that has withdrawn has a changed policy kept."""
 
 
@@ -94,17 +94,19 @@ class Envelope:
     """A call that is in the release log. Sending it again sends the same bytes."""
 
     kind: Kind
-    route: api.Route
+    route: routes.Route
     body: bytes
     note: str
-    task: api.Task | None = None
+    task: site_api.Task | None = None
     query: Mapping[str, str | None] = field(default_factory=dict)
     computed_s: float | None = None
     policy: Policy | None = None
     """The policy that allowed it, unless it tells nothing of the table."""
 
 
-Outgoing = ProposedSummary | ProposedRefusal | api.Registration | api.Poll | api.Enquiry | Withdrawal
+Outgoing = (
+    ProposedSummary | ProposedRefusal | site_api.Registration | site_api.Poll | site_api.Enquiry | Withdrawal
+)
 
 
 class Gate:
@@ -143,7 +145,7 @@ class Gate:
             return False
         return envelope.policy in (None, policy)
 
-    def account_for(self, received: api.Received, policy: Policy) -> int:
+    def account_for(self, received: site_api.Received, policy: Policy) -> int:
         """Charge and log those of the site's earlier answers that its record has lost, and count them."""
         self._budget.recover(received.studies, policy)
         with self._writing:
@@ -189,7 +191,7 @@ class Gate:
                     raise FileNotFoundError("the stored answer was dropped")
                 computed_s = coarse_s(outgoing.computed_s)
                 query = {**_source(outgoing), "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
-                return Envelope("summary", api.SUMMARY, body, task.step, task, query, computed_s)
+                return Envelope("summary", routes.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
                 # These rows count against the share of patients covered, so noise or rounding only adds.
@@ -198,29 +200,29 @@ class Gate:
                     rows += int(margins(1, outgoing.decided[1], rows, *about)[0])
                 elif rows:
                     rows = -_coarse(-rows, policy.release)
-                refusal = api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
+                refusal = site_api.Refusal(status=outgoing.status, reason=reason, cohort_rows=rows)
                 body = _padded(refusal, replace(refusal, cohort_rows=_LONGEST_COUNT))
-                return Envelope("refusal", api.REFUSE, body, reason, task, _source(outgoing))
-            case api.Registration():
+                return Envelope("refusal", routes.REFUSE, body, reason, task, _source(outgoing))
+            case site_api.Registration():
                 offer = _offer(outgoing, policy)
                 note = f"about {offer.rows} rows, {len(offer.columns)} columns"
-                return Envelope("registration", api.REGISTER, _padded_offer(offer), note)
-            case api.Poll():
+                return Envelope("registration", routes.REGISTER, _padded_offer(offer), note)
+            case site_api.Poll():
                 note = f"{len(outgoing.activity)} tasks in hand" + f"; stuck: {outgoing.trouble}" * bool(
                     outgoing.trouble
                 )
                 activity = tuple(replace(a, computed_s=coarse_s(a.computed_s)) for a in outgoing.activity)
                 body = msgspec.json.encode(replace(outgoing, activity=activity))
-                return Envelope("poll", api.POLL, body, note)
+                return Envelope("poll", routes.POLL, body, note)
             case EnquiryFromOutside():
                 note = "had its changed policy kept"
-                return Envelope("withdrawal", api.ENQUIRE, msgspec.json.encode(outgoing), note)
-            case api.Enquiry():
+                return Envelope("withdrawal", routes.ENQUIRE, msgspec.json.encode(outgoing), note)
+            case site_api.Enquiry():
                 note = "asked what the network holds from this site"
-                return Envelope("poll", api.ENQUIRE, msgspec.json.encode(outgoing), note)
+                return Envelope("poll", routes.ENQUIRE, msgspec.json.encode(outgoing), note)
             case Withdrawal(rejoin=rejoin, left_at=left_at):
                 query = {"rejoin": rejoin, "left_at": str(left_at)}
-                return Envelope("withdrawal", api.WITHDRAW, b"", "left the network", query=query)
+                return Envelope("withdrawal", routes.WITHDRAW, b"", "left the network", query=query)
 
 
 def _is_charged(request: Message) -> bool:
@@ -230,7 +232,7 @@ def _is_charged(request: Message) -> bool:
 
 def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
     """Which table an answer is from."""
-    extract = answer.extract or api.Extract()
+    extract = answer.extract or site_api.Extract()
     return {"pin": answer.pin, "table": extract.table, "extract_date": extract.date}
 
 
@@ -260,7 +262,7 @@ def _safe_reason(refusal: ProposedRefusal, release: Release) -> str:
     return "The site cannot contribute, for a reason that it may not release."
 
 
-def _offer(registration: api.Registration, policy: Policy) -> api.Registration:
+def _offer(registration: site_api.Registration, policy: Policy) -> site_api.Registration:
     """The registration, cut to what the policy allows. A column that no study may use is not even named."""
     columns = tuple(
         replace(column, roles=None if roles == ROLES else roles)
@@ -284,7 +286,7 @@ def _coarse(count: int, release: Release) -> int:
     return count - count % release.min_cell
 
 
-def _padded_offer(offer: api.Registration) -> bytes:
+def _padded_offer(offer: site_api.Registration) -> bytes:
     """The registration as JSON whose length does not depend on the rows.
 
     More rows make more levels common enough to name, so levels get a fixed room, or go unnamed. The standing

@@ -13,7 +13,7 @@ from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate
 from fedeffect.site.release.release_log import ReleaseLog
-from fedeffect.wire import api
+from fedeffect.wire import routes, site_api
 from fedeffect.wire.dial import Dialler, Unreachable
 
 ANSWERS_AT_ONCE = 2
@@ -82,13 +82,13 @@ class Link:
         if self._home.withdrawn_file.exists() != (envelope.kind == "withdrawal"):
             raise Recalled("recalled: the site withdrew or rejoined")
 
-    async def request(self, task: api.Task, carried: bytes | None) -> bytes:
+    async def request(self, task: site_api.Task, carried: bytes | None) -> bytes:
         """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""
-        body = carried or await self._dialler.fetch(api.REQUEST, **_round(task))
+        body = carried or await self._dialler.fetch(routes.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
         return body
 
 
-def _round(task: api.Task) -> dict[str, Any]:
+def _round(task: site_api.Task) -> dict[str, Any]:
     return {"study": task.study, "round": task.round, "request": task.request}

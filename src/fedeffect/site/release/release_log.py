@@ -13,10 +13,10 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from fedeffect.disk import sync_path
 from fedeffect.exact.message import sha256
 from fedeffect.site.home import RecordLost
-from fedeffect.wire.api import ReceivedAnswer, Task
+from fedeffect.support.disk import sync_path
+from fedeffect.wire.site_api import ReceivedAnswer, Task
 
 FORMAT = 1
 _TAIL_BYTES = 1 << 16

@@ -6,11 +6,11 @@ from typing import Any
 
 import numpy as np
 
+from fedeffect.data.sources.identifier_names import is_sure, rank
+from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.texts import count_rounded
 from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.sources.identifier_names import is_sure, rank
-from fedeffect.sources.source import TableError
-from fedeffect.sources.texts import count_rounded
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
 

@@ -10,7 +10,10 @@ from typing import Any
 import pyarrow as pa
 from msgspec import UNSET, json, structs
 
-from fedeffect.checked import Damaged
+from fedeffect.data.sources.files import digests, last_change
+from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
+from fedeffect.data.sources.readers import is_parquet
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
 from fedeffect.site.tables.columns import KEYS, StoredColumn
@@ -19,12 +22,9 @@ from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
 from fedeffect.site.tables.versions import LAYOUT
-from fedeffect.sources.files import digests, last_change
-from fedeffect.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
-from fedeffect.sources.readers import is_parquet
-from fedeffect.sources.source import Source, TableError
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
+from fedeffect.support.checked import Damaged
 
 _WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # judgements; journal/small-runs.md has the reason
 

@@ -9,11 +9,11 @@ from typing import Literal
 import msgspec
 from msgspec import UNSET, Struct, UnsetType, structs
 
+from fedeffect.data.sources.files import last_change
+from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.home import write_file
 from fedeffect.site.tables.columns import StoredColumn
-from fedeffect.sources.files import last_change
-from fedeffect.sources.source import Source
 
 _FORMAT = "encoding", "separator", "decimal", "date_order", "skip_lines"  # which follow how a file was saved
 

@@ -11,12 +11,12 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.caching import cached_property
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import content_hashes, separate_twins
+from fedeffect.support.caching import cached_property
 
 RUN_ROWS = 1 << 19
 """The rows that a thread hashes or deals at a time, by judgement."""

@@ -15,8 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.checked import BLOCK_BYTES, Bytes, Checksums, Damaged
 from fedeffect.site.tables.columns import StoredColumn
+from fedeffect.support.checked import BLOCK_BYTES, Bytes, Checksums, Damaged
 
 _PIECE_BYTES = 32 * BLOCK_BYTES
 

@@ -18,20 +18,20 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.checked import Checksums, Damaged, FixedWidthFile
-from fedeffect.disk import sync_path
+from fedeffect.data.sources.files import signature
+from fedeffect.data.sources.source import Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
-from fedeffect.sources.files import signature
-from fedeffect.sources.source import Source, TableError, TableLocked
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
-from fedeffect.threads import Threads
+from fedeffect.support.checked import Checksums, Damaged, FixedWidthFile
+from fedeffect.support.disk import sync_path
+from fedeffect.support.threads import Threads
 
 _MANIFEST, _SCRATCH = "manifest.json", "tmp"
 # These three are judgements.
@@ -154,7 +154,7 @@ class Snapshots:
         """Ends any query that another thread is running, so that the node can stop."""
         self._is_stopping = True
         if self._source.postgres:
-            from fedeffect.sources import postgres
+            from fedeffect.data.sources import postgres
 
             postgres.cancel()
 

@@ -6,10 +6,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
-from fedeffect.checked import Checksums
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables.columns import KEYS
 from fedeffect.site.tables.manifest import SnapshotManifest
+from fedeffect.support.checked import Checksums
 
 LAYOUT: Final = 4
 """The snapshot layout. No study begins on an earlier one, whose release may have misread the table."""

@@ -19,18 +19,18 @@ from typing import Any
 
 import threadpoolctl
 
-from fedeffect import checkpoints
-from fedeffect.estimation.disclosure.draft import Draft
-from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned
 from fedeffect.study.table import Table
-from fedeffect.threads import bound_starts
+from fedeffect.support import checkpoints
+from fedeffect.support.threads import bound_starts
 
 LEAST_ROWS = 100_000
 """At a smaller site, starting a process would take longer than the task (journal/site-node.md)."""

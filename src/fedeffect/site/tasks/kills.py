@@ -11,7 +11,7 @@ import msgspec
 
 from fedeffect.exact.message import sha256
 from fedeffect.site.tasks import memory
-from fedeffect.wire.api import Task
+from fedeffect.wire.site_api import Task
 
 MOST_KILLS = 3
 """A task is declined after so many, since one or two may be another program's doing. A judgement."""

@@ -10,7 +10,7 @@ import re
 from contextlib import suppress
 from pathlib import Path
 
-from fedeffect.checkpoints import OverLimit
+from fedeffect.support.checkpoints import OverLimit
 
 MB = 1 << 20
 

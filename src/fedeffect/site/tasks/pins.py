@@ -18,7 +18,7 @@ from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
-from fedeffect.wire.api import Extract, Task
+from fedeffect.wire.site_api import Extract, Task
 
 
 class PinLost(Exception):

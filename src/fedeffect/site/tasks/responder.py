@@ -14,17 +14,15 @@ from functools import lru_cache, partial
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from fedeffect import checkpoints
-from fedeffect.checked import Damaged
-from fedeffect.estimation.disclosure.decisions import always_enough, is_out_of_reach
-from fedeffect.estimation.messages.protocol import Limits, NotEstimable
-from fedeffect.estimation.messages.request import essence, header_of, question_of
-from fedeffect.estimation.site import answers
-from fedeffect.estimation.site.cohort.size import count_cohort_rows
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.flat.size import count_cohort_rows
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.sources.files import signature
+from fedeffect.data.sources.source import TableError
+from fedeffect.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.faults import is_inherent
-from fedeffect.site import catalogue
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.request import essence, header_of, question_of
+from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Aside, Budget
 from fedeffect.site.access.permitted import Permitted
@@ -41,13 +39,14 @@ from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, room_bytes, threads
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
-from fedeffect.sources.files import signature
-from fedeffect.sources.source import TableError
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.nesting import wider
 from fedeffect.study.parse import parse_study
 from fedeffect.study.roles import selection_of
-from fedeffect.wire import api
+from fedeffect.support import checkpoints
+from fedeffect.support.checked import Damaged
+from fedeffect.support.faults import is_inherent
+from fedeffect.wire import site_api
 
 _OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
 _ROOM_EVERY_S = 2.0
@@ -106,7 +105,7 @@ class Responder:
             threads((policy or home.policy()).resources),
             home.dates_file,
         )
-        self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], api.Registration] = {}
+        self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], site_api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._names: tuple[str, ...] = ()  # of the columns that were last offered
         self._studied: str | None = None  # the version on which a study last began
@@ -116,7 +115,7 @@ class Responder:
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
         self.cores = Offloader(events)
 
-    def registration(self, policy: Policy) -> api.Registration:
+    def registration(self, policy: Policy) -> site_api.Registration:
         """Reads a file again if it has changed. The gate trims this to what the policy allows."""
         table = self._snapshots.recent()
         limits = policy.release.limits(table.version, self._home.pin_secret())
@@ -165,7 +164,7 @@ class Responder:
 
     def respond(
         self,
-        task: api.Task,
+        task: site_api.Task,
         body: bytes,
         policy: Policy,
         wanted: Callable[[], bool],
@@ -273,7 +272,12 @@ class Responder:
         drop_copies(self._home)
 
     def _await_approval(
-        self, task: api.Task, question: Question, since: datetime | None = None, *, over_budget: bool = True
+        self,
+        task: site_api.Task,
+        question: Question,
+        since: datetime | None = None,
+        *,
+        over_budget: bool = True,
     ) -> None:
         since = since or datetime.now(UTC)
         if (decision := self.approvals.ask(task, question, since, over_budget=over_budget)) != "approved":
@@ -281,7 +285,7 @@ class Responder:
 
     def _answer_or_refusal(
         self,
-        task: api.Task,
+        task: site_api.Task,
         pin: str,
         request: Message,
         snapshot: Snapshot,
@@ -317,7 +321,7 @@ class Responder:
 
     def _answer(
         self,
-        task: api.Task,
+        task: site_api.Task,
         pin: str,
         request: Message,
         snapshot: Snapshot,

@@ -23,7 +23,8 @@ from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from fedeffect.site.tasks.stopwatch import Stopwatch
-from fedeffect.wire.api import Activity, Task, Trouble
+from fedeffect.wire.api import Trouble
+from fedeffect.wire.site_api import Activity, Task
 
 TASK_THREADS = 2
 """Tasks that compute at once. Each has serial stretches, so one alone leaves a second core partly idle."""

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from fedeffect.site.tasks.scheduler import MOST_IN_HAND
-from fedeffect.threads import Threads
+from fedeffect.support.threads import Threads
 
 T = TypeVar("T")
 

@@ -14,7 +14,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from fedeffect.checkpoints import OverLimit
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import SiteHome
@@ -29,6 +28,7 @@ from fedeffect.site.tasks.stopwatch import TICK_S
 from fedeffect.site.tasks.threads import TaskThreads
 from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
 from fedeffect.site.troubles import TROUBLE, trouble_of
+from fedeffect.support.checkpoints import OverLimit
 from fedeffect.wire.endpoint import Rejected
 
 T = TypeVar("T")

@@ -13,13 +13,13 @@ from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
-from fedeffect.checked import UNFINISHED
-from fedeffect.checkpoints import OverLimit
-from fedeffect.estimation.site.memo import Memo
-from fedeffect.estimation.site.workspace import Workspace
+from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import sha256
 from fedeffect.site.access.policy import Resources
 from fedeffect.site.tasks.memory import MB, give_back, private_bytes
+from fedeffect.support.checked import UNFINISHED
+from fedeffect.support.checkpoints import OverLimit
 
 RELEASE = metadata.version("fedeffect")
 

@@ -1,0 +1,178 @@
+"""Applies the network's encoding to one site's table."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.cohort.flat import unforeseen
+from fedeffect.cohort.flat.level_rates import LevelRates
+from fedeffect.cohort.flat.rescaling import rescaled
+from fedeffect.cohort.flat.top_coding import Fence
+from fedeffect.cohort.profile.next_to_nobody import few_have_a_value
+from fedeffect.cohort.profile.sample import PATIENTS, PatientSample
+from fedeffect.cohort.vetting import numerals
+from fedeffect.cohort.vetting.leaks import Leaks
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.decisions import counted_by, is_enough, lowered, slack
+from fedeffect.exact import lines
+from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.messages.learner.problem import BLANK
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.study.model import Question
+from fedeffect.study.roles import reads
+from fedeffect.study.table import Kind, Labels, Table, Values, is_blank
+
+FEW = 1e-9
+"""The share filled that is reported where a column has values in the table, but too few in the cohort."""
+
+_ODD_SHARE = 0.05  # of patients, who may have levels that the network does not expect; a judgement
+_NUMBERS_ELSEWHERE = (
+    "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
+)
+_UNSEEN = "no site that answered in time had any. Submit the study again"
+
+
+@dataclass(frozen=True)
+class Vetted:
+    """The faults that vetting found, with which the site can stay in the study."""
+
+    miscoded: frozenset[str]
+    """Covariates that the site can still adjust for, though it can form no subgroup on them."""
+    unrecorded: frozenset[str]
+    """Columns that say no for everyone. The site counts as lacking them."""
+
+
+@dataclass(frozen=True)
+class Encoder:
+    """The network's encoding, with the adjustments that this site's columns need.
+
+    A number in other units, or far beyond the others' range, would land on a few codes and so could not be
+    adjusted for. It takes a scale of the site's own instead, and the site is flagged.
+    """
+
+    encoding: Encoding
+    own: dict[int, Number | None]  # the numbers that are on another scale here. None blanks a column
+    odd: tuple[int, ...]  # columns coded unlike the network's
+    fence: Fence  # of a continuous outcome
+    filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
+    miscoded: frozenset[str]  # covariates on which no subgroup can be formed here
+    rates: tuple[LevelRates, ...]  # for each crowded category
+
+    @classmethod
+    def of(
+        cls,
+        question: Question,
+        encoding: Encoding,
+        sample: PatientSample,
+        fence: Fence,
+        vetted: Vetted,
+        limits: Limits,
+        workspace: Workspace,
+    ) -> "Encoder":
+        own: dict[int, Number | None] = {}
+        odd, filled, leaks = set(), {}, Leaks(question, sample, limits)
+        study = counted_by(question), question.derived or {}
+        for index, column in enumerate(encoding.described):
+            values, kind = sample.read(column.name), sample.table.kinds[column.name]
+            about = column.name, study
+            if _is_stray_text(column, values, sample.table, limits):
+                values, own[index] = np.full(len(values), np.nan), None
+            if _is_filler(column, values, limits, about) and _is_filler(
+                column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"]
+            ):
+                values, kind, own[index] = np.full(len(values), np.nan), "blank", None
+            filled[column.name] = _filled(values, kind, limits, about)
+            leaks.check(column.name, values)
+            strange = column.name in vetted.miscoded
+            if isinstance(column, Category):
+                if column.blanks and column.name in vetted.unrecorded:
+                    own[index] = None
+                # Its own levels adjust a site as well as the network's would, but mean nothing to others.
+                strange |= column.name in question.modifiers and _has_odd_levels(
+                    column, values, limits, about
+                )
+            elif isinstance(values, Labels):
+                others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
+                raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
+            elif found := rescaled(column, values, sample.table, limits, about):
+                own[index] = found
+                strange |= column.typical is not None
+            if index not in encoding.crowded:
+                unforeseen.check_values(column, values, limits, about)
+            if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
+                numerals.check(
+                    column.name, values, sample, question.covariates, slack(limits, "numerals", about)
+                )
+            odd |= {index} if strange else set()
+        for role, name in reads(question):
+            if role in ("subgroup", "negative_control") and name not in filled:
+                filled[name] = _filled(sample.read(name), sample.table.kinds[name], limits, (name, study))
+        filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
+        crowded = (encoding.columns[index].name for index in encoding.crowded)
+        rates = tuple(LevelRates.of(name, question, sample.table, limits, workspace) for name in crowded)
+        return cls(
+            encoding, own, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
+        )
+
+    @property
+    def adjustments(self) -> tuple[object, ...]:
+        """All that the rows' codes and outcomes depend on, beside the network's encoding."""
+        return self.own, self.fence, self.rates
+
+    def encode(self, index: int, values: Values) -> Codes:
+        column = self.encoding.described[index]
+        if isinstance(column, Category):
+            return (
+                np.full(len(values), column.size - 1, np.int16)
+                if index in self.own
+                else column.encode(values)
+            )
+        if (own := self.own.get(index, column)) is None:
+            return np.full(len(values), BLANK, np.int16)
+        assert not isinstance(values, Labels)
+        return own.encode(values)
+
+    def plain(self, place: int, values: Values) -> Codes:
+        """A skewed number on its own scale, shrunk so that a long tail fits. A blank gives 0."""
+        index = self.encoding.plain[place]
+        column, codes = self.encoding.columns[index], self.encode(index, values)
+        assert isinstance(column, Number)
+        is_far = self.encoding.far or self.encoding.has_tail(index)
+        values = values if is_far and index not in self.own else column.decode(codes)
+        assert not isinstance(values, Labels)
+        return np.where(codes == BLANK, np.int16(0), lines.encode(values, *self.encoding.plain_line(place)))
+
+
+def _is_stray_text(column: Number | Category, values: Values, table: Table, limits: Limits) -> bool:
+    """Whether a number is text here that next to nobody has, and so was registered as blank."""
+    is_text = isinstance(column, Number) and isinstance(values, Labels)
+    return is_text and few_have_a_value(table, column.name, limits.min_cell)
+
+
+def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:
+    """Whether all but a few have one value of a measurement that varies elsewhere. That means a blank."""
+    if (
+        isinstance(column, Category)
+        or isinstance(values, Labels)
+        or not (column.typical and column.typical.spread)
+    ):
+        return False
+    if not is_enough(len(filled := values[~np.isnan(values)]), limits, "filler", about, least=100):
+        return False
+    others = int(np.count_nonzero(filled != np.partition(filled, len(filled) // 2)[len(filled) // 2]))
+    return 20 * others < len(filled) and lowered(others, len(filled), limits, "others", about) <= 2
+
+
+def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:
+    patients = int(np.count_nonzero(~is_blank(values)))
+    if not is_enough(patients, limits, "filled", about):
+        return FEW * (kind != "blank")
+    return max(lowered(patients, len(values), limits, "share filled", about), limits.min_cell) / len(values)
+
+
+def _has_odd_levels(column: Category, values: Values, limits: Limits, about: object) -> bool:
+    positions = column.positions(values)
+    strange = (positions >= column.expected) & (positions <= len(column.levels))
+    return column.expected > 0 and is_enough(
+        int(np.count_nonzero(strange)), limits, "odd levels", about, least=_ODD_SHARE * len(positions)
+    )

@@ -1,0 +1,180 @@
+"""Which rows a study keeps, and each row's treatment and outcome."""
+
+import dataclasses
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat.short_follow_up import Followed
+from fedeffect.cohort.rows import Ending
+from fedeffect.cohort.table.cache import TableCache
+from fedeffect.cohort.table.masks import Masks
+from fedeffect.disclosure.decisions import are_enough, is_enough, is_out_of_reach
+from fedeffect.disclosure.small_cells import is_small, rounded
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.random import Keys
+from fedeffect.exact.rows import unpack
+from fedeffect.messages.cohort.criteria import MOST_CRITERIA
+from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME
+from fedeffect.messages.layout import MASKED
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.study.conditions import Mask, Truth
+from fedeffect.study.grammar import and_terms, parse_condition
+from fedeffect.study.model import FollowUp, Question
+from fedeffect.study.table import Labels, Table, read_columns, to_precision
+
+
+@dataclass(frozen=True)
+class Selection:
+    """A range of table rows. Only `passed` means anything where a row is not kept."""
+
+    passed: tuple[Mask, Mask, Mask]  # rows still in after each of the first three STEPS
+    treated: Mask
+    outcome: Floats  # NaN if missing. For survival, the share of the follow-up period that was lived through
+    ending: NDArray[np.uint8] | None = None
+
+    @property
+    def kept(self) -> Mask:
+        return self.passed[-1]
+
+
+class Census(Struct, frozen=True):
+    """Exact counts, which stay at the site. Pairs run (control, treated)."""
+
+    rows: tuple[int, int]
+    patients: tuple[int, int]  # by each patient's first row, if it has an outcome
+    unknown: tuple[int, int]  # rows whose outcome is missing, or censored before the horizon
+    reached: tuple[int, int]  # rows followed to the horizon
+    lost: tuple[int, ...]  # rows at each of STEPS
+    lost_patients: tuple[int, ...]
+    eligible_patients: int
+    followed: tuple[Followed, ...] = ()  # each arm and then both, if most were censored in either
+    about: str = ""  # all in the question that decides these counts, which keys the decisions on them
+
+    def attrition(self, limits: Limits) -> NDArray[np.int64]:
+        """The rows lost at each step, with small counts masked.
+
+        The first is rounded. Exact, it would give the table's size, from which another study's masked counts
+        could be worked out.
+        """
+        lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
+        is_few = ~are_enough(self.lost_patients, limits, "lost", self.about) & np.greater(self.lost, 0)
+        return np.where(is_few, MASKED, lost).astype(np.int64)
+
+    def unknown_by_arm(self, limits: Limits) -> NDArray[np.int64]:
+        return rounded(self.unknown, limits)
+
+    def cells(self, limits: Limits) -> dict[str, list[int]]:
+        shown = [count for count in self.lost_patients if not is_small(count, limits)]
+        return {"arms": list(self.patients), "attrition": shown}
+
+    def check(self, limits: Limits) -> None:
+        """Raises NotEstimable if the cohort is too small, or its follow-up too short.
+
+        It reads whether outcomes were recorded or could be, so that sites are not selected by their effect.
+        """
+        few = f"It needs {limits.min_cell}, and at random a few more."
+        if not is_enough(self.eligible_patients, limits, "eligible", self.about):
+            is_foregone = is_out_of_reach(self.eligible_patients, limits)
+            raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
+        if not are_enough(self.patients, limits, "arms", self.about).all():
+            reason = (
+                f"The site has only one arm, or too few patients with a recorded outcome in an arm. {few}"
+            )
+            raise NotEstimable(reason, sum(self.rows))
+        if any(each.stops_short(limits, arms, self.about) for arms, each in enumerate(self.followed)):
+            reason = (
+                "Its follow-up stops short of the horizon in an arm. An earlier horizon would include it."
+            )
+            raise NotEstimable(reason, sum(self.rows))
+
+
+def condition_masks(text: str, table: Table) -> Masks:
+    """Two masks: where the condition holds, and where it is known.
+
+    Studies repeat one another's conditions, so a large table caches them. A conjunction is built from its
+    terms' masks, which the attrition needs anyway.
+    """
+    terms = and_terms(text) if TableCache.behind(table) else ()
+    parts = cache(lambda: [condition_masks(term, table) for term in terms])
+
+    def compute(start: int, stop: int) -> Mask:
+        if not 1 < len(terms) <= MOST_CRITERIA:
+            return np.array(_evaluate(text, table, start, stop))
+        holds, known = np.stack([part.read(start, stop) for part in parts()], 1)
+        every, fails = np.bitwise_and.reduce(holds), np.bitwise_or.reduce(known & ~holds)
+        return unpack(np.array([every, every | fails]), 0, stop - start)
+
+    return Masks(table, ["condition", text], 2, compute)
+
+
+def truth(text: str, table: Table, start: int, stop: int) -> Truth:
+    if not TableCache.behind(table):
+        return _evaluate(text, table, start, stop)
+    skipped, stop = start % 64, min(stop, table.rows)
+    words = condition_masks(text, table).read(start - skipped, stop)
+    return Truth(*unpack(words, skipped, skipped + stop - start))
+
+
+def _evaluate(text: str, table: Table, start: int, stop: int) -> Truth:
+    condition = parse_condition(text)
+    return condition.evaluate(read_columns(table, condition.columns(), start, stop))
+
+
+def numbers(table: Table, column: str, start: int, stop: int) -> Floats:
+    values = table.read(column, start, stop)
+    if isinstance(values, Labels):
+        raise NotEstimable(f"Column {column!r} holds text here, but the study needs numbers. Recode it.")
+    return values
+
+
+def first_rows(keys: Keys) -> Mask:
+    """Each patient's first row, among rows in table order."""
+    first = np.ones(len(keys), bool)
+    np.not_equal(keys[1:], keys[:-1], out=first[1:])
+    return first
+
+
+def select(question: Question, table: Table, start: int, stop: int) -> Selection:
+    treated, assigned = truth(question.treatment, table, start, stop)
+    eligible = truth(question.cohort, table, start, stop).holds if question.cohort else np.ones_like(treated)
+    passed = (eligible, eligible & assigned, eligible & assigned)
+    if question.outcome_type == "continuous":
+        values = numbers(table, question.outcome, start, stop)
+        return Selection(passed, treated, np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan))
+    event = truth(question.outcome, table, start, stop)
+    outcome = event.holds.astype(np.float64)
+    if not event.known.all():
+        outcome[~event.known] = np.nan
+    selection = Selection(passed, treated, outcome)
+    if question.follow_up:
+        return _followed_up(selection, event, question.follow_up, table, (start, stop))
+    return selection
+
+
+def _followed_up(
+    selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
+) -> Selection:
+    """With a landmark, the arms are fixed there, and only those still followed up are compared."""
+    time = numbers(table, plan.time, *span).astype(np.float64)
+    origin, horizon = to_precision([plan.landmark or 0.0, plan.horizon]).tolist()  # as the times are held
+    ending = np.full(len(time), Ending.CENSORED, np.uint8)
+    if plan.competing:
+        ending[truth(plan.competing, table, *span).holds] = Ending.COMPETING
+    ending[event.holds] = Ending.EVENT
+    ending[(time > horizon) | ((time == horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
+    recorded = time >= 0  # were those with a blank event dropped too, only early endings would be
+    ending[~recorded] = Ending.CENSORED
+    lived = np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan)
+    selection = dataclasses.replace(selection, outcome=lived, ending=ending)
+    if plan.treatment_time is None:
+        return selection
+    started = numbers(table, plan.treatment_time, *span)
+    eligible, assigned, _ = selection.passed
+    assigned = assigned & ~(selection.treated & np.isnan(started))
+    passed = (eligible, assigned, assigned & ~(time <= origin))
+    return dataclasses.replace(selection, passed=passed, treated=selection.treated & (started <= origin))

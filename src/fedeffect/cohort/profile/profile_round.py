@@ -1,0 +1,63 @@
+"""A site's answer to the Profile round: its cohort's size, and a description of each covariate."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.flat.membership import CohortMembership
+from fedeffect.cohort.profile.describing import describe
+from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.decisions import counted_by
+from fedeffect.disclosure.draft import Draft, PartSize
+from fedeffect.disclosure.small_cells import rounded
+from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
+from fedeffect.exact.message import Message
+from fedeffect.messages import layout
+from fedeffect.messages.cohort.description import Kind
+from fedeffect.messages.cohort.profile_summary import Levels, shapes
+from fedeffect.messages.protocol import Limits
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+
+def answer(
+    question: Question, counts_only: bool, table: Table, limits: Limits, workspace: Workspace
+) -> Draft:
+    census = CohortMembership(question, table).census()
+    census.check(limits)
+    arrays = layout.zeros(shapes(question, counts_only))
+    arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
+    if counts_only:
+        arrays["sampled"][:] = limits.min_cell
+        _pack([], arrays["levels"])
+        return Draft(Message({}, arrays), census.cells(limits))
+    sample = PatientSample.of(question, table)
+    conditions = question.cohort, question.treatment, question.outcome
+    kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
+    arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)
+    outcome = sample.outcome[kept] if question.outcome_type == "continuous" else sample.outcome[:0]
+    levels: Levels = []
+    cells, entries = [], 0
+    for index, name in enumerate([*question.described, None]):
+        workspace.checkpoint()
+        values, about = outcome if name is None else sample.read(name)[kept], (counted_by(question), name)
+        column, groups = describe(values, limits, about=[*about, question.derived or {}])
+        arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
+        arrays["quantiles"][index] = column.cuts or 0
+        arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)
+        if column.kind == Kind.TEXT:
+            levels += [(index, level, count) for level, count in column.levels.items()]
+        cells += groups
+        entries = max(entries, len(groups))
+    _pack(levels, arrays["levels"])
+    part = PartSize("a column's quantiles or levels", entries, sum(census.rows))
+    return Draft(Message({}, arrays), census.cells(limits) | {"levels and bins": cells}, (part,))
+
+
+def _pack(levels: Levels, room: NDArray[np.uint8]) -> None:
+    """Writes as many of the commonest levels as fit into `room`, as JSON padded with spaces."""
+    levels = sorted(levels, key=lambda entry: (-entry[2], entry[0], entry[1]))
+    ends = np.cumsum([len(msgspec.json.encode(entry)) + 1 for entry in levels])
+    text = msgspec.json.encode(levels[: np.count_nonzero(ends < len(room))])
+    room[:] = np.frombuffer(text.ljust(len(room)), np.uint8)

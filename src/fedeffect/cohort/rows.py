@@ -1,0 +1,122 @@
+"""The one form of a study's rows: dense columns, a sparse block, and any number of outcomes.
+
+Nothing that reads it knows whether the rows came from a flat table or from event tables.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.blocks import Span
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.sparse import SparseFlags
+from fedeffect.messages.cohort.encoding import Codes
+from fedeffect.messages.learner.problem import Model
+from fedeffect.study.conditions import Mask
+
+Places = NDArray[np.intp]
+"""Rows of a block, in rising order."""
+
+
+class Ending(IntEnum):
+    """How a patient's follow-up ended."""
+
+    EVENT = 0
+    COMPETING = 1
+    CENSORED = 2
+    HORIZON = 3
+
+
+@dataclass(frozen=True)
+class FollowUp:
+    """How long some rows were followed, as a share of the horizon, and the `Ending` of each."""
+
+    lived: Floats
+    ending: NDArray[np.uint8]
+
+
+@dataclass(frozen=True)
+class OtherOutcome:
+    """A secondary outcome or a negative control. It lists few rows, so it costs only its own events.
+
+    A row that it does not list has the value 0. In a survival study, such a row has the block's `at_risk`.
+    """
+
+    rows: Places
+    values: Floats  # of those rows: 1 for an event, or a standardised number
+    follow_up: FollowUp | None  # of those rows, in a survival study
+    missing: Places  # the outcome was not recorded
+    excluded: Places  # not at risk of this outcome, as after an earlier one
+
+
+@dataclass(frozen=True)
+class Block:
+    """Consecutive cohort rows. The last axis of every array runs over them."""
+
+    codes: Codes
+    treated: Mask
+    first: Mask  # a patient's first row
+    known: Mask  # the outcome was recorded
+    outcome: Floats  # standardised, and 0 where not known. For survival, the share of follow-up lived through
+    ending: NDArray[np.uint8]  # survival only
+    lots: NDArray[np.uint8]
+    subgroups: Mask
+    controls: Mask
+    controls_known: Mask
+    proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
+    plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
+    matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
+    sparse: SparseFlags | None = None  # in the columns that the request lists
+    others: tuple[OtherOutcome, ...] = ()
+    at_risk: FollowUp | None = None  # for the `others` of a survival study: follow-up if no outcome ended it
+    clusters: NDArray[np.int32] | None = None  # the site's own numbers for them, if the study names a column
+
+    def model_codes(self) -> Codes:
+        return np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes
+
+    def labelled(self, models: Sequence[Model]) -> ModelRows:
+        """The rows as the nuisance models read them, with a label for each of these models."""
+        survival = any(model.name == "censored" for model in models)
+        special = {
+            "treatment": self.treated,
+            "outcome": self.ending == Ending.EVENT if survival else self.outcome,
+            "observed": self.known,
+            "censored": self.ending == Ending.CENSORED,
+            "competing": self.ending == Ending.COMPETING,
+            "lived": self.outcome,
+        }
+        leading = [special[model.name] for model in models if model.name in special]
+        blank = np.isnan(self.proxies)
+        labels = np.array([*leading, *self.controls, *np.where(blank, 0.0, self.proxies)], float)
+        known = np.ones(labels.shape, bool)
+        known[1] = self.known | survival
+        known[len(leading) :] = np.vstack([self.controls_known, ~blank])
+        return ModelRows(self.model_codes(), self.treated, labels, known, self.lots, self.first, self.sparse)
+
+
+class Cohort(Protocol):
+    """A site's rows for one study. A patient's rows are adjacent, and any prefix is a uniform sample.
+
+    Its methods are safe to call from several threads.
+    """
+
+    @property
+    def rows(self) -> int: ...
+
+    @property
+    def workspace(self) -> Workspace: ...
+
+    def runs(self) -> list[list[Span]]:
+        """Blocks that never split a patient, grouped into runs for one thread each."""
+
+    def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
+        """With `only`, the codes of the other covariates may be left unset."""
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        """The same rows as the learner sees them."""

@@ -1,0 +1,1 @@
+"""Where a hospital's rows come from: flat tables in `sources`, and event tables in `omop`."""

@@ -1,0 +1,63 @@
+"""A source's files, and whether they have changed. Only a PostgreSQL source loads Arrow for this."""
+
+import datetime
+import hashlib
+from pathlib import Path
+
+from fedeffect.data.sources import folders
+from fedeffect.data.sources.source import Source, TableError
+
+
+def signature(source: Source) -> object:
+    """A value that changes whenever the source's rows may have."""
+    if source.postgres is not None:
+        from fedeffect.data.sources import postgres
+
+        return postgres.checksum(source)
+    states = ((str(file), file.stat()) for file in files(source))
+    return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
+
+
+def digests(source: Source) -> list[str]:
+    """The same for a copy of the files, wherever it is."""
+
+    def digest(path: Path) -> str:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest()
+
+    return sorted(map(digest, files(source)))
+
+
+def files(source: Source) -> list[Path]:
+    if source.postgres is not None:
+        return []
+    path = existing(source)
+    return list(folders.walk(path)) if path.is_dir() else [path]
+
+
+def existing(source: Source) -> Path:
+    if source.path is None:
+        raise TableError("The source needs either `path`, or both `postgres` and `query`.")
+    if not Path(source.path).exists():
+        raise TableError(f"{source.path} does not exist.")
+    return Path(source.path)
+
+
+def check_tail(path: Path, most_zeros: int) -> None:
+    """Refuses a file that ends in more zero bytes than its format has a use for."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - most_zeros - 1, 0))
+        if file.read() == bytes(most_zeros + 1):
+            raise unfinished(path)
+
+
+def unfinished(path: Path) -> TableError:
+    return TableError(
+        f"{path} ends in zero bytes, as an unfinished copy does. Copy it again. If its last rows really "
+        "are all zeros, save it as Parquet or CSV."
+    )
+
+
+def last_change(source: Source) -> datetime.date:
+    changes = [datetime.date.fromtimestamp(file.stat().st_mtime) for file in files(source)]
+    return max(changes, default=datetime.date.today())

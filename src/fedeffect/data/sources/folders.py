@@ -1,0 +1,94 @@
+"""Which files of a folder are its table. The same list is signed and read."""
+
+import filecmp
+import os
+import re
+import zlib
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+from urllib.parse import unquote
+
+from fedeffect.data.sources.source import PARQUET_SUFFIXES, TableError
+
+_TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
+_COPY_MARK = re.compile(
+    r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
+)
+_PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
+_SAMPLE_ROWS, _ENDING_BYTES = 4096, 1 << 16
+_BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
+    """Every file, through links, but for those that writers hide with a leading full stop or underscore."""
+    if (real := os.path.realpath(folder)) in within:
+        raise TableError(f"{folder} is a link to a folder that holds it. Remove the link.")
+    for path in sorted(folder.iterdir()):
+        if not path.name.startswith((".", "_")) or (path.name[0] == "_" and "=" in path.name):
+            yield from walk(path, (*within, real)) if path.is_dir() else [path]
+
+
+def check(folder: Path, files: Sequence[Path]) -> None:
+    """Refuses a folder whose files are not each a different part of the table as it now is."""
+    paths = [file.relative_to(folder) for file in files]
+    for inner in {Path(), *(parent for path in paths for parent in path.parents)}:
+        if any(next((folder / inner).glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
+            raise TableError(
+                f"{folder / inner} is a Delta, Hudi or Iceberg table, whose files also hold deleted and "
+                "replaced rows. Export its current rows as plain Parquet."
+            )
+    if not files:
+        raise TableError(f"{folder} holds no Parquet file.")
+    known, seen, alike = {*paths}, dict[str, Path](), dict[object, Path]()
+    has_suffixes = any(path.suffix.lower() in PARQUET_SUFFIXES for path in paths)  # Hive's files have none
+    for path in paths:
+        original = Path(_COPY_MARK.sub("", path.as_posix()).lstrip("/"))
+        if original == path or original not in known:
+            original = seen.setdefault(os.path.realpath(folder / path), path)
+        if original == path:
+            peer = alike.setdefault((_ending(folder / path), *partition(path).items()), path)
+            original = peer if peer != path and _is_copy(folder / path, folder / peer) else path
+        if original != path:
+            raise TableError(
+                f"{folder / path} seems to be a copy of {original}, whose patients it would repeat. Move it "
+                "out of the folder, or rename it if it has other patients."
+            )
+        if has_suffixes and path.suffix.lower() not in PARQUET_SUFFIXES:
+            raise TableError(
+                f"{folder / path} does not end in .parquet, as the table's other files do. Move it out of "
+                "the folder, or begin its name with an underscore."
+            )
+
+
+def _ending(file: Path) -> tuple[int, int]:
+    """Its size, and a checksum of its end, where Parquet describes its rows."""
+    with file.open("rb") as opened:
+        opened.seek(max((size := file.stat().st_size) - _ENDING_BYTES, 0))
+        return size, zlib.crc32(opened.read())
+
+
+def _is_copy(file: Path, other: Path) -> bool:
+    """Parts that are empty, or whose rows are all alike, can be the same by chance."""
+    import pyarrow.parquet as pq
+
+    if not filecmp.cmp(file, other, shallow=False):
+        return False
+    with pq.ParquetFile(file) as parquet:
+        columns = (
+            column for batch in islice(parquet.iter_batches(_SAMPLE_ROWS), 1) for column in batch.columns
+        )
+        return any(len(column) > 1 and column[1:] != column[:-1] for column in columns)
+
+
+def partition(path: Path) -> dict[str, str | None]:
+    """The text of each Hive key, such as year=2025, on a file's path within its table."""
+    keys = (name.split("=", 1) for name in path.parent.parts if "=" in name)
+    return {unquote(key): _value(key, value) for key, value in keys}
+
+
+def _value(key: str, written: str) -> str | None:
+    """Writers pad the parts of a date, as in month=01, so that folders sort. Those are numbers."""
+    if key.lower() in _PARTS_OF_A_DATE and re.fullmatch(r"0\d", written):
+        return written[1]
+    return None if written == _BLANK_PARTITION else unquote(written)

@@ -1,0 +1,236 @@
+"""Streams each kind of source as Arrow arrays, through that format's own library.
+
+Larger pieces spread each one's fixed cost, and take more memory. journal/reading-tables.md measured
+`_PART_BYTES`; the other sizes are judgements.
+"""
+
+import itertools
+import threading
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any, Protocol
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedeffect.data.sources import delimited, folders, headers, identifier_names, postgres, statistical
+from fedeffect.data.sources.files import existing, files
+from fedeffect.data.sources.source import (
+    PARQUET_SUFFIXES,
+    STATISTICAL_SUFFIXES,
+    TEXT_SUFFIXES,
+    Source,
+    TableError,
+)
+from fedeffect.data.sources.texts import as_text
+from fedeffect.data.sources.unusable import problem_of
+from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.table import fold
+
+_PART_BYTES = 32 << 20
+_PIECE_ROWS = 1 << 19
+_PIECE_ROWS_OF_TEXT = 1 << 16  # a cell may be a long note
+_FEW_VALUES = 4096
+_PIECE_BYTES = 16 << 20
+_INDEX_BYTES, _DICTIONARY_BYTES = 4, 1 << 20
+"""Text that takes more than these, for each row and for each row group, is not all dictionary-encoded."""
+
+
+class RowRange(Protocol):
+    """Consecutive rows of a source."""
+
+    @property
+    def names(self) -> list[str]: ...
+
+    @property
+    def untyped(self) -> Collection[str]:
+        """The columns that come as text only because their source has no types."""
+
+    def column(self, position: int) -> Iterator[Any]:
+        """One column, in consecutive pieces. Each of several threads may read one."""
+
+
+def read_parts(
+    source: Source, keep_blank_rows: bool, sign: Callable[[object], None], expected: Collection[str]
+) -> Iterator[RowRange]:
+    """The source's rows, in at least one part, so that an empty table still has its columns.
+
+    A query calls `sign` with the signature of the rows that it gave.
+    """
+    if source.postgres is not None:
+        return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
+    path = existing(source)
+    if path.is_dir():
+        return _named(_parquet_folder(path, files(source)), source)
+    if path.name.lower().endswith(PARQUET_SUFFIXES):
+        return _named(iter([_ParquetFile(path, {})]), source)
+    if path.name.lower().endswith(TEXT_SUFFIXES):
+        return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
+    if path.suffix.lower() in STATISTICAL_SUFFIXES:
+        return _gathered(statistical.read_batches(path, source))
+    raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
+
+
+def is_parquet(source: Source) -> bool:
+    return source.path is not None and (
+        source.path.lower().endswith(PARQUET_SUFFIXES) or Path(source.path).is_dir()
+    )
+
+
+def is_number(kind: Any) -> bool:
+    tests = (
+        pa.types.is_integer,
+        pa.types.is_floating,
+        pa.types.is_boolean,
+        pa.types.is_decimal,
+        pa.types.is_null,
+    )
+    return any(test(kind) for test in tests)
+
+
+def _holds_codes(source: Source, column: str) -> bool:
+    names = {fold(ours) for ours, theirs in source.columns.items() if fold(theirs) == fold(column)}
+    coded = {IDENTIFIER, *map(fold, (*source.text, *source.codes))}
+    return any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
+
+
+def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
+    """Refuses a table whose names are a patient's row, as when it was made from a CSV file with no header."""
+    first = next(parts)
+    if not source.columns and any(map(headers.is_figure, first.names)):
+        heads = [next(first.column(at), pa.nulls(0))[: headers.SAMPLE_ROWS] for at in range(len(first.names))]
+        usable = (pa.nulls(0) if problem_of(head.type) else head for head in heads)
+        texts = [as_text(head).fill_null("").to_pylist() for head in usable]
+        if headers.is_a_row(first.names, [*itertools.zip_longest(*texts, fillvalue="")]):
+            raise TableError(
+                f"The names of the columns of {source.path} look like a patient's values. Save it with its "
+                "header. If they are its names, list one of them under [columns]."
+            )
+    return itertools.chain([first], parts)
+
+
+class _Batches:
+    def __init__(self, batches: Sequence[Any], typed: bool) -> None:
+        self._batches = batches
+        self.names: list[str] = batches[0].schema.names
+        self.untyped = set() if typed else set(self.names)
+
+    def column(self, position: int) -> Iterator[Any]:
+        for _, alike in itertools.groupby(
+            (batch.column(position) for batch in self._batches), lambda c: c.type
+        ):
+            yield pa.concat_arrays(alike)
+
+
+def _gathered(batches: Iterable[Any], typed: bool = True) -> Iterator[RowRange]:
+    """Joins batches into parts. A wide table's batches are short, and each has a fixed cost a column."""
+    waiting, size = [], 0
+    for batch in batches:
+        waiting.append(batch)
+        size += batch.get_total_buffer_size()
+        if size >= _PART_BYTES:
+            yield _Batches(waiting, typed)
+            waiting, size = [], 0
+    if waiting:
+        yield _Batches(waiting, typed)
+
+
+class _ParquetFile:
+    """Read a column at a time, so that pieces are long and memory is small however wide the table is."""
+
+    def __init__(self, path: Path, partition: Mapping[str, str | None]) -> None:
+        self._file, self._threads = pa.OSFile(str(path)), threading.local()
+        self._metadata = pq.read_metadata(self._file)
+        schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
+        labels = {
+            each.name
+            for each in schema
+            if each.type in texts and not identifier_names.is_sure(fold(each.name))
+        }
+        self._labels = sorted(labels - _not_in_a_dictionary(self._metadata, labels))
+        self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
+        self._numbers = {each.name for each in schema if is_number(each.type)}
+        self._nested = {each.name for each in schema if pa.types.is_nested(each.type)}
+        self._row_bytes = _row_bytes(self._metadata, set(schema.names) - self._numbers - set(self._labels))
+        self.names: list[str] = [*schema.names, *self._constants]
+        self.untyped = self._constants.keys()
+
+    def column(self, position: int) -> Iterator[Any]:
+        name, rows = self.names[position], self._metadata.num_rows
+        if name in self._constants:
+            for start in range(0, rows, _PIECE_ROWS):
+                places = pa.repeat(pa.scalar(0, pa.int32()), min(_PIECE_ROWS, rows - start))
+                yield pa.DictionaryArray.from_arrays(places, pa.array([self._constants[name]], pa.string()))
+        elif name in self._nested:  # no study can use it, so it is not read
+            for start in range(0, rows, _PIECE_ROWS_OF_TEXT):
+                yield pa.nulls(min(_PIECE_ROWS_OF_TEXT, rows - start), pa.struct([]))
+        else:
+            length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
+            length = min(length, _PIECE_BYTES // max(self._row_bytes[name], 1) + 1)
+            batches = self._reader().iter_batches(length, columns=[name], use_threads=False)
+            yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
+
+    def _reader(self) -> Any:
+        """This thread's reader. With Arrow's defaults it would hold about the whole file in memory."""
+        if not hasattr(self._threads, "reader"):
+            self._threads.reader = pq.ParquetFile(
+                self._file,
+                metadata=self._metadata,
+                pre_buffer=False,
+                buffer_size=1 << 16,
+                read_dictionary=self._labels,
+                page_checksum_verification=True,
+                coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
+            )
+        return self._threads.reader
+
+
+def _joined(pieces: Iterable[Any]) -> Iterator[Any]:
+    """Text is read in short pieces, and each has a fixed cost. Those with few values are put together."""
+    waiting: list[Any] = []
+    for piece in pieces:
+        waiting.append(piece)
+        is_small = pa.types.is_dictionary(piece.type) and len(piece.dictionary) <= _FEW_VALUES
+        if not is_small or sum(map(len, waiting)) >= _PIECE_ROWS:
+            yield from _as_one(waiting)
+            waiting = []
+    yield from _as_one(waiting)
+
+
+def _as_one(pieces: list[Any]) -> list[Any]:
+    """Concatenates dictionary arrays, unless their indices are narrow enough to overflow when merged."""
+    return (
+        [pa.concat_arrays(pieces)] if len(pieces) > 1 and pieces[0].type.index_type == pa.int32() else pieces
+    )
+
+
+def _chunks(metadata: Any, names: set[str]) -> Iterator[Any]:
+    places = [at for at in range(metadata.num_columns) if metadata.schema.column(at).path in names]
+    groups = map(metadata.row_group, range(metadata.num_row_groups if places else 0))
+    return (group.column(at) for group in groups for at in places)
+
+
+def _not_in_a_dictionary(metadata: Any, names: set[str]) -> set[str]:
+    """Those of the columns that Arrow cannot read into a dictionary, or whose dictionary would be huge."""
+    return {
+        chunk.path_in_schema
+        for chunk in _chunks(metadata, names)
+        if "DELTA" in "".join(chunk.encodings)
+        or chunk.total_uncompressed_size > _INDEX_BYTES * chunk.num_values + _DICTIONARY_BYTES
+    }
+
+
+def _row_bytes(metadata: Any, names: set[str]) -> Counter[str]:
+    """The bytes of a row in each of the columns, in the row group where they are most."""
+    most = Counter[str]()
+    for chunk in _chunks(metadata, names):
+        most |= Counter({chunk.path_in_schema: chunk.total_uncompressed_size // max(chunk.num_values, 1)})
+    return most
+
+
+def _parquet_folder(folder: Path, files: Sequence[Path]) -> Iterator[RowRange]:
+    folders.check(folder, files)
+    for file in files:
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)))

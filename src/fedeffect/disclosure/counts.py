@@ -1,0 +1,73 @@
+"""Noise on counts of patients, and on the crude tallies that a paper reports."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.disclosure.noise import Noise, Noisy, Share
+from fedeffect.disclosure.scales import Scales
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.message import Message
+from fedeffect.messages.protocol import Limits
+
+# Shares of mu squared. They are judgements, which leave a count out by 5 to 10 patients: journal/noise.md.
+EVENTS = Share(0.03, reads_outcome=True)
+CRITERIA = Share(0.02)
+"""A patient is excluded by one criterion at most, so all of their counts share this."""
+SUBGROUP_EVENTS, SUBGROUP_ARMS = Share(0.02, reads_outcome=True), Share(0.01)
+TIME_AT_RISK, FURTHER_EVENTS = Share(0.01, reads_outcome=True), Share(0.01, reads_outcome=True)
+
+_LEAST_DEVIATIONS = 2.5
+"""Standard deviations of noise that a count must exceed to be shown; a judgement, between invented and hidden
+counts."""
+
+
+def sent(noise: Noise, share: Share, exact: ArrayLike, bound: float, limits: Limits) -> Floats:
+    """Counts with noise added, as `shown` rounds and suppresses them."""
+    return shown(noise.add(share, exact, bound), exact, limits)
+
+
+def shown(noisy: Noisy, exact: ArrayLike, limits: Limits) -> Floats:
+    """Rounded noisy counts. A true zero stays zero, and a count that noise could have made becomes zero."""
+    least = np.maximum(_LEAST_DEVIATIONS * np.sqrt(noisy.variance), limits.min_cell)
+    return np.rint(noisy.values) * ((floats(exact) > 0) & (noisy.values >= least))
+
+
+def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, NDArray[Any]]:
+    """The rows that each criterion excludes, and the variance of the noise in each count."""
+    return {
+        "excluded": sent(noise, CRITERIA, exact.arrays["excluded"], 1.0, limits).astype(np.int64),
+        "excluded_noise": noise.variance(CRITERIA, [1.0]),
+    }
+
+
+def subgroup_tallies(
+    noise: Noise, exact: Message, site: Scales, events: Noisy | None, n_events: float
+) -> dict[str, Floats]:
+    """Each subgroup's events by arm, and its treated rows, with noise.
+
+    The noise is added to their differences from half of the site's counts. A patient moves each difference by
+    a half, and would move the count itself by 1, so this halves the noise.
+    """
+    arrays, tallies = exact.arrays, np.zeros_like(exact.arrays["tallies"])
+    held, variance = arrays["tallies"][:, 2] > 0, 0.0
+    inside, bound = arrays["tallies"][held], math.sqrt(np.count_nonzero(held)) / 2
+    tallies[held, 2] = noise.add(SUBGROUP_ARMS, inside[:, 2] - arrays["rows"][1] / 2, bound).values
+    tallies[held, 2] += site.rows[1] / 2
+    if events is not None and held.any():
+        departures = noise.add(SUBGROUP_EVENTS, inside[:, :2] - arrays["events"] / 2, bound, n_events / 20)
+        tallies[held, :2] = departures.values + events.values / 2
+        variance = float(departures.variance[0, 0] + events.variance[0] / 4)
+    return {"tallies": np.rint(tallies), "tally_noise": np.array([variance])}
+
+
+def at_risk(noise: Noise, exact: Message, site: Scales, n_events: float, limits: Limits) -> Floats:
+    """By arm: the time at risk, in follow-up periods; its noise's variance; and events after a first one."""
+    arrays, rows_a_patient = exact.arrays, site.rows_each
+    time = noise.add(
+        TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, n_events / 20
+    )
+    further = sent(noise, FURTHER_EVENTS, arrays["further events"], 1.0, limits)
+    return np.array([time.values, time.variance, further])

@@ -1,0 +1,34 @@
+"""All that the scores may know of the learner."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.exact.maths import Floats
+
+
+@dataclass(frozen=True)
+class Fitted:
+    """What the models say of a block of n rows, with outcomes in standardised units."""
+
+    propensity: Floats  # (n,)
+    weights: Floats
+    """(n,): each row's weight in its own arm. It is h(e) / P(that arm), corrected to balance the features.
+
+    The tilt h is the estimand's: 1, e or e (1 - e). The weight does not allow for missing outcomes.
+    """
+    means: Mapping[str, Floats]
+    """By model: (2, n) for control and treated if it is by arm, and otherwise (n,)."""
+    evidence: Floats
+    """(k, n): terms whose means over a population are the evidence of the bias that is left in its effect."""
+
+
+class SiteFit(Protocol):
+    """The shared models, adapted to one site. It holds no rows, and is safe to use from several threads."""
+
+    @property
+    def freedom(self) -> float:
+        """The degrees of freedom that the outcome's model spent on the very rows that it predicts."""
+
+    def predict(self, rows: ModelRows) -> Fitted: ...

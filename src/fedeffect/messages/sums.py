@@ -1,0 +1,125 @@
+"""Sums that add up over sites: their layout, which the request alone fixes, and their totals.
+
+A site packs its sums into one vector of whole numbers, so a total has the same bits in any order. The vector
+begins with counts of patients. Those open first, and decide which parts cover enough patients to open too.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.support.caching import cached_property
+
+Vector = NDArray[np.int64]
+
+LARGEST = 2**49
+"""No site's entry reaches this, so the total of 8,192 sites and its noise fit in 63 bits."""
+
+ARMS = (0, 1)
+"""The places of the control and the treated patients among the counts."""
+
+COUNT_UNIT = 2.0**-8
+COUNT_NOISE = 3.0
+"""In patients. journal/summary-format.md gives the reason."""
+
+
+class TooLarge(ValueError):
+    """A sum that its part's unit cannot hold."""
+
+
+@dataclass(frozen=True, eq=False)
+class Part:
+    """An array of sums. `unit` and `noise` are in the sums' own units, and broadcast to `shape`."""
+
+    name: str
+    shape: tuple[int, ...]
+    unit: ArrayLike
+    """One step of the whole numbers. It should be a power of two, and far below the noise."""
+    noise: ArrayLike
+    """The standard deviation that hides one patient, under the default policy."""
+    needs: tuple[int, ...] = ARMS
+    """The counts that must all reach the floor, or else the part stays closed."""
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+
+@dataclass(frozen=True, eq=False)
+class Layout:
+    """`counts` is how many groups of patients are counted, beginning with the `ARMS`."""
+
+    parts: tuple[Part, ...]
+    counts: int = len(ARMS)
+
+    @cached_property
+    def places(self) -> dict[str, slice]:
+        places = {}
+        start = self.counts
+        for part in self.parts:
+            places[part.name] = slice(start, start + part.size)
+            start += part.size
+        return places
+
+    @property
+    def size(self) -> int:
+        return self.counts + sum(part.size for part in self.parts)
+
+    @cached_property
+    def units(self) -> Floats:
+        return self._by_entry(COUNT_UNIT, {part.name: part.unit for part in self.parts})
+
+    @cached_property
+    def noise_steps(self) -> Floats:
+        """The standard deviation of each entry's noise, in that entry's units."""
+        noise = self._by_entry(COUNT_NOISE, {part.name: part.noise for part in self.parts})
+        return noise / self.units
+
+    def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike]) -> Vector:
+        """One site's vector, from its counts and an array for every part."""
+        steps = np.rint(self._by_entry(patients, sums) / self.units)
+        for name, place in self.places.items():
+            if not (np.abs(steps[place]) < LARGEST).all():
+                raise TooLarge(f"The sums in {name!r} are too large to send.")
+        return steps.astype(np.int64)
+
+    def patients(self, vector: Vector) -> Floats:
+        return floats(vector[: self.counts]) * COUNT_UNIT
+
+    def opened(self, patients: Floats, floor: float) -> tuple[Part, ...]:
+        """The parts that these noisy counts let open."""
+        enough = patients >= floor
+        return tuple(part for part in self.parts if enough[list(part.needs)].all())
+
+    def read(self, vector: Vector, sites: tuple[str, ...], floor: float, noise_scale: float) -> "Total":
+        """The total that a noisy vector stands for. The entries of closed parts are not read."""
+        patients = self.patients(vector)
+        values = vector * self.units
+        sums = {}
+        variances = {}
+        for part in self.opened(patients, floor):
+            sums[part.name] = values[self.places[part.name]].reshape(part.shape)
+            deviation = np.broadcast_to(floats(part.noise) * noise_scale, part.shape)
+            variances[part.name] = deviation * deviation
+        return Total(sites, patients, sums, variances)
+
+    def _by_entry(self, counts: ArrayLike, arrays: Mapping[str, ArrayLike]) -> Floats:
+        pieces = [np.broadcast_to(floats(counts), (self.counts,))]
+        for part in self.parts:
+            pieces.append(np.broadcast_to(floats(arrays[part.name]), part.shape).ravel())
+        return np.concatenate(pieces)
+
+
+@dataclass(frozen=True)
+class Total:
+    """The noisy sums of one site, or of one sealed batch of sites. A part that stayed closed is absent."""
+
+    sites: tuple[str, ...]
+    patients: Floats
+    sums: Mapping[str, Floats]
+    variances: Mapping[str, Floats]
+    """Of the noise on each entry of `sums`."""

@@ -1,0 +1,153 @@
+"""What the planner derives from all sites' standing profiles, whether or not the sites answer.
+
+A cohort that holds most of the patients takes its encoding from them. That encoding is the same from study to
+study, so a site that is missing from one round does not change the requests of the next.
+"""
+
+import threading
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field, replace
+
+from cachetools import LRUCache
+from msgspec import UNSET
+
+from fedeffect.messages.cohort.description import Description, Kind
+from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME, Category, Number, SourceColumn
+from fedeffect.messages.cohort.fillers import Recorded
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.planning.cohort import consensus
+from fedeffect.planning.cohort.bound import least_share
+from fedeffect.study.conditions import All, Condition, conjuncts
+from fedeffect.study.model import Question, SiteChoice
+from fedeffect.study.roles import condition_of, formulas
+
+LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
+"""The share of all rows that a cohort must hold to use the standing encoding, and the share that its
+thresholds on covariates must keep, since those leave it only some of the codes. Measured in
+journal/standing-encoding.md."""
+
+_MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
+_CHOICES_KEPT = 8
+"""A cache's size: how many studies' choices of sites are remembered."""
+_CHOOSING = threading.Lock()  # several analysts' studies are planned at once
+
+
+@dataclass(frozen=True)
+class RegisteredSite:
+    """One site's standing profile, read a column at a time. A missing entry is None."""
+
+    rows: int
+    columns: Collection[str] | None
+    """The columns that it offers, or None if it registered no profile."""
+    description: Callable[[str], Description | None]
+    profile: Callable[[str], ColumnProfile | None]
+
+    def profiles(self, columns: Collection[str]) -> dict[str, ColumnProfile]:
+        return {name: found for name in columns if (found := self.profile(name))}
+
+
+@dataclass
+class RegisteredSites:
+    """Every site's standing profile. It caches its results, and is replaced when a site registers again."""
+
+    sites: Mapping[str, RegisteredSite] = field(default_factory=dict)
+    unheard: frozenset[str] = frozenset()
+    """Those that did not answer the study's Profile round, but may yet be scored."""
+    _agreed: dict[tuple[str, bool], consensus.AgreedColumn | None] = field(default_factory=dict)
+    _chosen: "LRUCache[SiteChoice, RegisteredSites]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
+    _recorded: dict[str, Recorded | None] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
+
+    def without_word_from(self, unheard: Collection[str]) -> "RegisteredSites":
+        """The same sites, with the same caches."""
+        return replace(self, unheard=frozenset(unheard))
+
+    def chosen_by(self, question: Question) -> "RegisteredSites":
+        """The study's own sites. One that it leaves out has no vote on its units, codes or encoding."""
+        if (choice := question.sites) is UNSET:
+            return self
+        with _CHOOSING:
+            if choice not in self._chosen:
+                self._chosen[choice] = RegisteredSites(
+                    {n: s for n, s in self.sites.items() if question.includes(n)}
+                )
+            return self._chosen[choice]
+
+    def descriptions(self, column: str) -> dict[str, Description]:
+        """Each site's description of the column, with the largest site first."""
+        return {name: found for name, site in self.sites.items() if (found := site.description(column))}
+
+    def recorded(self, column: str) -> Recorded | None:
+        if column not in self._recorded:
+            self._recorded[column] = Recorded.of(column, [*self.descriptions(column).values()])
+        return self._recorded[column]
+
+    def columns(self, question: Question) -> consensus.AgreedColumns | None:
+        """The standing encoding of the study's columns, or None if the cohort needs one of its own."""
+        if not self._is_broad(question):
+            return None
+        names = [(name, False) for name in question.described]
+        names += [(question.outcome, True)] * (question.outcome_type == "continuous")
+        if formulas(question).keys() & {name for name, _ in names}:  # no site has registered those
+            return None
+        agreed = [found for name in names if (found := self.agreed(*name))]
+        sizes = [site.rows for site in self.sites.values()]
+        return consensus.AgreedColumns.of(question, agreed, sizes) if len(agreed) == len(names) else None
+
+    def agreed(self, column: str, measured: bool = False) -> consensus.AgreedColumn | None:
+        if (column, measured) not in self._agreed:
+            self._agreed[column, measured] = self._agree(column, measured)
+        return self._agreed[column, measured]
+
+    def source(self, column: str) -> SourceColumn | None:
+        """None if no site has described its values."""
+        if not self.sites or not (agreed := self.agreed(column)):
+            return None
+        if isinstance(values := agreed.column, Category):
+            return SourceColumn(values, agreed.is_crowded) if values.levels else None
+        kinds = {name: site.kind for name, site in self.descriptions(column).items()}
+        numeric = (self.sites[name].profile(column) for name in kinds if kinds[name] == Kind.NUMBER)
+        temporal = largest.tally.temporal if (largest := next(numeric, None)) else None
+        return SourceColumn(values, Kind.TEXT in kinds.values(), temporal) if values.typical else None
+
+    def _is_broad(self, question: Question) -> bool:
+        """Whether the cohort is enough like the whole tables to use their encoding.
+
+        One that is chosen by the outcome never is, since it may leave out the very values that set its scale.
+        Nor is one with a number among its modifiers, whose curve must keep to the cohort's own range.
+        """
+        if not question.cohort or not self.sites:
+            return bool(self.sites)
+        cohort = condition_of(question, question.cohort)
+        ranges = [
+            part
+            for part in conjuncts(cohort)
+            if any(test.column in question.described and test.operator[0] in "<>" for test in part.tests())
+        ]
+        modifiers = (found.column for name in question.modifiers if (found := self.agreed(name)))
+        return (
+            question.outcome not in cohort.columns()
+            and not any(isinstance(column, Number) for column in modifiers)
+            and self._least_share(cohort) >= LEAST_SHARE
+            and (not ranges or self._least_share(All(tuple(ranges))) >= LEAST_SHARE_OF_A_RANGE)
+        )
+
+    def _least_share(self, condition: Condition) -> float:
+        sites = [*self.sites.values()][:_MOST_BOUNDED]
+        rows = sum(least_share(condition, site.profiles(condition.columns())) * site.rows for site in sites)
+        return rows / max(sum(site.rows for site in sites), 1)
+
+    def _agree(self, column: str, measured: bool) -> consensus.AgreedColumn | None:
+        sites = []
+        for site in self.sites.values():
+            if site.columns is None or (column in site.columns and not site.description(column)):
+                return None
+            sites.append(site.description(column) or Description(Kind.BLANK, site.rows, site.rows))
+        # The profile names no value of a text that is the same for everyone, but a cohort's Profile does.
+        if any(site.kind == Kind.TEXT and not site.levels and site.filled >= 100 for site in sites):
+            return None
+        if measured and any(abs(cut) >= LARGEST_OUTCOME for site in sites for cut in site.cuts):
+            return None
+        return consensus.AgreedColumn.of(column, sites, measured)

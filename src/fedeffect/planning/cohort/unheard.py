@@ -1,0 +1,78 @@
+"""What a plan must allow for at a site that missed the Profile round, since it may still be scored.
+
+Its registration describes its whole table and not the cohort. So it adds blanks, levels and missing outcomes
+to the encoding, and votes on a number's units, but has no say in its range.
+"""
+
+import dataclasses
+from collections.abc import Iterator
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fedeffect.messages.cohort.description import Description, Kind
+from fedeffect.messages.cohort.profile_summary import Profile
+from fedeffect.planning.cohort.consensus import typical_of
+from fedeffect.planning.cohort.derived_scale import as_number
+from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.study.derived import sources
+from fedeffect.study.model import Question
+from fedeffect.study.roles import formulas, uses
+
+
+class Unheard(Struct, frozen=True):
+    site: str
+    rows: int
+    may_lack_outcomes: bool
+    described: tuple[Description, ...]
+    """For each of the question's described columns, unless the standing encoding has them already."""
+
+    @classmethod
+    def of(cls, question: Question, name: str, site: RegisteredSite, is_encoded: bool) -> "Unheard":
+        outcomes = (column for role, column in uses(question) if role == "outcome")
+        return cls(
+            name,
+            site.rows,
+            any(_described(question, site, column).blanks for column in outcomes),
+            () if is_encoded else tuple(_described(question, site, column) for column in question.described),
+        )
+
+
+class Conversion(Struct, frozen=True):
+    """Takes one site's values of a described column to the units of most sites, heard or not."""
+
+    site: str
+    column: int
+    gain: float
+    shift: float
+
+    def of_profile(self, profile: Profile) -> Profile:
+        columns = [*profile.covariates]
+        own = columns[self.column]
+        cuts = tuple(cut * self.gain + self.shift for cut in own.cuts)
+        columns[self.column] = replace(own, cuts=cuts, width=own.width * self.gain)
+        return dataclasses.replace(profile, covariates=tuple(columns))
+
+
+def conversions(question: Question, registered: RegisteredSites) -> Iterator[Conversion]:
+    """Without these, a site in other units would set the network's if few others had answered."""
+    for index, column in enumerate(question.described):
+        tables = {
+            site: own for site, own in registered.descriptions(column).items() if own.kind == Kind.NUMBER
+        }
+        typical = typical_of([*tables.values()]) if tables else None
+        for site, own in tables.items():
+            if typical and typical.in_other_units(column, own.centre, own.spread):
+                yield Conversion(site, index, *typical.conversion(own.centre, own.spread))
+
+
+def _described(question: Question, site: RegisteredSite, column: str) -> Description:
+    """Where the site has registered no description, one that may say only how often the column is blank."""
+    if column in (derived := formulas(question)):
+        parts = {name: _described(question, site, name) for name in sources([column], derived)}
+        share = max((part.blanks / max(part.patients, 1) for part in parts.values()), default=0.0)
+        blanks = round(share * site.rows)
+        number = as_number(column, derived, parts, site.rows, blanks)
+        return number or Description(Kind.BLANK, site.rows, blanks)
+    is_lacking = site.columns is not None and column not in site.columns
+    return site.description(column) or Description(Kind.BLANK, site.rows, site.rows if is_lacking else 1)

@@ -1,0 +1,127 @@
+"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score.
+
+A study with proxies has a Bridge round before Score.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.exact.message import Message
+from fedeffect.learner.planning import rounds
+from fedeffect.learner.planning.certainty import are_two, disputing_sites, sure_models
+from fedeffect.learner.planning.reversed_flags import opposed_sites
+from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
+from fedeffect.messages.cohort.conventions import Convention, site_mark
+from fedeffect.messages.cohort.encoding import SourceColumn
+from fedeffect.messages.cohort.profile_summary import read_profile
+from fedeffect.messages.learner.regressions import problem
+from fedeffect.messages.methods import METHOD
+from fedeffect.messages.proximal.terms import plan_kinds
+from fedeffect.messages.request import Header, header_of
+from fedeffect.planning import bridge_pooling
+from fedeffect.planning.cohort.agreed_conventions import agree_conventions
+from fedeffect.planning.cohort.consensus import AgreedColumns
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
+from fedeffect.planning.effect_basis import plan_basis
+from fedeffect.planning.step import Step
+from fedeffect.study.model import Question
+from fedeffect.study.roles import profile_sources
+
+
+class _Standing(msgspec.Struct, frozen=True):
+    """The first step's memo: what the standing profiles give. It is renewed once the round has closed."""
+
+    conventions: tuple[Convention, ...]
+    columns: AgreedColumns | None
+    unheard: tuple[Unheard, ...]
+    conversions: tuple[Conversion, ...]
+    source_columns: tuple[SourceColumn, ...] = ()
+    sites: tuple[str, ...] = ()
+
+
+def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
+    """The Profile round. Raises StudyError if the sites' codings conflict."""
+    registered = registered or RegisteredSites()
+    chosen = registered.chosen_by(question)
+    conventions, columns = agree_conventions(question, chosen), chosen.columns(question)
+    silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
+    unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
+    converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
+    sources = map(chosen.source, profile_sources(question))
+    standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
+    standing = replace(standing, sites=tuple(sorted(chosen.sites)))
+    counts_only = dry_run or standing.columns is not None
+    header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
+    return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
+
+
+def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
+    """The round after `step`. Any of the sites asked may be missing from `summaries`, or all of them."""
+    if step.final:
+        raise ValueError("No round follows the Score round.")
+    header = _with_unplanned(step, summaries)
+    if header.step == "bridge":
+        return _score(header, bridge_pooling.pooled(step.request, summaries))
+    if header.encoding is not None:
+        if not header.sure and (sure := sure_models(step.request, step.memo)):
+            header = replace(header, sure=sure, by_two=are_two(step.memo))
+        header = replace(header, disputing=header.disputing or disputing_sites(step.memo))
+        header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
+        summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
+        return _step(header, rounds.advance(step.request, step.memo, summaries))
+    return begin(*profiled(step, summaries))
+
+
+def _with_unplanned(step: Step, summaries: Mapping[str, Message]) -> Header:
+    """The closed round's header. A site is unplanned once any round has asked it in vain."""
+    header = header_of(step.request)
+    silent = {site_mark(site) for site in step.asked or () if site not in summaries}
+    return replace(header, unplanned=tuple(sorted({*header.unplanned, *silent})))
+
+
+def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
+    """The header once the Profile round has closed, and the cohort's size at each site that answered."""
+    header = _with_unplanned(step, summaries)
+    standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
+    read = {site: read_profile(summaries[site]) for site in sorted(summaries)}
+    for conversion in standing.conversions:
+        if conversion.site in read:
+            read[conversion.site] = conversion.of_profile(read[conversion.site])
+    profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
+    unheard = [(site.rows, site.described) for site in standing.unheard]
+    columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
+    encoding = columns.encoding(question, profiles, any(site.may_lack_outcomes for site in standing.unheard))
+    header = replace(
+        header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
+    )
+    # A site that cannot serve this study may yet serve a variant that takes its models.
+    unplanned = {*header.unplanned, *(site_mark(site) for site in standing.sites if site not in summaries)}
+    unplanned |= {site_mark(each.site) for each in standing.unheard}
+    header = replace(header, unplanned=tuple(sorted(unplanned)))
+    header = replace(header, source_columns=standing.source_columns)
+    header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
+    header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
+    return header, sizes
+
+
+def begin(header: Header, sizes: Mapping[str, int]) -> Step:
+    assert header.encoding is not None
+    return _step(header, rounds.begin(problem(header.question, header.encoding), sizes))
+
+
+def _step(header: Header, models: NuisanceRound | SharedModels) -> Step:
+    if isinstance(models, NuisanceRound):
+        return Step(
+            models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
+        )
+    header = replace(header, features=models.features)
+    if header.question.proxies:
+        return Step("bridge", replace(header, step="bridge").request(models.message))
+    return _score(header, models.message)
+
+
+def _score(header: Header, models: Message) -> Step:
+    return Step("score", replace(header, step="score", method=METHOD).request(models), final=True)

@@ -1,0 +1,129 @@
+"""A site's hazards of the event, the competing event and censoring, within each arm.
+
+The shared models give each patient's chance of each ending by the horizon, and the time that they can expect
+to be followed. A chance over that time is the cause's hazard if it is constant, whatever the other causes do.
+A small Cox model on the logs then supplies the shape over time, and corrects them where hazards are not
+constant.
+"""
+
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.rows import Ending
+from fedeffect.exact import linalg, tracing
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.tracing import exp, log
+from fedeffect.messages.request import CURVE_POINTS
+from fedeffect.study.conditions import Mask
+from fedeffect.support.caching import cached_property
+
+# The constants are judgements, and were not tuned. journal/censoring.md checks the estimates that they give.
+CELLS = 1000
+"""Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
+EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
+"""The last cell before the curve's first interval, and of each interval."""
+
+_PIECE_ENDS = EDGES[::2]
+"""The last cell of each piece of follow-up, within which hazards are proportional."""
+_PIECE_OF_EDGE = _PIECE_ENDS.searchsorted(EDGES)
+_PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
+_MOST_STEPS = 12
+_MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
+_LEAST_CHANCE = 1e-5
+
+Cells = NDArray[np.intp]
+
+
+def cells_of(lived: Floats, known: Mask) -> Cells:
+    """Cell 0 holds those whose follow-up was not recorded, as if censored at its start."""
+    return np.maximum(np.ceil(lived * CELLS - 1e-3), 1).astype(np.intp) * known
+
+
+def last_at_risk_of_censoring(cells: Cells, ending: NDArray[np.uint8]) -> Cells:
+    return cells - (ending <= Ending.COMPETING)
+
+
+def implied_log_hazards(chances: Floats, lived: Floats) -> Floats:
+    """Endings over exposure for each cause, and then the exposure itself."""
+    logs = log(np.maximum(np.concatenate([chances, lived[None]]), _LEAST_CHANCE))
+    return np.concatenate([logs[:-1] - logs[-1], logs[-1:]])
+
+
+@dataclass(frozen=True)
+class Hazard:
+    """In a cell of piece p, the hazard is the baseline's step x exp(slopes[p] . (indices - centre))."""
+
+    centre: Floats
+    slopes: Floats  # (pieces, indices)
+    baseline: Floats  # cumulative, to the end of each cell
+
+    def ratios(self, indices: Floats) -> Floats:
+        """For cell 0, and then for each of the curve's intervals."""
+        centred = indices - self.centre[:, None]
+        return np.stack([_ratio(slopes, centred) for slopes in self.slopes])[_PIECE_OF_EDGE]
+
+
+def _ratio(slopes: Floats, centred: Floats) -> Floats:
+    return exp(np.clip(tracing.total(slopes[:, None] * centred, 0), -_MOST_LOG_RATIO, _MOST_LOG_RATIO))
+
+
+def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:
+    """Cox models by Breslow's partial likelihood, one for each piece of follow-up.
+
+    Their slopes are drawn towards those for the whole of it, and those towards 1 on the `own` index alone.
+    `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
+    there by this cause.
+    """
+    centre = total(indices) / max(len(last), 1)
+    centred = indices - centre[:, None]
+    overall = _RiskSets(centred, last, struck).fit(np.eye(len(indices))[own])
+    slopes, jumps = [], np.zeros(CELLS + 1)
+    for before, end in pairwise([-1, *_PIECE_ENDS]):
+        entered = last > before
+        sets = _RiskSets(centred[:, entered], last[entered], (struck & (last <= end))[entered])
+        slopes.append(sets.fit(overall))
+        jumps[before + 1 : end + 1] = sets.jumps(slopes[-1])[before + 1 : end + 1]
+    # Past the last patient the hazard is unknown, and its mean so far is a better guess than none.
+    if (seen := int(last.max(initial=0))) and seen < CELLS:
+        slopes[_PIECE_ENDS.searchsorted(seen) + 1 :] = [overall] * int((_PIECE_ENDS[:-1] >= seen).sum())
+        jumps[seen + 1 :] = struck[last > 0].sum() / total(_ratio(overall, centred) * last)
+    return Hazard(centre, np.array(slopes), np.add.accumulate(jumps))
+
+
+@dataclass(frozen=True)
+class _RiskSets:
+    centred: Floats
+    last: Cells
+    struck: Mask
+
+    @cached_property
+    def counts(self) -> NDArray[np.intp]:
+        return np.bincount(self.last[self.struck], minlength=CELLS + 1)
+
+    def at_risk(self, weights: Floats) -> Floats:
+        return np.add.accumulate(np.bincount(self.last, weights, CELLS + 1)[::-1])[::-1]
+
+    def fit(self, prior: Floats) -> Floats:
+        centred, counts, slopes = self.centred, self.counts, prior
+        observed = total(centred[:, self.struck])
+        for _ in range(_MOST_STEPS if self.struck.any() else 0):
+            ratio = _ratio(slopes, centred)
+            exposed = np.maximum(self.at_risk(ratio), 1e-300)
+            means = np.array([self.at_risk(ratio * row) for row in centred]) / exposed
+            weighted = centred * (ratio * np.add.accumulate(counts / exposed)[self.last])
+            information = total(weighted[:, None] * centred) - total(counts * means[:, None] * means)
+            gradient = observed - total(counts * means) - _PRIOR_PRECISION * (slopes - prior)
+            step = linalg.solve(information + _PRIOR_PRECISION * np.eye(len(prior)), gradient)
+            slopes = slopes + step / max(1.0, 2 * float(np.abs(step).max()))
+            if linalg.dot(step, gradient) < 1:  # within a standard error before this step
+                break
+        return slopes
+
+    def jumps(self, slopes: Floats) -> Floats:
+        """-log(1 - d / n) rather than d / n, so that a day on which many are censored is weighted in full."""
+        patients = self.at_risk(np.ones(len(self.last)))
+        jumps = -log(np.maximum(1 - self.counts / np.maximum(patients, 1.0), 0.01))
+        return jumps * patients / np.maximum(self.at_risk(_ratio(slopes, self.centred)), 1e-300)

@@ -1,0 +1,64 @@
+"""A site's answer to each round: the one entry point to its work on rows."""
+
+from fedeffect.cohort.flat.encoded import encoded_cohort
+from fedeffect.cohort.flat.exclusions import with_excluded
+from fedeffect.cohort.profile import profile_round
+from fedeffect.cohort.profile.dry_run import added_to
+from fedeffect.cohort.table.absent_columns import WithBlanks
+from fedeffect.cohort.table.cache import TableCache
+from fedeffect.cohort.table.without_codes import WithoutCodes
+from fedeffect.cohort.vetting.columns import vet
+from fedeffect.cohort.vetting.missing_codes import summed_codes
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.draft import Draft
+from fedeffect.exact.message import Message
+from fedeffect.learner.site import map_and_fit
+from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of
+from fedeffect.scoring import direction
+from fedeffect.scoring.proximal import bridge_round
+from fedeffect.scoring.score import scoring
+from fedeffect.scoring.score.site_models import site_models
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.table import Table
+
+
+def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
+    """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
+    header = header_of(request)
+    whole, table = table, WithBlanks(table, header.question, cache := TableCache.of(table, workspace))
+    try:
+        vet(header, table, limits, workspace.memo)
+        direction.check_named(header, site, table, limits)
+    except ColumnMismatch as error:
+        raise NotEstimable(str(error)) from error
+    if codes := summed_codes(header.question, table, workspace.memo):  # of too few patients to refuse for
+        blanked = WithoutCodes(whole, codes, cache)
+        return WithBlanks(blanked, header.question, blanked.table_cache)
+    return table
+
+
+def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+    table = vetted(request, site, table, limits, workspace)
+    if header_of(request).step in SHARED_STEPS:
+        request = core_of(request)
+    header = header_of(request)
+    try:
+        if header.encoding is None:
+            draft = profile_round.answer(header.question, header.counts_only, table, limits, workspace)
+            return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
+        with encoded_cohort(header, table, limits, workspace) as cohort:
+            if header.step == "score":
+                is_unplanned = site_mark(site) in header.unplanned
+                if is_unplanned or not header.by_two or site_mark(site) in header.opposed:
+                    direction.check(request, cohort, table, limits)
+                models = site_models(request, cohort, table, limits, workspace, is_unplanned)
+                draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
+                return with_excluded(draft, header.question, table, limits)
+            if header.step == "bridge":
+                return bridge_round.answer(request, cohort, limits)
+            return map_and_fit.answer(request, site, cohort, limits)
+    except ColumnMismatch as error:
+        raise NotEstimable(str(error)) from error

@@ -1,0 +1,114 @@
+"""The messages about the network itself: its columns, sites, coordinators and revocations."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.wire.api import Count, Name, Role, Sentence, Wire
+
+
+class OfferedColumn(Wire, frozen=True):
+    """A column in the network: its kinds (more than one is a fault), and who lacks it."""
+
+    name: str
+    kinds: tuple[str, ...]
+    sites: int
+    missing_at: tuple[str, ...]
+    levels: tuple[str, ...] = ()
+
+
+class Catalogue(Wire, frozen=True):
+    columns: tuple[OfferedColumn, ...]
+
+
+class SiteHealth(Wire, frozen=True):
+    """A site's state. `silent_s` and `protocol` are null if no running coordinator has heard from it.
+
+    A `stuck` site is heard, but cannot do some or all of its work, for the `reason` given.
+    """
+
+    site: str
+    state: Literal["online", "stuck", "offline", "withdrawn", "revoked"]
+    rows: int
+    extract_date: str | None
+    silent_s: float | None
+    computing: int = 0
+    queued: int = 0
+    held: int = 0
+    protocol: int | None = None
+    reason: str | None = None
+
+
+class Sites(Wire, frozen=True):
+    sites: tuple[SiteHealth, ...]
+
+
+class Revocation(Wire, frozen=True):
+    """Certificates to refuse from now on: by serial number in hexadecimal, or as ROLE/NAME/GENERATION.
+
+    A member's certificates are of generation 0 until it is first revoked, then 1, and so on. The stored
+    form ends in /ISSUER, which names the present authority, so that it says nothing of a later one's.
+    """
+
+    serials: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    members: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    reason: Sentence = ""
+
+
+class Revoked(Wire, frozen=True):
+    """All the certificates that are refused, as in `Revocation`."""
+
+    serials: tuple[str, ...]
+    members: tuple[str, ...] = ()
+
+
+class Change(Wire, frozen=True):
+    """All the coordinators that the network should have, in place of those of this revision.
+
+    `signed_until` is a Unix time by which every certificate so far had been signed. If it is given, an older
+    copy of the authority can still enrol a name that this adds again.
+    """
+
+    revision: int
+    coordinators: tuple[Replica, ...]
+    signed_until: Count = 0
+
+
+class Tidings(Wire, frozen=True):
+    """One coordinator's list of the coordinators, and those that it knows to have voted."""
+
+    network: Network
+    veterans: tuple[str, ...]
+
+
+class Export(Wire, frozen=True):
+    """One line of a study's export log."""
+
+    role: Role
+    name: str
+    version: int
+    time: float
+
+
+class Exports(Wire, frozen=True):
+    exports: tuple[Export, ...]
+
+
+class Health(Wire, frozen=True):
+    """A coordinator's health. Only one that has just reached a majority sends it; any other answers 503.
+
+    `sick` names each coordinator that the network cannot count on, with the reason. Those who are
+    `joining` have no vote yet, and those who are `leaving` still have one.
+    """
+
+    coordinator: str
+    release: str
+    replicas: int
+    reachable: tuple[str, ...]
+    sites_online: int
+    pending_studies: int
+    sick: dict[str, str] = msgspec.field(default_factory=dict)
+    joining: tuple[str, ...] = ()
+    leaving: tuple[str, ...] = ()

@@ -1,0 +1,135 @@
+"""The calls of the HTTP API, from which the OpenAPI file is generated.
+
+Every call is idempotent, so a client may repeat it on any coordinator, even on two at once.
+"""
+
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta
+
+from fedeffect.identity.addresses import Network
+from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, Stamp, State
+from fedeffect.wire.network_api import Catalogue, Change, Exports, Health, Revocation, Revoked, Sites, Tidings
+from fedeffect.wire.site_api import (
+    Enquiry,
+    Poll,
+    Receipt,
+    Received,
+    Refusal,
+    Registered,
+    Registration,
+    Withdrawn,
+    Work,
+)
+from fedeffect.wire.study_api import Listing, Series, Status, Submission
+
+
+class Route(msgspec.Struct, frozen=True):
+    """One call. `body` and `reply` are message types, or `bytes` for a file."""
+
+    name: str
+    method: str
+    path: str
+    roles: tuple[Role, ...]
+    summary: str
+    body: type | None = None
+    reply: type = Done
+    query: tuple[str, ...] = ()
+
+    def url(self, **parts: str | int) -> str:
+        return self.path.format(**{name: quote(str(part), safe="") for name, part in parts.items()})
+
+
+_SITE: tuple[Role, ...] = ("site",)
+_READERS: tuple[Role, ...] = ("analyst", "auditor", "operator")
+_OWNERS: tuple[Role, ...] = ("analyst", "operator")
+_STUDY = "/v1/studies/{study}"
+_ROUND = _STUDY + "/rounds/{round}/{request}"
+
+# fmt: off
+REGISTER = Route("register", "PUT", "/v1/site", _SITE, "Join the network, or declare a new table.",
+                 Registration, Registered)
+ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
+                "What the network holds from this site, to compare with its release log.", Enquiry, Received)
+POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
+REQUEST = Route("request", "GET", _ROUND, _SITE,
+                "The request of an open round. Check it against the task's hash.", None, bytes)
+SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
+                "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
+                bytes, Receipt, ("pin", "table", "extract_date", "computed_s"))
+REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
+               Refusal, Receipt, ("pin", "table", "extract_date"))
+WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
+                 "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
+                 "operator, until it next registers.", None, Withdrawn, ("rejoin", "left_at"))
+
+SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
+               "Queue a study. The same key with another study gets 409.", Submission, Status)
+LIST = Route("list", "GET", "/v1/studies", _READERS, "List studies.", None, Listing,
+             ("limit", "before", "owner", "state"))
+SHOW = Route("show", "GET", _STUDY, _READERS,
+             "The latest acknowledged estimate, or an explicit pending state.", None, Status,
+             ("version", "wait_s", "after"))
+DEFINITION = Route("definition", "GET", _STUDY + "/definition", _READERS, "The study as submitted.",
+                   None, dict)
+ESTIMATE = Route("estimate", "GET", _STUDY + "/estimate", _READERS,
+                 "The estimate's canonical bytes, whose SHA-256 is its digest.", None, bytes, ("version",))
+BUNDLE = Route("bundle", "GET", _STUDY + "/bundle", ("analyst", "auditor"),
+               "The estimate with all that is needed to recompute it. Owner and auditors only; logged.",
+               None, bytes, ("version",))
+EXPORTS = Route("exports", "GET", _STUDY + "/exports", _READERS, "Who has exported the study.",
+                None, Exports)
+CANCEL = Route("cancel", "POST", _STUDY + "/cancel", _OWNERS,
+               "Stop a pending study. One that has published gets 409.", None, Status)
+CLOSE = Route("close", "POST", _STUDY + "/close", _OWNERS,
+              "Accept no more late sites for a published study.", None, Status)
+SUBMIT_SERIES = Route("submit_series", "POST", "/v1/series", ("analyst",),
+                      "Queue a study with its [outcomes] and [variants], or those of them that the same key "
+                      "has not queued yet.", Submission, Series)
+SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
+                    "The comparison of a series' studies, each at its latest version.", None, Series)
+COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
+SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and health.", None, Sites)
+
+REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
+               "Refuse certificates, on open connections too.", Revocation)
+REVOKED = Route("revoked", "GET", "/v1/revocations", ("operator",), "What is refused.", None, Revoked)
+HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator"),
+               "Whether this coordinator can serve. A sick one answers 503.", None, Health)
+COORDINATORS = Route("coordinators", "GET", "/v1/coordinators", HEALTH.roles,
+                     "As health, but a sick coordinator answers too if it can serve.", None, Health)
+NETWORK = Route("network", "GET", "/v1/network", HEALTH.roles, "The coordinators' addresses.", None, Network)
+CHANGE = Route("change", "PUT", "/v1/network", ("operator",),
+               "Add, move or remove coordinators. An outdated revision gets 409.", Change, Network)
+TELL = Route("tell", "POST", "/v1/network", ("coordinator",),
+             "Tell a coordinator that is not serving of the others, in case its list is outdated.", Tidings)
+PING = Route("ping", "GET", "/v1/ping", (*_READERS, "site", "coordinator"),
+             "Whether this coordinator believes that it can serve. It asks nobody, so it is quick.")
+METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prometheus metrics.", None, str)
+# fmt: on
+
+ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value, Route))
+
+QUERY: dict[str, tuple[Any, str]] = {
+    "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
+    "rejoin": (
+        Annotated[str, Meta(max_length=64)],
+        "The site's last `rejoin`, which can then bring it back no more.",
+    ),
+    "left_at": (Stamp, "When the hospital withdrew. A repeat does not undo a later rejoining."),
+    "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
+    "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
+    "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
+    "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
+    "before": (int, "The `before` of the previous page."),
+    "owner": (str, "Only this analyst's studies."),
+    "state": (State, "Only studies in this state."),
+    "version": (int, "A version of the estimate; the latest unless given."),
+    "wait_s": (
+        Annotated[float, Meta(ge=0)],
+        f"Hold the call while the study is pending, for at most {MAX_WAIT_S:g} seconds.",
+    ),
+    "after": (int, "With `wait_s`: hold the call until a version later than this one, or until closed."),
+}

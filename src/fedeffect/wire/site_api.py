@@ -1,0 +1,258 @@
+"""The messages between a site and a coordinator."""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedeffect.wire.api import (
+    MAX_COLUMNS,
+    MAX_HELD_TASKS,
+    MAX_LEAVINGS,
+    MAX_PENDING_STUDIES,
+    MAX_TASKS,
+    Count,
+    Name,
+    Seconds,
+    Sentence,
+    Stamp,
+    Trouble,
+    Wire,
+)
+
+
+class Column(Wire, frozen=True):
+    """A column that a site offers. `roles` are the uses that its policy allows; null allows all.
+
+    `levels` are the text values that enough patients share to be named; `complete` says that next to
+    nobody has another.
+    """
+
+    name: Name
+    kind: Literal["number", "text", "blank", "date", "time"]
+    levels: tuple[str, ...] = ()
+    complete: bool = False
+    roles: tuple[Name, ...] | None = None
+
+
+class SealedPolicy(Wire, frozen=True):
+    """A site's policy, which only that site can read.
+
+    `key` names the secret, of which each machine may have its own. The highest `number` is kept for each.
+    """
+
+    number: Count
+    content: bytes
+    key: Annotated[str, Meta(max_length=64)] = ""
+
+
+class Registration(Wire, frozen=True):
+    """What a site declares on joining, and again whenever its table or policy changes.
+
+    A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before,
+    and `rejoined_at` is no earlier than any of its withdrawals. `left_at` names the one that it ended,
+    and `left_before` the earlier ones that this machine knows of.
+    `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
+    `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
+    `table` stands for this version of the table, and comes again with each answer that is computed from it.
+    A site that an operator removed is refused until its `protocol` is at least the coordinators'.
+    """
+
+    rows: Count
+    columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
+    profile: dict[Name, Any] = msgspec.field(default_factory=dict)
+    pairs: Any = None
+    extract_date: Annotated[str, Meta(max_length=40)] | None = None
+    rejoin: Annotated[str, Meta(max_length=64)] | None = None
+    rejoined_at: Stamp = 0
+    left_at: Stamp = 0
+    left_before: Annotated[tuple[Stamp, ...], Meta(max_length=MAX_LEAVINGS)] = ()
+    most_rows: Count | None = None
+    table: Annotated[str, Meta(max_length=64)] | None = None
+    policy: SealedPolicy | None = None
+    protocol: Count = 1
+
+
+class Entry(Wire, frozen=True):
+    """A site's latest record in the register: how many it has had, a hash of that one, and its rows."""
+
+    number: int = 0
+    digest: str = ""
+    rows: int = 0
+
+
+class Registered(Wire, frozen=True):
+    """If `withdrawn`, the registration was discarded: the site withdrew, and has not chosen to rejoin."""
+
+    withdrawn: bool = False
+    left_at: Stamp = 0
+    entry: Entry = Entry()
+
+
+class Withdrawn(Wire, frozen=True):
+    """`policies` has each kept policy's number and SHA-256 by its key, so a site can send a lost one."""
+
+    policies: dict[str, tuple[Count, str]] | None = None
+
+
+class Activity(Wire, frozen=True):
+    """What a site is doing about a task. Nobody waits long for one that is `held` for approval.
+
+    It is `sending` once its answer is computed, and `stuck` while a fault at the site keeps it from that.
+    It is `lacking` if this machine has not the version of the table that the study began on.
+    `computed_s` is given while it is `computing`, and leaves out any time in a queue or paused.
+    """
+
+    study: Name
+    round: Count
+    state: Literal["queued", "computing", "sending", "held", "stuck", "lacking"]
+    computed_s: Seconds = 0.0
+
+
+class Poll(Wire, frozen=True):
+    """A site's request for work, and its heartbeat: send the next as soon as one is answered.
+
+    The answer comes at once if `cursor` is out of date, and otherwise within `MAX_HOLD_S`.
+    `pinned` names the studies for which the site keeps a snapshot or working files.
+    The site is given only tasks of the `protocol` that it states.
+    `trouble` is what keeps it from some or all of its work, until the hospital mends it.
+    `node` is drawn at random at each start, and tells this machine from a standby of the same site.
+    """
+
+    cursor: Annotated[str, Meta(max_length=64)] = ""
+    activity: Annotated[tuple[Activity, ...], Meta(max_length=MAX_TASKS + MAX_HELD_TASKS)] = ()
+    pinned: Annotated[tuple[Name, ...], Meta(max_length=MAX_PENDING_STUDIES)] = ()
+    protocol: Count = 1
+    trouble: Trouble | None = None
+    node: Annotated[str, Meta(max_length=64)] = ""
+
+
+Need = Literal["blocking", "usual", "spare"]
+
+
+class Task(Wire, frozen=True):
+    """One round of one study, wanted from this site. `request` is the SHA-256 of the round's request.
+
+    A `late` task belongs to a study that has published: it only adds a version, so it can wait.
+    `pin` echoes the pin of the site's earlier answers to this study, if it gave any, so that even a site
+    that has lost its disk can refuse to mix two versions of its table.
+    `need` is `blocking` if the study waits for this site alone, and `spare` if no answer can hasten it.
+    `rows` is the site's cohort, or the bound on it while the site has not said.
+    """
+
+    study: str
+    round: int
+    step: str
+    request: str
+    owner: str
+    title: str = ""
+    final: bool = False
+    late: bool = False
+    pin: str | None = None
+    dry_run: bool = False
+    need: Need = "usual"
+    rows: int = 0
+
+
+class Work(Wire, frozen=True):
+    """All that is wanted from the site now, oldest study first; not a list of changes.
+
+    Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
+    the same answer again. `finished` are the pinned studies that will never ask this site for more.
+    `registered` is false if the network has no registration for the site, which should then send one.
+    So should a site whose `entry` is not the one that it was given, as after the network is restored.
+    `removed` says that an operator took it out. A node that was in contact then waits to be restarted.
+    `just_removed` says that this happened while the poll was held, and `removed_long_ago` that it was
+    before the last restore.
+    `protocol` is the coordinators'. A site with a later one must leave its tasks.
+    No study that was submitted before the study `horizon` will ask this site for more.
+    `last_ended` is the newest study that is not pending. A standby may have answered it in the site's place.
+    `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
+    `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
+    The site refuses the rest.
+    """
+
+    cursor: str
+    tasks: tuple[Task, ...] = ()
+    finished: tuple[str, ...] = ()
+    registered: bool = True
+    removed: bool = False
+    just_removed: bool = False
+    removed_long_ago: bool = False
+    entry: Entry = Entry()
+    protocol: int = 1
+    horizon: str | None = None
+    last_ended: str | None = None
+    requests: dict[str, bytes] = msgspec.field(default_factory=dict)
+    covered: tuple[str, ...] = ()
+
+
+class Enquiry(Wire, frozen=True):
+    """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
+
+    With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
+    So is `policy`, by which a site that is out, or cannot read its table, has a changed policy kept.
+    The reply has the latest policy that was sealed under `key`.
+    """
+
+    since: Name | None = None
+    policy_only: bool = False
+    key: Annotated[str, Meta(max_length=64)] = ""
+    policy: SealedPolicy | None = None
+    rejoin: Annotated[str, Meta(max_length=64)] | None = None
+    rejoined_at: Stamp = 0
+
+
+class ReceivedAnswer(Wire, frozen=True):
+    """`summary` is a SHA-256, or null for a refusal. `note` is the round's step, or the refusal's reason."""
+
+    study: str
+    round: int
+    analyst: str
+    summary: str | None
+    note: str
+
+
+class AnsweredStudy(Wire, frozen=True):
+    """A study that the site's patients decided an answer to, with all that its privacy budget counts."""
+
+    study: str
+    analyst: str
+    definition: dict[str, Any]
+    submitted: float
+    answer: Literal["estimate", "dry_run", "refusal"]
+
+
+class Received(Wire, frozen=True):
+    """The answers that rounds have counted. Pass `next` back as `since` for more; it is null at the end."""
+
+    answers: tuple[ReceivedAnswer, ...] = ()
+    studies: tuple[AnsweredStudy, ...] = ()
+    next: str | None = None
+    policy: SealedPolicy | None = None
+    withdrawn: bool = False
+    left_at: Stamp = 0
+
+
+class Extract(Wire, frozen=True):
+    """The table behind an answer: the `table` of its registration, and its date."""
+
+    table: str | None = None
+    date: str | None = None
+
+
+class Refusal(Wire, frozen=True):
+    """A site's answer when it sends no summary. `cohort_rows` is an upper bound on its cohort.
+
+    Without one, a site that is `not_estimable` counts at its table's size, unless it has told its cohort's.
+    """
+
+    status: Literal["declined", "not_estimable"]
+    reason: Sentence
+    cohort_rows: Count | None = None
+
+
+class Receipt(Wire, frozen=True):
+    """`closed` means that the round went on without this answer. In every case, stop sending it."""
+
+    outcome: Literal["accepted", "duplicate", "closed"]

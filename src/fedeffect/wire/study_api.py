@@ -1,0 +1,132 @@
+"""The messages by which analysts submit studies and read them."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from fedeffect.wire.api import Delay, MemberState, Name, State, Wire
+
+
+class Submission(Wire, frozen=True, forbid_unknown_fields=True):
+    """A study to queue. `study` is its file as a JSON object. One owner's key names one study, for good."""
+
+    key: Name
+    study: dict[str, Any]
+    dry_run: bool = False
+
+
+class Progress(Wire, frozen=True):
+    """Where a pending study is. `step` is "queued" until its first round opens.
+
+    `delays` says why each site has not answered the round, for the largest `MAX_DELAYS` that have not.
+    `stuck` gives the cause if coordinators keep failing to move it on. They go on trying.
+    """
+
+    step: str
+    round: int = 0
+    answered: int = 0
+    asked: int = 0
+    delays: dict[str, Delay] = msgspec.field(default_factory=dict)
+    stuck: str | None = None
+
+
+class SiteCount(Wire, frozen=True):
+    """One site's part of a dry run: its cohort's size and the rows lost on the way, or why not."""
+
+    site: str
+    status: Literal["included", "absent", "declined", "not_estimable"]
+    reason: str | None = None
+    rows: int | None = None
+    treated: int | None = None
+    control: int | None = None
+    attrition: Any = None
+
+
+class Status(Wire, frozen=True):
+    """A study's state. A published result is this object with the estimate's fields beside it.
+
+    `versions` counts the versions so far, and `closed` says that there will be no more. A finished
+    dry run is `published`, with `counts` and `totals` in place of an estimate. `submitted` is in Unix
+    seconds. `missed_planning` names the sites that did not answer a round that shaped the models; all others
+    that were asked did.
+    """
+
+    study: str
+    state: State
+    title: str = ""
+    owner: str = ""
+    submitted: float = 0.0
+    dry_run: bool = False
+    waiting_for: tuple[str, ...] = ()
+    reason: str | None = None
+    progress: Progress | None = None
+    versions: int = 0
+    closed: bool = False
+    counts: tuple[SiteCount, ...] | None = None
+    totals: Any = None
+    missed_planning: tuple[str, ...] = ()
+    series: str | None = None
+
+
+class Span(Wire, frozen=True):
+    """An estimate with its 95% interval."""
+
+    estimate: float
+    low: float
+    high: float
+
+
+class Bounds(Wire, frozen=True):
+    """A range with no estimate."""
+
+    low: float
+    high: float
+
+
+class Figures(Wire, frozen=True):
+    """A study's row in a comparison. A dry run has only the counts."""
+
+    rows: int
+    contributed: int
+    sites: int
+    effect: Span | None = None
+    risk_ratio: Span | None = None
+    warnings: tuple[str, ...] = ()
+    digest: str | None = None
+    face_value: Span | None = None
+    whole_network: Bounds | None = None
+
+
+class Member(Wire, frozen=True):
+    """One study of a series. `changes` says how it differs from the first; `measure` names its effect."""
+
+    name: str
+    study: str
+    state: MemberState
+    changes: tuple[str, ...]
+    measure: str
+    reason: str | None = None
+    version: int = 0
+    figures: Figures | None = None
+    is_open: bool = False
+    """It has published, and late sites may add a version."""
+
+
+class Series(Wire, frozen=True):
+    """The studies of one file. It is `pending` while any is, and `published` once all are."""
+
+    series: str
+    state: MemberState
+    title: str
+    owner: str
+    key: str
+    submitted: float
+    dry_run: bool
+    members: tuple[Member, ...]
+
+
+class Listing(Wire, frozen=True):
+    """Studies, newest first. Pass `before` back for the next page; it is null on the last."""
+
+    studies: tuple[Status, ...]
+    before: int | None = None
