@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -105,8 +106,8 @@ def _sample(cohort: EncodedCohort, length: int) -> Iterator[tuple[Block, NDArray
         if len(rows := np.concatenate(picked)) == len(block.treated):
             yield block, places
         elif len(rows):
-            taken = (array.take(rows, -1) for array in dense_fields(block).values())
-            yield Block(*taken), places[rows]
+            taken: dict[str, Any] = {name: each.take(rows, -1) for name, each in dense_fields(block).items()}
+            yield Block(**taken), places[rows]
 
 
 def _bins(column: Number | Category) -> int:
