@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
@@ -29,6 +30,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     step: Literal["profile", "map", "fit", "bridge", "score"]
     question: Question
     conventions: tuple[Convention, ...] = ()
+    dictionary: Dictionary = NOTHING_DECLARED
+    """The entries of the study's own columns, as they were when it began."""
     counts_only: bool = False
     """In Profile: the encoding comes from the standing profiles, so no column need be described."""
     dry_run: bool = False
