@@ -17,12 +17,10 @@ from pathlib import Path
 
 import msgspec
 
-from fedeffect.combining.estimate.assemble import combine
+from fedeffect.combining.dispatch import recompute
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.methods import METHOD
-from fedeffect.messages.protocol import BadSummary, NonContributor
-from fedeffect.messages.summaries import check_summary
 
 FORMAT = 1
 SEAL_BYTES = 64
@@ -52,6 +50,8 @@ class Bundle:
     estimate: Estimate
     request: Message
     summaries: Mapping[str, Message]
+    encoded: bytes = b""
+    """The estimate as it was stored. An old one may encode otherwise today."""
 
 
 def pack_bundle(
@@ -104,35 +104,19 @@ def read_bundle(path: Path) -> Bundle:
 def audit(path: Path) -> Bundle:
     """Check every hash, recompute the estimate, and raise `AuditError` unless the bytes match."""
     bundle = read_bundle(path)
-    stored = bundle.estimate
-    non_contributors = [
-        NonContributor(
-            site=site.site, status=site.status, reason=site.reason or "", rows=site.expected_rows or 0
-        )
-        for site in stored.sites
-        if site.status != "included" and site.status != "discordant"
-    ]
     try:
-        _check_summaries(bundle)
-        recomputed = combine(bundle.request, bundle.summaries, non_contributors, stored.method)
+        recomputed = recompute(bundle.encoded, bundle.request, bundle.summaries)
     except (ValueError, LookupError, ArithmeticError, msgspec.ValidationError) as error:
         raise AuditError(f"The estimate cannot be recomputed from this bundle: {error}") from error
-    if recomputed.digest() != bundle.digest:
-        fields = [f for f in stored.__struct_fields__ if getattr(stored, f) != getattr(recomputed, f)]
+    if recomputed != bundle.encoded:
+        stored = msgspec.json.decode(bundle.encoded)
+        found = msgspec.json.decode(recomputed)
+        fields = [name for name in stored | found if stored.get(name) != found.get(name)]
         raise AuditError(
-            f"The summaries give an estimate with digest {recomputed.digest()}, not {bundle.digest}. "
+            f"The summaries give an estimate with digest {sha256(recomputed)}, not {bundle.digest}. "
             f"It differs in: {', '.join(fields) or 'its encoding'}."
         )
     return bundle
-
-
-def _check_summaries(bundle: Bundle) -> None:
-    """Repeats the checks that a coordinator made when each summary arrived."""
-    for site, summary in bundle.summaries.items():
-        try:
-            check_summary(bundle.request, site, summary)
-        except BadSummary as error:
-            raise AuditError(f"The summary of {site} is not one that a site could send: {error}") from error
 
 
 def _check_layout(archive: zipfile.ZipFile) -> None:
@@ -164,7 +148,7 @@ def _unpack(archive: zipfile.ZipFile) -> Bundle:
         for site in estimate.sites
         if site.summary is not None
     }
-    return Bundle(manifest.study, manifest.version, manifest.digest, estimate, request, summaries)
+    return Bundle(manifest.study, manifest.version, manifest.digest, estimate, request, summaries, text)
 
 
 def _require(what: str, found: object, newest: int) -> None:

@@ -6,7 +6,7 @@ and the older ones stay computable. Code asks this table, and never compares a m
 
 from dataclasses import dataclass
 
-METHOD = 4
+METHOD = 5
 """The newest, which every new study uses."""
 
 

@@ -21,18 +21,6 @@ def test_a_new_study_uses_the_newest_method():
     assert sound().estimate.method == sound().request.meta["method"] == METHOD
 
 
-def test_a_late_version_of_an_old_study_keeps_its_method():
-    old = read_bundle(FOLDER / "method1-families.zip")
-    assert combine(old.request, old.summaries, []).digest() == old.digest
-    assert combine(old.request, dict([*old.summaries.items()][1:]), []).method == 1
-
-
-def test_what_an_older_coordinator_makes_of_a_new_request_passes_its_audit(tmp_path):
-    run = sound()
-    older = combine(run.request, run.summaries, [], method=1)
-    assert audited(tmp_path, older, run.request, run.summaries).method == 1
-
-
 def test_a_request_from_a_later_release_gets_the_newest_method_known(tmp_path):
     run = sound()
     later = Message({**run.request.meta, "method": METHOD + 1}, run.request.arrays)

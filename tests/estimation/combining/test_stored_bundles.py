@@ -10,15 +10,15 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from fedeffect.combining.bundle import audit
-from fedeffect.messages.methods import METHOD
+from fedeffect.frozen import LAST_METHOD
 from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
-def test_every_kind_of_study_is_stored_for_the_present_method():
-    assert {f"method{METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
+def test_every_kind_of_study_is_stored_for_the_last_frozen_method():
+    assert {f"method{LAST_METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
 
 
 @pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)

@@ -1,0 +1,83 @@
+"""Sends a stored estimate to the code of its own method. Nothing else imports `fedeffect.frozen`.
+
+Imports are made on first use, so that a coordinator never loads the old methods, nor an audit Arrow.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from fedeffect.combining.estimate.assemble import PredictionError, combine
+from fedeffect.combining.estimate.types import Estimate, Interval
+from fedeffect.combining.profile_columns import ProfileColumns
+from fedeffect.exact.message import Message
+from fedeffect.frozen import LAST_METHOD
+from fedeffect.messages.protocol import BadSummary, NonContributor
+from fedeffect.messages.summaries import check_summary
+
+
+def recompute(estimate: bytes, request: Message, summaries: Mapping[str, Message]) -> bytes:
+    """The estimate that the summaries give, after the checks that a coordinator made as each arrived."""
+    stored = Estimate.decode(estimate)
+    if stored.method <= LAST_METHOD:
+        from fedeffect.frozen import audit
+
+        return audit.recompute(estimate, request.encode(), _encoded(summaries))
+    for site, summary in summaries.items():
+        try:
+            check_summary(request, site, summary)
+        except BadSummary as error:
+            raise ValueError(f"The summary of {site} is not one that a site could send: {error}") from error
+    non_contributors = [
+        NonContributor(
+            site=site.site, status=site.status, reason=site.reason or "", rows=site.expected_rows or 0
+        )
+        for site in stored.sites
+        if site.status != "included" and site.status != "discordant"
+    ]
+    return combine(request, summaries, non_contributors, stored.method).encode()
+
+
+def profile_columns(method: int, request: Message, looks_like_a_date: str) -> ProfileColumns:
+    if method <= LAST_METHOD:
+        from fedeffect.frozen import predict
+
+        return msgspec.json.decode(predict.columns(request.encode()), type=ProfileColumns)
+    return ProfileColumns.of(request, looks_like_a_date)
+
+
+def answers(
+    method: int,
+    request: Message,
+    summaries: Mapping[str, Message],
+    profiles: Mapping[str, np.ndarray],
+    rows: int,
+    site: str | None,
+) -> list[Interval | str]:
+    """An interval for each of the `rows` profiles, or a sentence that says why there is none."""
+    if method > LAST_METHOD:
+        from fedeffect.combining import prediction
+
+        return prediction.answers(request, summaries, profiles, rows, site)
+    from fedeffect.frozen import predict
+
+    text = predict.answers(request.encode(), _encoded(summaries), method, _streamed(profiles), rows, site)
+    found = msgspec.json.decode(text, type=list[Interval | str] | str)
+    if isinstance(found, str):
+        raise PredictionError(found)
+    return found
+
+
+def _encoded(summaries: Mapping[str, Message]) -> dict[str, bytes]:
+    return {site: summary.encode() for site, summary in summaries.items()}
+
+
+def _streamed(columns: Mapping[str, np.ndarray]) -> bytes:
+    import pyarrow as pa
+
+    table = pa.table(columns)
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    return sink.getvalue().to_pybytes()

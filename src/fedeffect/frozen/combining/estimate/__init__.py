@@ -1,0 +1,1 @@
+"""Each part of the published estimate, with its intervals, diagnostics and warnings."""

@@ -1,0 +1,1 @@
+"""Score summaries, decoded into sums on the outcome's own scale."""

@@ -1,0 +1,1 @@
+"""Who borrows from whom: an empirical-Bayes model of effect functions across sites."""

@@ -1,0 +1,3 @@
+"""NumPy does all the work here."""
+
+kernels = None

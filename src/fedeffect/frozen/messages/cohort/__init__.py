@@ -1,0 +1,1 @@
+"""Messages about a cohort: sites' profiles, the network's coding conventions, and the shared encoding."""

@@ -1,0 +1,87 @@
+"""The Profile summary: how many patients a site has, and roughly what each covariate looks like there."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from fedeffect.frozen.messages import layout
+from fedeffect.frozen.messages.cohort.criteria import STEPS
+from fedeffect.frozen.messages.cohort.description import (
+    LARGEST,
+    PROBABILITIES,
+    Count,
+    Description,
+    Kind,
+    Level,
+    flag,
+)
+from fedeffect.frozen.messages.layout import MASKED
+from fedeffect.frozen.messages.protocol import BadSummary
+from fedeffect.frozen.exact.message import Message
+from fedeffect.frozen.study.model import Question
+
+Levels = list[tuple[Count, Level, Count]]
+
+
+@dataclass(frozen=True)
+class Profile:
+    rows: int
+    unknown: int  # rows with no outcome; a masked count is taken as 1
+    covariates: tuple[Description, ...]
+    outcome: Description  # blank unless the outcome is continuous
+
+
+def shapes(question: Question, counts_only: bool) -> layout.Shapes:
+    """The Profile summary's arrays, in which the last column is the outcome.
+
+    `levels` is padded JSON: a list of (column, level, count), commonest first.
+    """
+    columns = len(question.described) * (not counts_only) + 1
+    return {
+        "rows": ("int64", (2,)),
+        "attrition": ("int64", (len(STEPS),)),
+        "sampled": ("int64", (1,)),
+        "kinds": ("uint8", (columns,)),
+        "counts": ("int32", (columns, 2)),  # blanks, and ones if it is a flag
+        "quantiles": ("float64", (columns, len(PROBABILITIES))),
+        "spreads": ("float64", (columns,)),
+        "levels": ("uint8", (2 if counts_only else 8192 + 96 * columns,)),
+    }
+
+
+def _unpack(summary: Message) -> Levels:
+    try:
+        return msgspec.json.decode(summary.arrays["levels"].tobytes(), type=Levels)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise BadSummary("The summary is refused: its levels cannot be read.") from error
+
+
+def check(summary: Message) -> None:
+    layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
+    layout.check_range(summary, "attrition", MASKED, layout.MOST_ROWS)
+    layout.check_range(summary, "sampled", 1, layout.MOST_ROWS)
+    layout.check_range(summary, "kinds", min(Kind), max(Kind))
+    layout.check_range(summary, "counts", 0, summary.arrays["sampled"][0])
+    layout.check_range(summary, "quantiles", -LARGEST, LARGEST)
+    layout.check_range(summary, "spreads", 0, LARGEST)
+    layout.require((np.diff(summary.arrays["quantiles"]) >= 0).all(), "its quantiles are out of order")
+    columns = len(summary.arrays["kinds"])
+    layout.require(all(entry[0] < columns for entry in _unpack(summary)), "a level belongs to no column")
+
+
+def read_profile(summary: Message) -> Profile:
+    arrays = summary.arrays
+    patients, columns = int(arrays["sampled"][0]), []
+    for index, kind in enumerate(map(Kind, arrays["kinds"].tolist())):
+        blanks, ones = arrays["counts"][index].tolist()
+        column = flag(patients, blanks, ones) if kind == Kind.FLAG else None
+        cuts = tuple(arrays["quantiles"][index].tolist()) if kind == Kind.NUMBER else ()
+        columns.append(
+            column or Description(kind, patients, blanks, {}, cuts, float(arrays["spreads"][index]))
+        )
+    for index, level, count in _unpack(summary):
+        columns[index].levels[level] = count
+    return Profile(
+        int(arrays["rows"].sum()), abs(int(arrays["attrition"][-1])), tuple(columns[:-1]), columns[-1]
+    )

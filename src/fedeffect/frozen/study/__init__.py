@@ -1,0 +1,1 @@
+"""What a study asks, and the rows that it asks about."""
