@@ -12,6 +12,8 @@ from tests.machine import is_running
 
 COMMAND = [sys.executable, "-m", "fedeffect"]
 PATIENCE_S = 240
+WATCHED = {}
+"""By process id, the name of each node that the test has started and not stopped."""
 
 
 def fedeffect(*arguments, expect=0, env=None):
@@ -29,9 +31,11 @@ def fedeffect_json(*arguments, expect=0):
 
 
 def eventually(condition):
-    """The first true value of `condition()`."""
+    """The first true value of `condition()`. It fails at once if a node dies meanwhile."""
     deadline = time.monotonic() + PATIENCE_S
     while not (value := condition()):
+        dead = [name for pid, name in list(WATCHED.items()) if not is_running(pid)]
+        assert not dead, f"{dead} died"
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return value
@@ -42,7 +46,7 @@ class Network:
 
     def __init__(self, sites, home, *options):
         self.sites, self.home, self._options = sites, Path(home), options
-        self._restarted = []
+        self._restarted, self.nodes = [], {}
 
     def __enter__(self):
         arguments = ["up", "--sites", self.sites, "--home", self.home, *self._options]
@@ -55,9 +59,12 @@ class Network:
         except BaseException:
             self.__exit__()
             raise
+        WATCHED.update({node["pid"]: name for name, node in self.nodes.items()})
         return self
 
     def __exit__(self, *error):
+        for name in self.nodes:
+            self.may_die(name)
         for process in (*self._restarted, self.up):
             process.terminate()
             process.send_signal(signal.SIGCONT)
@@ -77,7 +84,12 @@ class Network:
     def json(self, *arguments, expect=0):
         return fedeffect_json(*arguments, "--home", self.home, expect=expect)
 
+    def may_die(self, name):
+        WATCHED.pop(self.nodes[name]["pid"], None)
+
     def signal(self, name, number):
+        if number not in (signal.SIGSTOP, signal.SIGCONT):
+            self.may_die(name)
         os.kill(self.nodes[name]["pid"], number)
 
     def kill(self, name):
@@ -85,6 +97,8 @@ class Network:
         eventually(lambda: not is_running(self.nodes[name]["pid"]))
 
     def restart(self, name):
+        self.may_die(name)
         with (self.home_of(name) / "node.log").open("ab") as log:
             self._restarted.append(subprocess.Popen(self.nodes[name]["argv"], stdout=log, stderr=log))
         self.nodes[name]["pid"] = self._restarted[-1].pid
+        WATCHED[self._restarted[-1].pid] = name

@@ -11,7 +11,7 @@ from fedeffect.cli import main
 from fedeffect.client import Client
 from fedeffect.local.ports import Ports
 from tests.end_to_end import hospitals
-from tests.end_to_end.network import COMMAND, PATIENCE_S, eventually, fedeffect, fedeffect_json
+from tests.end_to_end.network import COMMAND, PATIENCE_S, WATCHED, eventually, fedeffect, fedeffect_json
 
 
 def step(*arguments, expect=0):
@@ -37,9 +37,11 @@ def enrol(root, role, name):
 @contextmanager
 def running(role, home):
     with subprocess.Popen([*COMMAND, role, "--home", home]) as node:
+        WATCHED[node.pid] = home
         try:
             yield
         finally:
+            del WATCHED[node.pid]
             node.terminate()
             assert node.wait(PATIENCE_S) == 0
 

@@ -32,6 +32,8 @@ def test_however_up_ends_no_node_outlives_it(sites, tmp_path, number):
         assert listening_addresses(everyone) == {"0100007F"}
         if number != signal.SIGKILL:
             network.signal("county", signal.SIGSTOP)
+        for name in network.nodes:
+            network.may_die(name)
         network.up.send_signal(number)
         assert network.up.wait(PATIENCE_S) == (-number if number == signal.SIGKILL else 0)
         eventually(lambda: not any(map(is_running, everyone)))

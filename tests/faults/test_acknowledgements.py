@@ -47,6 +47,8 @@ def crash(network, side, pattern):
             done.wait()
         network.restart(victim)
 
+    for name in network.coordinators:
+        network.may_die(name)
     network.trigger.write_text(f"{side} {pattern}")
     done = threading.Event()
     with ThreadPoolExecutor(1) as thread:

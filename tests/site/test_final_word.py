@@ -37,6 +37,16 @@ async def blocked(self, method, path, *more, **options):
     return await request(self, method, path, *more, **options)
 Endpoint.request = blocked
 """
+SAYS_WHEN_IT_MEETS_A_LOCK = """
+import fcntl
+def flock(file, how, flock=fcntl.flock):
+    try:
+        flock(file, how | fcntl.LOCK_NB)
+    except BlockingIOError:
+        open(sys.argv[1] + "/met", "w").close()
+        flock(file, how)
+fcntl.flock = flock
+"""
 
 
 @pytest.fixture
@@ -95,6 +105,19 @@ async def test_withdraw_says_when_the_network_has_not_been_told(site):
     assert not await asyncio.to_thread(operator.withdraw, site.home.path)
     assert not [path for path in site.home.data.rglob("*") if path.is_file()]
     site.script.silent.clear()
+
+
+async def test_a_node_that_starts_during_a_withdrawal_waits_for_the_command(site):
+    """The case `node_starts_during_withdrawal`. The call is held until the node has met the lock."""
+    site.script.silent |= {0, 1}
+    command = asyncio.create_task(asyncio.to_thread(operator.withdraw, site.home.path))
+    await until(lambda: site.records)
+    site.start(SAYS_WHEN_IT_MEETS_A_LOCK)
+    await until((site.home.path / "met").exists)
+    site.script.silent.clear()
+    assert await command
+    await until(lambda: '"started"' in site.events or site.process.poll() is not None)
+    assert site.process.poll() is None
 
 
 async def test_a_mistake_in_the_policy_does_not_stop_a_withdrawal(site):

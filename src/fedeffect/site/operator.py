@@ -101,7 +101,7 @@ def withdraw(home: Path) -> bool:
         site.withdraw()
 
     async def without_a_node() -> None:
-        with open_gate(site) as (gate, _):
+        with open_gate(site, briefly=True) as (gate, _):
             drop_copies(site)
             async with Dialler(site) as dialler:
                 await Link(site, gate, dialler, Events()).send(

@@ -1,6 +1,7 @@
 """Every call passes here. TLS has checked its certificate; this checks role, revocation and expiry."""
 
 import logging
+import re
 import time
 from collections.abc import Mapping
 from functools import lru_cache
@@ -29,6 +30,8 @@ log = logging.getLogger(__name__)
 _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 _UNMARKED = routes.PING, routes.TELL, routes.METRICS
 """These calls must not wait for the ledger."""
+_PLAIN_PART = re.compile(r"\{(\w+)\}")
+"""A part of a path with no pattern of its own. The one that aiohttp gives it matches no name with braces."""
 
 
 class Authoriser:
@@ -54,7 +57,8 @@ class Authoriser:
         up by the time it has an answer, and is checked then, which saves it a round trip.
         """
         for route, handler in handlers.items():
-            self._app.router.add_route(route.method, route.path, self._guarded(route, handler, sync_first))
+            pattern = _PLAIN_PART.sub(r"{\1:[^/]+}", route.path)
+            self._app.router.add_route(route.method, pattern, self._guarded(route, handler, sync_first))
 
     def finish(self) -> web.Application:
         """The application, with an error in the API's own form for any call that was not added."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import os
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext
 from typing import Any
@@ -29,17 +30,23 @@ class AlreadyRunning(HomeError):
 
 
 @contextmanager
-def open_gate(home: SiteHome) -> Iterator[tuple[Gate, Database]]:
+def open_gate(home: SiteHome, *, briefly: bool = False) -> Iterator[tuple[Gate, Database]]:
+    """A command opens it `briefly`. Whoever comes meanwhile waits, and so never takes it for a node."""
     identity = home.credential().identity
     if identity.role != "site":
         raise HomeError(f"{home.path} is the home of the {identity.role} {identity.name!r}, not of a site")
     home.make_folders()
     with ExitStack() as stack:
+        queue = os.open(home.path, os.O_RDONLY)
+        stack.callback(os.close, queue)
+        fcntl.flock(queue, fcntl.LOCK_EX)
         lock = stack.enter_context((home.record_folder / "lock").open("w"))
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise AlreadyRunning(f"a site is already running in {home.path}") from None
+        if not briefly:
+            fcntl.flock(queue, fcntl.LOCK_UN)
         log = stack.enter_context(closing(ReleaseLog(home.log_file)))
         database = stack.enter_context(closing(Database(home.database_file)))
         yield Gate(identity.name, log, database), database
