@@ -303,3 +303,62 @@ def test_the_codes_that_a_site_registers_follow_a_reload(server, tmp_path):
     execute(server, "INSERT INTO reloaded VALUES ('other')")
     snapshots.check_if_due(nullcontext)
     assert "other" in snapshots.recent().read("sex", 0, 9).levels
+
+
+EXTREMES = {
+    "interval": ["3000000 hours", "-178000000 years"],
+    "numeric": ["1e400", "-1e400", "1e-400", "NaN", "9" * 400 + ".5"],
+    "date": ["5874897-12-31", "4713-01-01 BC"],
+    "timestamp": ["294276-12-31 23:59:59", "294246-12-31", "4713-01-01 BC"],
+    "timestamptz": ["294276-12-30 00:00+00", "-infinity"],
+    "time": ["24:00:00"],
+    "timetz": ["24:00:00-15:59"],
+    "money": ["-92233720368547758.08"],
+    "int8": ["-9223372036854775808"],
+    "float8": ["1.7e308", "5e-324"],
+}
+
+
+@pytest.mark.parametrize("kind", EXTREMES)
+def test_no_value_of_one_column_costs_the_table(server, tmp_path, kind):
+    """The case postgres_extreme_value_refuses_table, for the ends of every type that is not read as text."""
+    values = ", ".join(f"('{value}'::{kind})" for value in EXTREMES[kind])
+    query = f"SELECT 70 AS age, odd, odd AS code FROM (VALUES {values}) t(odd)"
+    table = Snapshots(tmp_path, Source(postgres=server, query=query, text=("code",))).current()
+    assert table.read("age", 0, table.rows).tolist() == [70] * len(EXTREMES[kind])
+
+
+def test_a_numeric_beyond_a_double_is_read_as_in_a_csv_file(server, tmp_path):
+    values = ["1e400", "-1e400", "1e-400", "1.5"]
+    (path := tmp_path / "stays.csv").write_text("age,lab\n" + "".join(f"70,{each}\n" for each in values))
+    query = f"SELECT 70 AS age, unnest(ARRAY[{', '.join(values)}]) AS lab"
+    queried = Snapshots(tmp_path / "query", Source(postgres=server, query=query)).current()
+    saved = Snapshots(tmp_path / "file", Source(path=str(path))).current()
+    np.testing.assert_array_equal(np.sort(queried.read("lab", 0, 4)), [0, 1.5, np.nan, np.nan])
+    assert queried.version == saved.version
+
+
+def wide(server, columns):
+    return Source(postgres=server, query="SELECT " + ", ".join(f"1 AS x{at}" for at in range(columns)))
+
+
+def test_the_widest_query_is_read(server, tmp_path):
+    assert len(Snapshots(tmp_path, wide(server, 1663)).current().kinds) == 1663
+
+
+@pytest.mark.parametrize("columns", [1664, 2000])
+def test_a_wider_query_is_refused_by_its_limit(server, tmp_path, columns):
+    with pytest.raises(TableError, match="1,663 columns at most"):
+        Snapshots(tmp_path, wide(server, columns)).current()
+
+
+def test_a_new_query_is_run_at_once_and_a_broken_one_offers_no_old_rows(server, tmp_path):
+    stated = [Source(postgres=server, query="SELECT generate_series(1, 99) AS age")]
+    snapshots = Snapshots(tmp_path, lambda: stated[-1])
+    assert snapshots.recent().rows == 99
+    stated.append(Source(postgres=server, query="SELECT generate_series(1, 50) AS age"))
+    assert snapshots.recent().rows == 50
+    stated.append(Source(postgres=server, query="SELECT * FROM misspelt"))
+    for _ in range(2):
+        with pytest.raises(TableError, match="misspelt"):
+            snapshots.recent()

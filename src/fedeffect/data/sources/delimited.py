@@ -2,10 +2,11 @@
 
 import codecs
 import csv
+import functools
 import io
 import itertools
 from collections import Counter, deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from fedeffect.study.table import fold
 _SEPARATORS = ",;\t|"
 _MOST_ZEROS = 4096  # at the file's end: a fixed-width export may pad its last cell with them
 _LONGEST_CELL = 1 << 30
+_BLOCK_BYTES = (4 << 20, 32 << 20, 256 << 20)
 _TOTALS = ("total", "totals", "grand total", "sum")
 _MOST_TOTALS = 0.05  # in a larger share of rows, such a word is a category; a judgement
 _latest_options: deque[Any] = deque(maxlen=1)
@@ -49,21 +51,31 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
     )
     _latest_options.append(options)
     names = [str(position) for position in range(len(header))]
+
+    def open_in_blocks(block_bytes: int) -> Any:
+        reading = pyarrow.csv.ReadOptions(
+            use_threads=False,
+            block_size=block_bytes,
+            skip_rows=skipped,
+            column_names=names,
+            encoding=source.encoding,
+        )
+        as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string()))
+        return pyarrow.csv.open_csv(_bytes(path), reading, options, as_text)
+
+    @functools.cache
+    def check_quotes() -> None:
+        body = itertools.islice(_lines(path, source), skipped, None)
+        if line := stray_quotes.first_line(body, separator, len(header), {"", *map(fold, source.missing)}):
+            raise TableError(
+                f'A quote (") in row {skipped + line} of {path} takes in the rows after it. '
+                "Close it or remove it."
+            )
+
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
     rows, totals, ends_in_total, has_line_breaks = skipped, 0, False, False
     try:
-        for batch in pyarrow.csv.open_csv(
-            _bytes(path),
-            pyarrow.csv.ReadOptions(
-                use_threads=False,
-                block_size=1 << 22,
-                skip_rows=skipped,
-                column_names=names,
-                encoding=source.encoding,
-            ),
-            options,
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
-        ):
+        for batch in _batches(path, open_in_blocks, check_quotes):
             has_line_breaks = has_line_breaks or stray_quotes.has_line_breaks(batch)
             rows += len(batch)
             yield batch.rename_columns(header)
@@ -79,25 +91,38 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
                 f"has {len(header)}. Look for a footer, a cut line or an unquoted {separator!r}, "
                 "or set `separator` or `skip_lines`."
             ) from None
-        if "straddl" in str(error):
-            raise _open_quote(path, f"after row {rows}") from None
         if "Empty CSV" not in str(error):
             raise _not_text(path, source) if "UTF" in str(error).upper() else error from None
     if has_line_breaks:
-        body = itertools.islice(_lines(path, source), skipped, None)
-        if line := stray_quotes.first_line(body, separator, len(header), {"", *map(fold, source.missing)}):
-            raise _open_quote(path, f"in row {skipped + line}")
+        check_quotes()
     if ends_in_total and totals <= max(_MOST_TOTALS * rows, 1):
         raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")
+
+
+def _batches(
+    path: Path, open_in_blocks: Callable[[int], Any], check_quotes: Callable[[], None]
+) -> Iterator[Any]:
+    """Arrow needs a row to fit in a block. After a longer row, the rest is read in larger blocks."""
+    given = 0
+    for block_bytes in _BLOCK_BYTES:
+        read = 0
+        try:
+            for batch in open_in_blocks(block_bytes):
+                fresh = batch.slice(min(given - read, len(batch)))
+                read += len(batch)
+                given += len(fresh)
+                yield fresh
+            return
+        except pa.ArrowInvalid as error:
+            if "straddl" not in str(error):
+                raise
+        check_quotes()
+    raise TableError(f"A row of {path} is longer than {_BLOCK_BYTES[-1] >> 20} MiB. Leave out its long text.")
 
 
 def _bytes(path: Path) -> Any:
     """The file's bytes, decompressed. Arrow itself would recognise only a lower-case suffix."""
     return pa.input_stream(path, compression="gzip" if path.suffix.lower() == ".gz" else None)
-
-
-def _open_quote(path: Path, where: str) -> TableError:
-    return TableError(f'A quote (") {where} of {path} takes in the rows after it. Close it or remove it.')
 
 
 def _not_text(path: Path, source: Source) -> TableError:

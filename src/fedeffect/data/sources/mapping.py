@@ -105,9 +105,9 @@ class MappedSource:
             found = [np.zeros(0, np.intp)]
             for start, given in _with_starts(part.column(position)):
                 cells = self._clean(name, given, self._tally(name), recode=False)
-                cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
-                if cells.null_count:
-                    rows = start + np.flatnonzero(cells.is_null().to_numpy(zero_copy_only=False))
+                is_blank = _is_blank(cells)
+                if is_blank.true_count:
+                    rows = start + np.flatnonzero(is_blank.to_numpy(zero_copy_only=False))
                     found.append(rows if suspects is None else rows[np.isin(rows, suspects)])
             if not len(suspects := np.concatenate(found)):
                 break
@@ -268,6 +268,13 @@ def _unknown(what: str, name: str, names: Collection[str]) -> TableError:
         return TableError(unknown(what, name, near))
     sentence = unknown(what, name, ())
     return TableError(sentence, unknown(what, name, names).removeprefix(sentence).strip())
+
+
+def _is_blank(cells: Any) -> Any:
+    """A dictionary is not decoded, since many rows may share one long note."""
+    if pa.types.is_dictionary(cells.type):
+        return cells.dictionary.is_null().take(cells.indices).fill_null(True)
+    return cells.is_null()
 
 
 def _with_starts(pieces: Iterable[Any]) -> Iterator[tuple[int, Any]]:

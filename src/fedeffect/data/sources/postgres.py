@@ -16,19 +16,25 @@ _TOKEN = re.compile(
 )
 _COMMENT_EDGE = re.compile(r"/\*|\*/")
 _FINITE = "CASE WHEN isfinite({0}) THEN {0} END"
+_DOUBLE = (
+    "CASE WHEN abs({0}) < 1e-307 THEN 0 WHEN abs({0}) < 1e308 THEN {0}::float8 "
+    "ELSE sign({0})::float8 * 'Infinity' END"
+)
+"""Rounds as a CSV file's number is rounded. A plain cast fails the whole query for one value out of range."""
+_MOMENT = "CASE WHEN isfinite({0}) AND {0} < '294247-01-01' THEN {0} END"  # Arrow's microseconds end then
 _CASTS = {
     "money": "{0}::numeric::float8",  # the driver would give cents
-    "numeric": "{0}::float8",
+    "numeric": _DOUBLE,
+    "interval": "NULL::interval",  # no study can use one, and the driver cannot read the longest
     "timetz": "{0}::time",
     "date": _FINITE,
-    "timestamp": _FINITE,
-    "timestamptz": _FINITE,
+    "timestamp": _MOMENT,
+    "timestamptz": _MOMENT,
 }
-_AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "interval", "bytea")
+_AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "bytea")
 _ARRAY = "NULL::int4[]"  # no study can use an array, and the driver cannot read them all
-_DIGITS = (
-    "CASE WHEN {0} = trunc({0}) THEN trunc({0})::text ELSE {0}::float8::text END"  # more than a float has
-)
+_DIGITS = "CASE WHEN {0} = trunc({0}) THEN trunc({0})::text ELSE (" + _DOUBLE + ")::text END"
+"""A code may have more digits than a double."""
 _HASH = "hashtextextended(ROW(q.*)::text, 0)"
 
 # The times are judgements. A site does nothing else while it waits, so it soon gives up, and tries again.
@@ -40,7 +46,8 @@ _SET_UP = (
     "SELECT set_config('client_encoding', CASE current_setting('server_encoding') "
     "WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END, true)",
 )
-_LOCKED = "55P03"
+_LOCKED, _TOO_WIDE = "55P03", "54011"
+_MOST_COLUMNS = 1663  # PostgreSQL gives 1,664, and the hash takes one
 _QUOTE_NO_ROW = ("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57")
 """The classes of SQLSTATE that concern the connection, the query's text or the server's state."""
 
@@ -160,6 +167,11 @@ def _failure(error: Exception) -> TableError:
     state = getattr(error, "sqlstate", None) or ""
     if state == _LOCKED or "lock timeout" in str(error):
         return TableLocked("The PostgreSQL query is waiting for a lock that another user holds.")
+    if state == _TOO_WIDE:
+        return TableError(
+            f"A PostgreSQL query may have {_MOST_COLUMNS:,} columns at most. Select fewer, or save the "
+            "table as Parquet."
+        )
     if state.startswith(_QUOTE_NO_ROW) or "Failed to connect" in str(error):
         return TableError(f"The PostgreSQL query failed: {error}")
     return TableError("The PostgreSQL query failed on some row.", str(error))

@@ -6,13 +6,13 @@ Larger pieces spread each one's fixed cost, and take more memory. journal/readin
 
 import itertools
 import threading
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedeffect.data.sources import delimited, folders, headers, identifier_names, postgres, statistical
@@ -153,7 +153,10 @@ class _ParquetFile:
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
         self._numbers = {each.name for each in schema if is_number(each.type)}
         self._nested = {each.name for each in schema if pa.types.is_nested(each.type)}
-        self._row_bytes = _row_bytes(self._metadata, set(schema.names) - self._numbers - set(self._labels))
+        self._decoded_chunks: dict[str, list[Any]] = {}
+        decoded = set(schema.names) - self._numbers - set(self._labels)
+        for chunk in _chunks(self._metadata, decoded):
+            self._decoded_chunks.setdefault(chunk.path_in_schema, []).append(chunk)
         self.names: list[str] = [*schema.names, *self._constants]
         self.untyped = self._constants.keys()
 
@@ -168,23 +171,47 @@ class _ParquetFile:
                 yield pa.nulls(min(_PIECE_ROWS_OF_TEXT, rows - start), pa.struct([]))
         else:
             length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
-            length = min(length, _PIECE_BYTES // max(self._row_bytes[name], 1) + 1)
+            row_bytes = max(_row_bytes(self._decoded_chunks.get(name, ())), self._longest_entry(name), 1)
+            length = min(length, _PIECE_BYTES // row_bytes + 1)
             batches = self._reader().iter_batches(length, columns=[name], use_threads=False)
             yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
 
+    def _longest_entry(self, name: str) -> int:
+        """The bytes of the longest value in the dictionaries of a column that is read decoded.
+
+        The file's sizes count such a value once, however many rows have it. A row group's first row
+        comes with its whole dictionary.
+        """
+        chunks = enumerate(self._decoded_chunks.get(name, ()))
+        groups = [group for group, chunk in chunks if _has_text_dictionary(chunk)]
+        if not groups or self.names.count(name) > 1:  # columns that share a name are set aside
+            return 0
+        reader = self._open([name])
+        longest = 0
+        for group in groups:
+            first = next(reader.iter_batches(1, [group], [name], use_threads=False)).column(name)
+            if pa.types.is_dictionary(first.type):
+                lengths = pc.binary_length(first.dictionary.cast(pa.large_binary()))
+                longest = max(longest, pc.max(lengths).as_py() or 0)
+        return longest
+
     def _reader(self) -> Any:
-        """This thread's reader. With Arrow's defaults it would hold about the whole file in memory."""
+        """This thread's reader."""
         if not hasattr(self._threads, "reader"):
-            self._threads.reader = pq.ParquetFile(
-                self._file,
-                metadata=self._metadata,
-                pre_buffer=False,
-                buffer_size=1 << 16,
-                read_dictionary=self._labels,
-                page_checksum_verification=True,
-                coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
-            )
+            self._threads.reader = self._open(self._labels)
         return self._threads.reader
+
+    def _open(self, as_dictionaries: list[str]) -> Any:
+        """With Arrow's defaults a reader would hold about the whole file in memory."""
+        return pq.ParquetFile(
+            self._file,
+            metadata=self._metadata,
+            pre_buffer=False,
+            buffer_size=1 << 16,
+            read_dictionary=as_dictionaries,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
+        )
 
 
 def _joined(pieces: Iterable[Any]) -> Iterator[Any]:
@@ -222,12 +249,14 @@ def _not_in_a_dictionary(metadata: Any, names: set[str]) -> set[str]:
     }
 
 
-def _row_bytes(metadata: Any, names: set[str]) -> Counter[str]:
-    """The bytes of a row in each of the columns, in the row group where they are most."""
-    most = Counter[str]()
-    for chunk in _chunks(metadata, names):
-        most |= Counter({chunk.path_in_schema: chunk.total_uncompressed_size // max(chunk.num_values, 1)})
-    return most
+def _row_bytes(chunks: Iterable[Any]) -> int:
+    """The stored bytes of a row in a column, in the row group where they are most."""
+    return max((chunk.total_uncompressed_size // max(chunk.num_values, 1) for chunk in chunks), default=0)
+
+
+def _has_text_dictionary(chunk: Any) -> bool:
+    is_text = chunk.physical_type == "BYTE_ARRAY" and "DELTA" not in "".join(chunk.encodings)
+    return bool(is_text and chunk.has_dictionary_page and chunk.num_values)
 
 
 def _parquet_folder(folder: Path, files: Sequence[Path]) -> Iterator[RowRange]:

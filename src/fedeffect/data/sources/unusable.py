@@ -24,7 +24,8 @@ def set_aside(problem: str, rows: int) -> Any:
 
 
 def is_bytes(kind: Any) -> bool:
-    return bool(kind in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(kind))
+    of_any_length = pa.binary(), pa.large_binary(), pa.binary_view()
+    return bool(kind in of_any_length or pa.types.is_fixed_size_binary(kind))
 
 
 LENGTHS_OF_TIME = "holds lengths of time. Save it as a number, such as of days"

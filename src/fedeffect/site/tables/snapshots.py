@@ -125,9 +125,16 @@ class Snapshots:
     They are synced before any study can begin on them: once the source is replaced, they cannot be rebuilt.
     """
 
-    def __init__(self, folder: Path, source: Source, threads: int = 1, dates: Path | None = None) -> None:
-        """The file `dates` remembers which rows a stated extract date was given for."""
-        self._folder, self._source, self._threads, self._dates = folder, source, threads, dates
+    def __init__(
+        self, folder: Path, source: Source | Callable[[], Source], threads: int = 1, dates: Path | None = None
+    ) -> None:
+        """A function as `source` gives the settings as they are now, so new ones count as a new file does.
+
+        The file `dates` remembers which rows a stated extract date was given for.
+        """
+        self._folder, self._threads, self._dates = folder, threads, dates
+        self._stated = source if callable(source) else lambda: source
+        self._source = self._stated()
         self._checked: dict[str, Snapshot] = {}
         self._latest: tuple[str, str] | None = None
         self._checked_at = 0.0
@@ -143,7 +150,7 @@ class Snapshots:
         """
         while True:
             try:
-                with aside() if self._source.postgres else nullcontext():
+                with aside() if self._stated().postgres else nullcontext():
                     found = self._current()
                 return (self._latest and self.open(self._latest[1])) or found
             except TableLocked:  # with no snapshot there is no other work, so waiting holds up nothing
@@ -160,6 +167,9 @@ class Snapshots:
 
     def _current(self) -> Snapshot:
         with self._building:
+            if (stated := self._stated()) != self._source:
+                self._source = stated
+                self._latest = None
             state = self._state()
             known = self._latest[1] if self._latest and self._latest[0] == state else self._recorded(state)
             snapshot = known and self.open(known)
@@ -171,11 +181,14 @@ class Snapshots:
 
     def recent(self) -> Snapshot:
         """As `current`, but a database's rows are those of its last check."""
-        return (self._source.postgres and self._latest and self.open(self._latest[1])) or self.current()
+        is_same_query = self._source.postgres and self._stated() == self._source
+        return (is_same_query and self._latest and self.open(self._latest[1])) or self.current()
 
     def check_if_due(self, aside: Callable[[], AbstractContextManager[None]]) -> None:
-        """Checks a database every `QUERY_EVERY_S`. Housekeeping calls it often."""
-        if self._source.postgres and time.monotonic() >= self._checked_at + QUERY_EVERY_S:
+        """Checks a database every `QUERY_EVERY_S`, or with new settings. Housekeeping calls it often."""
+        stated = self._stated()
+        is_new = stated != self._source or self._latest is None
+        if stated.postgres and (is_new or time.monotonic() >= self._checked_at + QUERY_EVERY_S):
             self.current(aside)
 
     def open(self, version: str) -> Snapshot | None:

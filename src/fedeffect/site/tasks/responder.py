@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.size import count_cohort_rows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.sources.files import signature
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.identity.addresses import HomeError
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import essence, header_of, question_of
 from fedeffect.site import answers, catalogue
@@ -93,6 +94,14 @@ def _check_names(names: Collection[str], policy: Policy, before: Collection[str]
         raise TableError("The table has none of the columns that the policy names. Has it lost its header?")
 
 
+def _source_of(home: SiteHome) -> Source:
+    """A site waits out settings that it cannot read, since the last ones may name the wrong table by now."""
+    try:
+        return home.source()
+    except HomeError as error:
+        raise TableError(str(error)) from None
+
+
 class Responder:
     def __init__(
         self, home: SiteHome, site: str, database: Database, events: Events, policy: Policy | None = None
@@ -101,7 +110,7 @@ class Responder:
         self._home = home
         self._snapshots = Snapshots(
             home.snapshots_folder,
-            home.source(),
+            partial(_source_of, home),
             threads((policy or home.policy()).resources),
             home.dates_file,
         )
@@ -158,7 +167,7 @@ class Responder:
 
     def table_is_there(self) -> bool:
         try:
-            return bool(signature(self._home.source()))
+            return bool(signature(_source_of(self._home)))
         except PASSING_FAULTS:
             return False
 
