@@ -20,6 +20,9 @@ from fedeffect.messages.summaries import check_summary
 def recompute(estimate: bytes, request: Message, summaries: Mapping[str, Message]) -> bytes:
     """The estimate that the summaries give, after the checks that a coordinator made as each arrived."""
     stored = Estimate.decode(estimate)
+    asked = request.meta.get("method", 1)
+    if asked != stored.method and max(asked, stored.method) > LAST_METHOD:
+        raise ValueError(f"Its request is of method {asked}, so not method {stored.method}.")
     if stored.method <= LAST_METHOD:
         from fedeffect.frozen import audit
 
@@ -36,7 +39,7 @@ def recompute(estimate: bytes, request: Message, summaries: Mapping[str, Message
         for site in stored.sites
         if site.status != "included" and site.status != "discordant"
     ]
-    return combine(request, summaries, non_contributors, stored.method).encode()
+    return combine(request, summaries, non_contributors).encode()
 
 
 def profile_columns(method: int, request: Message, looks_like_a_date: str) -> ProfileColumns:

@@ -30,7 +30,7 @@ def answers(
     wanted = _used(question, {*map(fold, profiles)})
     columns = {name: cells for name, cells in profiles.items() if fold(name) in wanted}
     table = MemoryTable.of(columns | {_POSITION: np.arange(rows)})
-    found = effects_or_causes(request, summaries, _completed(question, table), site, None)
+    found = effects_or_causes(request, summaries, _completed(question, table), site)
     return [found[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
 
 

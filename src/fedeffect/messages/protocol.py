@@ -6,7 +6,7 @@ from msgspec import Struct
 
 SMALLEST_CELL = 11
 """The "rule of 11" of health statistics: a site's default `min_cell`, and the least count that a result
-shows. Stored estimates are recomputed with it, so another value needs a new method."""
+shows."""
 
 
 class Limits(Struct, frozen=True, kw_only=True):

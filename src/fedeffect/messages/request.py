@@ -12,7 +12,6 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.gaps import Gap
-from fedeffect.messages.methods import METHOD
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.basis_plan import BasisPlan
 from fedeffect.study.model import Question
@@ -60,7 +59,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     fit_encoding: Encoding | None = None
     """In Score: that cohort's encoding, if sites are to use their models of it too."""
     method: int = 1
-    """Fixed when the Score round opens, so that a study's versions differ only in who answered."""
+    """In Score: the method by which the summaries are to be combined."""
 
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()
@@ -121,8 +120,6 @@ class ScoreRequest:
     basis: Basis
     features: int
     gaps: tuple[Gap, ...]
-    method: int
-    """The newest that both the request and this release know. An estimate records the one that made it."""
 
     @staticmethod
     @lru_cache(maxsize=4)
@@ -131,10 +128,7 @@ class ScoreRequest:
         if header.encoding is None or header.basis is None:
             raise ValueError("This is not the request of a Score round.")
         basis = Basis(header.basis, header.question, header.encoding)
-        method = min(header.method, METHOD)
-        return ScoreRequest(
-            message, header.question, header.encoding, basis, header.features, header.gaps, method
-        )
+        return ScoreRequest(message, header.question, header.encoding, basis, header.features, header.gaps)
 
     @property
     def times(self) -> tuple[float, ...]:

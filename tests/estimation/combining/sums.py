@@ -5,7 +5,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.combining.transfer.evidence import EvidenceSums
-from fedeffect.messages.methods import METHOD
 
 NAMED = 3
 
@@ -40,7 +39,7 @@ def draw(seed, sites=24, shifts=0.0, bias=0.0, largest=8000):
         score = effect + slip + rng.normal(size=n)
         parts.append((score.mean(), score.var() / n, psi.sum(0), psi.T @ psi, psi.T @ score, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(EvidenceSums(rows, *sums, NAMED, METHOD), truth)
+    return Draw(EvidenceSums(rows, *sums, NAMED), truth)
 
 
 def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
@@ -57,4 +56,9 @@ def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
         pull = psi.T @ (flip * effect + slip) * n / 1000 + np.linalg.cholesky(gram) @ rng.normal(size=7)
         parts.append((pull[0] / n, 1 / n, gram[0], gram, pull, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(EvidenceSums(rows, *sums, NAMED, METHOD), truth)
+    return Draw(EvidenceSums(rows, *sums, NAMED), truth)
+
+
+def outside(borrowing):
+    """The sites whose probability of being in the main family's core is under 0.1."""
+    return borrowing.model.next.core[:, borrowing.labels[0]] < 0.1

@@ -9,8 +9,8 @@ from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.discordance import OUTLIER
 from fedeffect.combining.transfer.outliers import outlier_chances
 from fedeffect.combining.transfer.posterior import borrow
-from fedeffect.messages.score.moments import Effect, Moments
-from tests.estimation.combining.sums import NAMED, summed
+from fedeffect.messages.score.moments import BIAS, PRODUCTS, Effect
+from tests.estimation.combining.sums import NAMED, outside, summed
 
 SHARES = np.r_[0.3, 0.7 * np.geomspace(12, 1, 9) / np.geomspace(12, 1, 9).sum()]
 ODD = np.isin(np.arange(10), [0, 4])
@@ -24,12 +24,12 @@ def verdict(sums):
         basis = SimpleNamespace(
             mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index], effective=None
         )
-        effect = Effect.of(int(n), Moments(totals, products), np.zeros(2), 0.0, np.zeros(1), 0.0)
+        effect = Effect(np.zeros(BIAS.start + 1))
+        effect.figures[: PRODUCTS.stop] = [int(n), *totals, *products.ravel()]
         sites[f"{index:03}"] = SimpleNamespace(
             everyone=effect, basis=basis, off_scale=(), baseline=None, sensitivity=None
         )
     request = SimpleNamespace(
-        method=sums.method,
         question=SimpleNamespace(outcome_type="continuous"),
         basis=SimpleNamespace(size=7, blocks=2 * (np.arange(7) >= NAMED)),
     )
@@ -51,7 +51,7 @@ def test_flipped_sites_among_millions_of_rows_are_always_overruled():
     for seed in range(100):
         network, error = headline_error(flipped(seed))
         assert network.discordant[0] and abs(error) < 0.003, seed
-        assert np.count_nonzero(~network.borrowing.outside) >= 3, seed
+        assert np.count_nonzero(~outside(network.borrowing)) >= 3, seed
 
 
 def test_a_site_that_is_out_by_chance_does_not_shield_two_gross_ones():

@@ -4,8 +4,6 @@ import pytest
 from msgspec import structs
 
 from fedeffect.combining.bundle import AuditError, audit, read_bundle, write_bundle
-from fedeffect.combining.estimate.assemble import combine
-from fedeffect.exact.message import Message
 from fedeffect.messages.methods import METHOD
 from tests.estimation.combining.studies import sound
 from tests.fixtures.make_bundles import FOLDER
@@ -21,10 +19,10 @@ def test_a_new_study_uses_the_newest_method():
     assert sound().estimate.method == sound().request.meta["method"] == METHOD
 
 
-def test_a_request_from_a_later_release_gets_the_newest_method_known(tmp_path):
+def test_a_new_study_cannot_be_passed_off_under_an_old_method(tmp_path):
     run = sound()
-    later = Message({**run.request.meta, "method": METHOD + 1}, run.request.arrays)
-    assert audited(tmp_path, combine(later, run.summaries, []), later, run.summaries).method == METHOD
+    with pytest.raises(AuditError, match="not method 4"):
+        audited(tmp_path, structs.replace(run.estimate, method=4), run.request, run.summaries)
 
 
 def test_an_estimate_cannot_claim_a_method_that_its_request_did_not_allow(tmp_path):

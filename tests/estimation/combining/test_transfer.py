@@ -8,9 +8,8 @@ from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_e
 from fedeffect.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
 from fedeffect.combining.transfer.family_prior import family_priors
 from fedeffect.combining.transfer.posterior import borrow
-from fedeffect.messages.methods import METHOD
 from tests.estimation.combining import sums as network
-from tests.estimation.combining.sums import basis, common_effect, draw, summed
+from tests.estimation.combining.sums import basis, common_effect, draw, outside, summed
 
 SMALL = slice(16, None)
 SMALL_FAMILY = 0.2 * (np.arange(24) >= 16)
@@ -72,7 +71,7 @@ def test_units_and_a_common_shift_do_not_matter():
 def test_small_sites_gain_most_when_one_function_is_shared():
     draws = [draw(seed) for seed in range(12)]
     assert error_ratio(draws) < 0.3
-    assert not any(borrow(each.sums).outside[:8].any() for each in draws), "patient mix is no disagreement"
+    assert not any(outside(borrow(each.sums))[:8].any() for each in draws), "patient mix is no disagreement"
 
 
 def test_borrowed_intervals_cover_on_average_when_sites_vary():
@@ -96,7 +95,7 @@ def test_small_sites_that_differ_borrow_from_each_other():
 def test_a_biased_largest_site_is_outvoted_and_does_not_donate(slip):
     each = draw(5, bias=slip * np.eye(24)[0], largest=100_000)
     found = borrow(each.sums)
-    assert found.outside[0] and found.surprise[0] < 1e-4
+    assert outside(found)[0] and found.outlier_chance[0] > 0.9999
     assert np.abs(found.weights()[1:, 0]).max() < 1e-3
     assert found.implied[0] == pytest.approx(each.truth[0], abs=0.02)
 
@@ -142,7 +141,7 @@ def test_the_chain_over_sizes_agrees_with_listing_every_labelling():
     for stickiness, prior in zip([0, 0.7, 0.92, 0.99], [0.5, 0.1, 0.2, 0.2], strict=True):
         step = stickiness * np.eye(2) + (1 - stickiness) * share
         joint += prior * np.einsum("b,bd,da,ac,a,b,c,d->abcd", share, step, step, step, *likelihood)
-    log_prior, log_evidence = family_priors(rows, np.log(likelihood), share, METHOD)
+    log_prior, log_evidence = family_priors(rows, np.log(likelihood), share)
     posterior = np.exp(log_prior[0]) * likelihood[0]
     assert log_evidence == pytest.approx(np.log(joint.sum()))
     assert posterior / posterior.sum() == pytest.approx(joint.sum((1, 2, 3)) / joint.sum())

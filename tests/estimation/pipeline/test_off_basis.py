@@ -1,6 +1,7 @@
 """Profile intervals when the effect has ripples that no term of the basis follows."""
 
 from functools import cache
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -39,22 +40,27 @@ def study(shape):
     return run_study(parse_study(STUDY), tables)
 
 
-def coverage_and_width(shape, method=None):
+def coverage_and_width(shape):
     run = study(shape)
-    found = predict(run.request, run.summaries, PROFILES, method=method)
+    found = predict(run.request, run.summaries, PROFILES)
     low, high = np.array([(each.low, each.high) for each in found]).T
     truth = 10 * EFFECTS[shape](*(np.asarray(PROFILES.read(name, 0, 200)) for name in "xz"))
     return np.mean((low < truth) & (truth < high)), np.mean(high - low)
 
 
+def unmeasured(shape):
+    with patch("fedeffect.combining.estimate.profiles._missed", return_value=0.0):
+        return coverage_and_width(shape)
+
+
 @pytest.mark.parametrize("shape", ["ripple", "weave"])
 def test_intervals_cover_ripples_that_the_basis_cannot_see(shape):
-    assert coverage_and_width(shape, method=1)[0] < 0.8
+    assert unmeasured(shape)[0] < 0.8
     assert coverage_and_width(shape)[0] > 0.9
 
 
 def test_a_linear_effect_pays_little_for_that():
-    assert coverage_and_width("linear")[1] < 1.2 * coverage_and_width("linear", method=1)[1]
+    assert coverage_and_width("linear")[1] < 1.2 * unmeasured("linear")[1]
 
 
 def test_a_site_measures_the_ripples_variance_and_a_small_one_not_at_all():

@@ -105,7 +105,8 @@ def test_a_noisy_kinds_large_effect_is_not_shrunk_by_a_ridge_that_quiet_kinds_se
         return rows * np.block([[np.array([[0.1 + mass.sum()]]), mass[None]], [mass[:, None], np.diag(mass)]])
 
     gram, effects = sums(np.ones(9)), np.r_[np.zeros(9), 0.12]
-    pooled = Pooled(gram, gram @ effects, sums(variance), np.zeros((0, 10)), 10, follows_noise=True)
+    pooled = Pooled(gram, gram @ effects, sums(variance), np.zeros((0, 10)), 10)
     profile = np.r_[1.0, np.zeros(8), 1.0][None]
-    loose, tight = (pooled_curve(each).at(profile) for each in (pooled, replace(pooled, follows_noise=False)))
+    even = replace(pooled, noise=gram * pooled.noise[0, 0] / rows)
+    loose, tight = (pooled_curve(each).at(profile) for each in (pooled, even))
     assert loose[0] > 1.2 * tight[0] and loose[1] > 1.2 * tight[1]

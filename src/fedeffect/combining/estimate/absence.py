@@ -13,7 +13,6 @@ from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.profiles import Profiles
 from fedeffect.combining.estimate.types import Interval, Range
 from fedeffect.exact.maths import t_quantile, total
-from fedeffect.messages.methods import UNASSIGNED
 from fedeffect.messages.protocol import NonContributor
 
 
@@ -25,7 +24,7 @@ def whole_network(
 ) -> tuple[Range, str]:
     """The range, and a sentence on what it assumes. No data can check that assumption."""
     missing = sum(site.rows for site in non_contributors)
-    if missing == 0 and UNASSIGNED.applies(network.request.method) and any(map(unassigned, network.sums)):
+    if missing == 0 and any(map(unassigned, network.sums)):
         return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
     if missing == 0:
         return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."

@@ -1,10 +1,9 @@
 """Putting an estimate together. Everything here is a pure function of its arguments."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from functools import reduce
 
-from msgspec import UNSET, structs
+from msgspec import structs
 from threadpoolctl import threadpool_limits
 
 from fedeffect.combining.estimate import lacking
@@ -35,17 +34,7 @@ from fedeffect.combining.estimate.warnings import warnings
 from fedeffect.combining.estimate.weights import published, weights_of
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.exact.message import Message, sha256
-from fedeffect.messages.methods import (
-    DESCRIPTIONS,
-    LACKING_COLUMNS,
-    MEASURED_VARIANCE,
-    MIRRORS,
-    OMISSIONS,
-    POSSIBLE_FIGURES,
-    SIGNED_BIAS,
-    SPANS_CALIBRATED,
-    UNSEEN_PROFILES,
-)
+from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.study.model import StudyError
@@ -61,34 +50,31 @@ def combine(
     request: Message,
     summaries: Mapping[str, Message],
     non_contributors: Sequence[NonContributor],
-    method: int | None = None,
 ) -> Estimate:
     """The estimate from each contributing site's summary. The order of the sites does not matter.
 
     A site that lacks a confounder, or is `outvoted`, may be listed as not estimable though it sent a summary.
-    To repeat a published estimate, give its `method`: a coordinator of an older release may have made it.
     """
     listed = [*summaries, *(site.site for site in non_contributors)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
-    network, files, set_aside = _read(request, summaries, method)
+    network, files, set_aside = _read(request, summaries)
     non_contributors = [*non_contributors, *set_aside]
-    if POSSIBLE_FIGURES.applies(network.request.method):
-        refuse_impossible(network)
+    refuse_impossible(network)
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), weights_of(network)
     sites = site_entries(network, weights, files, non_contributors)
     checks = network_diagnostics(network.request, dict(zip(network.names, network.sums, strict=True)))
     calibrated = calibrate(network, headline)
     failed = {check.name for check in checks if check.verdict == "fail"}
-    spans = SPANS_CALIBRATED.applies(network.request.method) and "negative_controls" in failed
+    spans = "negative_controls" in failed
     if spans and calibrated is not None:
         headline = spanning(headline, calibrated)
     whole, assumption = whole_network(network, headline, profiles, non_contributors)
-    left_out = omissions(network) if OMISSIONS.applies(network.request.method) else UNSET
+    left_out = omissions(network)
     by_subgroup, others = subgroups(network), estimands(network, headline)
     estimate = Estimate(
-        method=network.request.method,
+        method=METHOD,
         round=sha256(request.encode()),
         features=network.request.features,
         outcome_type=network.request.question.outcome_type,
@@ -101,7 +87,7 @@ def combine(
         whole_network=whole,
         whole_network_assumes=assumption,
         arms=arms(network),
-        warnings=warnings(network, sites, checks, by_subgroup, left_out or (), calibrated if spans else None),
+        warnings=warnings(network, sites, checks, by_subgroup, left_out, calibrated if spans else None),
         diagnostics=tuple(checks),
         attrition=tuple(attrition(network.sums)),
         balance=tuple(balance(network.request, network.sums)),
@@ -119,7 +105,7 @@ def combine(
         omissions=left_out,
         site_choice=network.request.question.sites,
     )
-    return _described(estimate, network) if DESCRIPTIONS.applies(network.request.method) else estimate
+    return _described(estimate, network)
 
 
 def _described(estimate: Estimate, network: Contributors) -> Estimate:
@@ -135,21 +121,20 @@ def predict(
     summaries: Mapping[str, Message],
     profiles: Table,
     site: str | None = None,
-    method: int | None = None,
 ) -> list[Interval | None]:
     """The effect for each row of modifiers, over all contributing patients or at one site."""
-    return intervals_of(effects_or_causes(request, summaries, profiles, site, method))
+    return intervals_of(effects_or_causes(request, summaries, profiles, site))
 
 
 def effects_or_causes(
-    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None, method: int | None
+    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None
 ) -> list[Interval | str]:
     """As `predict`, but a row for which the study has no effect gets a sentence that says why."""
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:
         raise PredictionError(str(error)) from error
-    network, *_ = _read(request, summaries, method)
+    network, *_ = _read(request, summaries)
     if site is not None and site not in network.names:
         raise PredictionError(unknown("contributing site", site, network.names))
     function = Profiles.of(network, _headline(network)[0])
@@ -166,8 +151,6 @@ def effects_or_causes(
             finer = refined(each, psi, codes, place)
         readings.append([fine or coarse for fine, coarse in zip(finer, each.at(psi, place), strict=True)])
     effects = [reduce(spanning, found) for found in zip(*readings, strict=True)]
-    if not UNSEEN_PROFILES.applies(network.request.method):
-        return [*effects]
     causes = unseen(network, profiles, psi, function.sums.gram)
     return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
 
@@ -177,36 +160,30 @@ def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
 
 
 def _read(
-    request: Message, summaries: Mapping[str, Message], method: int | None
+    request: Message, summaries: Mapping[str, Message]
 ) -> tuple[Contributors, dict[str, tuple[str, int]], list[NonContributor]]:
     """The network, each summary's hash and size, and the sites that are set aside.
 
     Summaries may load lazily, so each is taken once.
     """
     asked, sums, files = ScoreRequest.read(request), {}, {}
-    if method is not None:
-        if not 1 <= method <= asked.method:
-            raise ValueError(f"The request allows no method but 1 to {asked.method}, so not method {method}.")
-        asked = replace(asked, method=method)
     for name, summary in summaries.items():
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
-    kept, reasons = lacking.screen(asked, sums) if LACKING_COLUMNS.applies(asked.method) else (sums, {})
-    if MIRRORS.applies(asked.method) and (beaten := outvoted(asked, {name: sums[name] for name in kept})):
+    kept, reasons = lacking.screen(asked, sums)
+    if beaten := outvoted(asked, {name: sums[name] for name in kept}):
         kept, lacks = lacking.screen(asked, {name: sums[name] for name in kept if name not in beaten})
         reasons |= beaten | lacks
     if not kept:
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
-    if SIGNED_BIAS.applies(asked.method):
-        kept = corrected(asked, kept)
-    if MEASURED_VARIANCE.applies(asked.method):
-        kept = with_measured_variance(asked, kept)
+    kept = corrected(asked, kept)
+    kept = with_measured_variance(asked, kept)
     set_aside = [
         NonContributor(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
         for name, reason in reasons.items()
     ]
     network = Contributors.of(asked, kept)
-    return allowing_for_mirrors(network) if MIRRORS.applies(asked.method) else network, files, set_aside
+    return allowing_for_mirrors(network), files, set_aside
 
 
 def _headline(network: Contributors) -> tuple[Interval, Interval]:

@@ -32,7 +32,6 @@ from fedeffect.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
 from fedeffect.exact.linalg import dot, matmul, matvec
 from fedeffect.exact.maths import Floats, normal_quantile, total
-from fedeffect.messages.methods import FACTORED_WEIGHTS, JOINT_DISCORDANCE, POSSIBLE_FIGURES, SICKER_PATIENTS
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.moments import ROWS, Effect, pooled, pooled_figures
 from fedeffect.support.caching import cached_property
@@ -87,7 +86,7 @@ class Contributors:
         discordance = judge(borrowing, effects := floored(request, ordered))
         usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
         doubted = np.zeros(len(names), bool)
-        if SICKER_PATIENTS.applies(request.method) and usual.any() and not usual.all():
+        if usual.any() and not usual.all():
             rows, by_mix = usual * stacked.rows, np.zeros(len(names))
             if is_risk:
                 by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
@@ -99,7 +98,7 @@ class Contributors:
                 discordance = judge(borrowing, effects, side * np.maximum(side * by_mix, beyond))
                 is_outvoted = strict.has_majority or discordance.discordant.any()
                 doubted = off_scale & strict.unlike & ~discordance.discordant & is_outvoted
-        if JOINT_DISCORDANCE.applies(request.method) and (out := discordance.discordant).any():
+        if (out := discordance.discordant).any():
             # An influential discordant site would bias its own replacement, so the model is refitted.
             swaying = out.copy()
             swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_INFLUENCE
@@ -132,7 +131,7 @@ class Contributors:
         return self._multiples(by_modifiers=False)
 
     def _multiples(self, *, by_modifiers: bool) -> Floats:
-        if not (SICKER_PATIENTS.applies(self.request.method) and self.discordant.any()):
+        if not self.discordant.any():
             return np.ones((len(self.sums), 2))
         return np.where(
             self.discordant[:, None], multiples(self.request, self.sums, ~self.discordant, by_modifiers), 1.0
@@ -154,12 +153,11 @@ class Contributors:
         return tuple(self.names[index] for index in np.flatnonzero(sites).tolist())
 
     def possible(self, found: Interval) -> Interval:
-        return within(found, -1.0, 1.0, self.request.method) if self.is_risk else found
+        return within(found, -1.0, 1.0) if self.is_risk else found
 
     def limited(self, found: Interval | None, most: float = 1.0) -> Interval | None:
         """A secondary difference, which cannot exceed `most` either way."""
-        method = self.request.method
-        return within(found, -most, most, method) if found and POSSIBLE_FIGURES.applies(method) else found
+        return within(found, -most, most) if found else found
 
     def part(self, pick: Pick) -> SiteEffects:
         effects = list(map(pick, self.sums))
@@ -265,8 +263,6 @@ def _beyond_the_scale(
 
 def _between(borrowing: Borrowing, borrowers: Flags, lenders: Flags) -> Floats:
     """A block of the transfer matrix that is off its diagonal."""
-    if not FACTORED_WEIGHTS.applies(borrowing.evidence.method):
-        return borrowing.weights()[np.ix_(borrowers, lenders)]
     weights = borrowing.low_rank()
     return matmul(weights.left[borrowers], weights.right[lenders].T)
 
@@ -285,4 +281,4 @@ def stack(request: ScoreRequest, sites: Sequence[SiteSums]) -> EvidenceSums:
     effects = floored(request, sites)
     rows, own, variance = np.array([(e.rows, e.estimate, e.variance) for e in effects]).T
     named = int(np.count_nonzero(request.basis.blocks < 2))
-    return EvidenceSums(rows, own, variance, mix, gram, pull, named, request.method)
+    return EvidenceSums(rows, own, variance, mix, gram, pull, named)

@@ -1,4 +1,4 @@
-"""Takes out of a site's sums the bias of its models, and that of any covariates that it lacks."""
+"""Allows in a site's sums for its models' bias, and takes out that of any covariates that it lacks."""
 
 import math
 from collections.abc import Callable, Mapping
@@ -6,11 +6,10 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedeffect.combining.estimate.bias_allowance import bias_allowance
 from fedeffect.combining.estimate.lacking_measures import risk_variance
-from fedeffect.combining.estimate.model_bias import model_bias
 from fedeffect.combining.sums.types import BasisSums, SiteSums
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.methods import CARRIED_LACK, UNSEEN_FEW
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.moments import BIAS, PRODUCTS, TOTALS, Effect
 
@@ -22,20 +21,17 @@ judgement how far their effect may be from the others', in the outcome's standar
 
 
 def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
-    biases = model_bias(request, list(sites.values())).tolist()
-    return {
-        name: _corrected(request, site, *pair)
-        for (name, site), pair in zip(sites.items(), biases, strict=True)
-    }
+    allowance = bias_allowance(request, list(sites.values()))
+    return {name: _corrected(request, site, allowance) for name, site in sites.items()}
 
 
-def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: float) -> SiteSums:
+def _corrected(request: ScoreRequest, site: SiteSums, allowance: float) -> SiteSums:
     """The site's sums less the bias, with each allowance as a new term of `Effect.bias`.
 
     The models' allowance is signed, so that it pools over sites as a bias does.
     """
-    lacking = (site.lack.bias, site.lack.allowance) if site.lack else (0.0, 0.0)
-    bias, allowances = bias + lacking[0], np.array([allowance, lacking[1]])
+    bias = site.lack.bias if site.lack else 0.0
+    allowances = np.array([allowance, site.lack.allowance if site.lack else 0.0])
     whole = [site.everyone, site.treated, site.overlap, *site.subgroups.values()]
     shares = {effect: 1.0 for effect in whole if effect is not None} | _over_time(site)
     figures, factors = np.array([effect.figures for effect in shares]), np.array([*shares.values()])
@@ -45,11 +41,10 @@ def _corrected(request: ScoreRequest, site: SiteSums, bias: float, allowance: fl
         at = list(shares).index(site.restricted_mean)
         moves[at] += site.lack.in_time[0] - factors[at] * site.lack.bias
         terms[at, 1] = site.lack.in_time[1] * site.restricted_mean.weight
-    uneven = [site.lack.uneven if site.lack else 0.0] * CARRIED_LACK.applies(request.method)
+    uneven = [site.lack.uneven if site.lack else 0.0]
     distances = np.array([_distance(site, effect) for effect in shares])
     terms = np.hstack([terms, (distances * figures[:, TOTALS.start])[:, None] * uneven])
-    if UNSEEN_FEW.applies(request.method):
-        terms = np.column_stack([terms, [_strays(request, site, effect) for effect in shares]])
+    terms = np.column_stack([terms, [_strays(request, site, effect) for effect in shares]])
     moved = dict(zip(shares, map(Effect, np.hstack([_shifted(figures, moves), terms])), strict=True))
     if (basis := site.basis) is not None:
         furthest = _furthest_profile(request, basis) * np.array(uneven)

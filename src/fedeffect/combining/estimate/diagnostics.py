@@ -14,13 +14,11 @@ import numpy as np
 
 from fedeffect.combining.estimate import lacking
 from fedeffect.combining.estimate.intervals import reach
-from fedeffect.combining.estimate.model_bias import may_hide_bias
 from fedeffect.combining.estimate.proxies import proxy_diagnostics
 from fedeffect.combining.estimate.tables import standardised_differences
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.combining.sums.types import SiteSums, Support
 from fedeffect.exact.maths import normal_quantile, total
-from fedeffect.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS, UNOBSERVED
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.balance_terms import balance_terms
 from fedeffect.messages.score.moments import Effect, pooled
@@ -141,7 +139,7 @@ def _is_bounded(request: ScoreRequest, sites: Sites) -> bool:
 
 def _unobserved_by(request: ScoreRequest, sites: Sites) -> Counter[str | None]:
     causes = Counter[str | None]()
-    for site in sites if UNOBSERVED.applies(request.method) else ():
+    for site in sites:
         if support := site.checks.support:
             causes[support.unobserved_by] += support.unobserved
     return causes
@@ -174,9 +172,7 @@ def _would_show(request: ScoreRequest, sites: Sites, off_support: int) -> bool:
         if request.question.outcome_type != "continuous"
         else FURTHEST_MEAN * request.encoding.outcome.scale
     )
-    return (
-        BOUNDED_OVERLAP.applies(request.method) and unseen * off_support / effect.rows > effect.standard_error
-    )
+    return unseen * off_support / effect.rows > effect.standard_error
 
 
 def _positivity(supports: Sequence[Support], rows: int, bounded: bool) -> Diagnostic:
@@ -243,14 +239,12 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
         return Diagnostic("model_bias", None, "not_evaluated", sentence)
     ratio, size = effect.allowance / effect.standard_error, abs(effect.estimate)
     slight = ratio <= 2 or effect.allowance <= 0.1 * size
-    if not slight and FEWER_WARNINGS.applies(request.method):
+    if not slight:
         # It then fails only if twice the allowance would bring zero into the interval.
         slight = not 0 < size - reach(effect) < effect.allowance
     finding = (
         f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias."
     )
-    if may_hide_bias(request, sites):
-        finding += " The study is too small to find every interaction among confounders, so it may be more."
     return _verdict(
         "model_bias",
         ratio,
@@ -282,7 +276,7 @@ def _follow_up(request: ScoreRequest, sites: Sites) -> Diagnostic:
     if not (reached + censored).all():
         return _unevaluated("follow_up")
     shares, rows = reached / (reached + censored), np.sum([site.arm_rows for site in sites], axis=0)
-    is_complete = (reached + censored < FEW_EVENT_FREE * rows) & UNOBSERVED.applies(request.method)
+    is_complete = reached + censored < FEW_EVENT_FREE * rows
     share = float(np.min(shares))
     if share < LEAST_FOLLOWED and (is_complete | (shares >= LEAST_FOLLOWED)).all():
         finding = (
@@ -335,10 +329,4 @@ def _coding(request: ScoreRequest, count: int, where: str) -> Diagnostic:
             "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
         )
     sentence = f"There are other units or codes than the network's in {where}. Check the mapping."
-    if LACKING_COLUMNS.applies(request.method):
-        return Diagnostic("coding", float(count), "fail", sentence)
-    sentence = (
-        f"There are no values, or other units or codes than the network's, in {where}. Check the mapping: "
-        "a covariate with no values is not adjusted for."
-    )
     return Diagnostic("coding", float(count), "fail", sentence)

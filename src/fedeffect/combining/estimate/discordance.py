@@ -14,7 +14,6 @@ from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.combining.transfer.posterior import Borrowing
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, t_quantile, total
-from fedeffect.messages.methods import JOINT_DISCORDANCE
 from fedeffect.messages.score.moments import Effect
 
 MARGIN = 0.003
@@ -58,9 +57,6 @@ def judge(borrowing: Borrowing, effects: Sequence[Effect], by_risk: Floats | Non
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
     suspect = beyond_chance & (gap > MARGIN * unit + allowance)
     dissent = (borrowing.family > 0) & (apart > MARGIN * unit)
-    if not JOINT_DISCORDANCE.applies(evidence.method):
-        unlike = _surprising(borrowing, suspect)
-        return Discordance(unlike, _is_minority(unlike | dissent, evidence.rows))
     # This is slow to compute, and matters only for suspects.
     outlier_chance = borrowing.outlier_chance if suspect.any() else np.zeros(len(gap))
     unlike = suspect & (outlier_chance > np.where(borrowing.family > 0, OUTLIER_IF_APART, OUTLIER))
@@ -86,16 +82,3 @@ def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags
 
 def _is_minority(dissent: Flags, rows: Floats) -> bool:
     return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
-
-
-def _surprising(borrowing: Borrowing, suspect: Flags) -> Flags:
-    """Method 1's test of each site by itself. Half of its error rate is shared out in proportion to rows."""
-    rows, surprise = borrowing.evidence.rows, borrowing.surprise
-    level = FALSE_ALARM * (1 / len(rows) + rows / total(rows)) / 2
-    found = np.zeros(len(rows), bool)
-    while True:
-        # Each site found eases the test, as in a false discovery rate. The first must pass unaided.
-        passing = suspect & borrowing.outside & (surprise < level * (1 + 2 * np.count_nonzero(found)))
-        if np.array_equal(passing, found):
-            return found
-        found = passing

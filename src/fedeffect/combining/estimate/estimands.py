@@ -21,7 +21,6 @@ from fedeffect.combining.sums.types import SiteSums
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
-from fedeffect.messages.methods import POSSIBLE_FIGURES
 from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.messages.score.moments import Effect
 
@@ -63,9 +62,7 @@ def estimands(network: Contributors, headline: Interval) -> Estimands:
     risk = network.is_risk
     return Estimands(
         risk_ratio=risk_ratio(network, everyone) if risk else None,
-        odds_ratio=network.state(everyone, partial(_odds_ratio, method=network.request.method))
-        if risk
-        else None,
+        odds_ratio=network.state(everyone, _odds_ratio) if risk else None,
         number_needed_to_treat=_number_needed(headline) if risk else None,
         treated=difference(lambda site: site.treated),
         overlap=difference(lambda site: site.overlap),
@@ -98,7 +95,7 @@ def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:
 
 def arm_outcome(network: Contributors, pick: Pick, arm: int) -> Interval | None:
     found = network.state(pick, partial(arm_interval, arm=arm))
-    return within(found, 0.0, 1.0, network.request.method) if found is not None and network.is_risk else found
+    return within(found, 0.0, 1.0) if found is not None and network.is_risk else found
 
 
 def _linked(
@@ -117,29 +114,25 @@ def _linked(
     return float(link(risks)[TREATED] - link(risks)[CONTROL]), math.sqrt(max(variance, floor))
 
 
-def _ratio(effect: Effect, linked: tuple[float, float] | None, room: float, method: int) -> Interval | None:
+def _ratio(effect: Effect, linked: tuple[float, float] | None, room: float) -> Interval | None:
     """`room` is how far a risk can move before the ratio is 0 or infinite."""
     if linked is None:
         return None
     half = linked[1] * reach(effect) / effect.standard_error
-    if POSSIBLE_FIGURES.applies(method):
-        if (used := effect.allowance / room) >= 1 or half > _WIDEST_LOG_RATIO:
-            return None
-        half -= float(log(1 - used)) + used  # what the delta method misses of a large allowance
+    if (used := effect.allowance / room) >= 1 or half > _WIDEST_LOG_RATIO:
+        return None
+    half -= float(log(1 - used)) + used  # what the delta method misses of a large allowance
     found = around(linked[0], half)
     return Interval(*exp([found.estimate, found.low, found.high]).tolist())
 
 
 def risk_ratio(network: Contributors, pick: Pick) -> Interval | None:
-    method = network.request.method
-    return network.state(
-        pick, lambda effect: _ratio(effect, log_risk_ratio(effect), effect.arms.min(), method)
-    )
+    return network.state(pick, lambda effect: _ratio(effect, log_risk_ratio(effect), effect.arms.min()))
 
 
-def _odds_ratio(effect: Effect, method: int) -> Interval | None:
+def _odds_ratio(effect: Effect) -> Interval | None:
     linked = _linked(effect, logit, lambda risk: 1 / (risk * (1 - risk)))
-    return _ratio(effect, linked, min(effect.arms.min(), 1 - effect.arms.max()), method)
+    return _ratio(effect, linked, min(effect.arms.min(), 1 - effect.arms.max()))
 
 
 def _number_needed(effect: Interval) -> NumberNeeded | None:

@@ -26,7 +26,6 @@ from fedeffect.combining.transfer.spectrum import KernelPosterior, regress
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Codes
 from fedeffect.messages.learner.problem import BLANK
-from fedeffect.messages.methods import MEASURED_VARIANCE, ROW_BY_ROW, SITES_OWN_MIX
 from fedeffect.messages.score.basis import UNIT
 from fedeffect.messages.score.modifier_features import REACH, ModifierFeatures
 from fedeffect.study.conditions import Mask
@@ -132,34 +131,30 @@ def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
     return np.delete(psi, np.s_[1 : 1 + subgroups], axis=1)
 
 
-def _product(profiles: Profiles, rows: Floats, factor: Floats) -> Floats:
+def _product(rows: Floats, factor: Floats) -> Floats:
     """A row at a time, since BLAS rounds a row of a larger product by its place among the others."""
-    if not ROW_BY_ROW.applies(profiles.network.request.method):
-        return np.asarray(rows @ factor)
     if factor.ndim == 1:
         return np.asarray((rows * factor).sum(axis=1))
     return np.asarray((np.ascontiguousarray(rows)[:, None] @ factor)[:, 0])
 
 
-def _errors(profiles: Profiles, values: Floats, posterior: KernelPosterior) -> Floats:
-    return np.asarray((_product(profiles, values, posterior.covariance) * values).sum(axis=1))
+def _errors(values: Floats, posterior: KernelPosterior) -> Floats:
+    return np.asarray((_product(values, posterior.covariance) * values).sum(axis=1))
 
 
-def _rougher(profiles: Profiles, psi: Floats) -> Floats | float:
+def _rougher(profiles: Profiles, psi: Floats) -> Floats:
     """A factor on the posterior's variance, whose prior is the same everywhere. Effects vary as outcomes do.
 
     About half of that variance's logarithm comes from the prior.
     """
-    if not MEASURED_VARIANCE.applies(profiles.network.request.method):
-        return 1.0
     filled = fill_unknown(psi, profiles.population)[:, modifier_columns(profiles)]
     return np.sqrt(np.maximum(relative_variance(profiles, filled), 1.0))
 
 
 def _over_network(profiles: Profiles, fit: _Fit) -> _IntervalsOf:
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:
-        variances = _errors(profiles, values, fit.posterior) * _rougher(profiles, psi) + omitted
-        gaps = _product(profiles, values, fit.posterior.slope)
+        variances = _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted
+        gaps = _product(values, fit.posterior.slope)
         return fit.sinusoids.intervals(profiles, profiles.fits(), psi, gaps, variances)
 
     return reading
@@ -181,13 +176,12 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
         is_open, own = np.isnan(psi), fill_unknown(psi, profiles.population_at(site))
         psi[:, subgroups] = np.nan  # the detail holds their steps
         unshown, psi = profiles.unshown(psi), fill_unknown(psi, profiles.population)
-        if SITES_OWN_MIX.applies(profiles.network.request.method):
-            psi = np.where(is_open, own, psi)
-        (effect, error, _), values = curve.at(psi), values - _product(profiles, psi[:, columns], explained)
+        psi = np.where(is_open, own, psi)
+        (effect, error, _), values = curve.at(psi), values - _product(psi[:, columns], explained)
         errors = np.sqrt(
-            error**2 + _errors(profiles, values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
+            error**2 + _errors(values, fit.posterior) * _rougher(profiles, psi) + omitted + unlike
         )
-        effect += _product(profiles, values, fit.posterior.slope)
+        effect += _product(values, fit.posterior.slope)
         return shrunk_intervals(
             effect, errors, profiles.curves[0].at(psi)[2] + unshown, *fits.unshrinking(psi)
         )

@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike
 
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.exact.maths import Z_95, Floats, exp, floats, t_quantile
-from fedeffect.messages.methods import POSSIBLE_FIGURES
 from fedeffect.messages.score.moments import Effect
 
 UPPER_95 = 0.975
@@ -85,12 +84,10 @@ def stretched(found: Interval, multiples: Floats, part: Interval | None = None) 
     return Interval(found.estimate, found.low + min(0.0, *added), found.high + max(0.0, *added))
 
 
-def within(found: Interval, least: float, most: float, method: int) -> Interval:
+def within(found: Interval, least: float, most: float) -> Interval:
     """The interval clipped to the possible values. One that is wholly outside is moved to the edge."""
     low, high = max(found.low, least), min(found.high, most)
     if low < high:
         return Interval(min(max(found.estimate, low), high), low, high)
-    if not POSSIBLE_FIGURES.applies(method):
-        return found
     edge, half = min(max(found.estimate, least), most), (found.high - found.low) / 2
     return Interval(edge, max(edge - half, least), min(edge + half, most))

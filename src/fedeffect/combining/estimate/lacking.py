@@ -13,7 +13,7 @@ keeping sites in the study.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 
@@ -28,7 +28,6 @@ from fedeffect.combining.transfer.posterior import borrow
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, expit, total
 from fedeffect.messages.gaps import Gap, gaps_of
-from fedeffect.messages.methods import CARRIED_LACK
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.summary import ablated_controls, ablated_outcomes
 from fedeffect.study.spelling import some_of
@@ -91,45 +90,17 @@ def diagnostic(sites: Sequence[SiteSums]) -> list[Diagnostic]:
     return [Diagnostic("lacking_columns", float(allowance), "pass", sentence)]
 
 
-@dataclass(frozen=True)
-class _Donors:
-    """Method 3's pooling of the sites' ablations, over those that have the covariates in question."""
-
-    weights: Floats
-    variance: Floats
-    has: Floats  # (site, covariate): 1 if the site has it and released its measures
-    measures: Floats  # (site, set of covariates, figure)
-
-    def measure(self, place: int, columns: Gap) -> Floats | None:
-        """The bias, its allowance, and the covariates' two standard deviations."""
-        weights = self.weights * np.min(self.has[:, columns], axis=1)
-        if not weights.any():
-            return None
-        weights, figures = weights / total(weights), self.measures[:, place]
-        bias, treatment, outcome = matvec(figures.T, weights)
-        # Chance moves a site's measure by less than its standard error. More scatter than that is real.
-        between = max(float(dot(weights, np.square(figures[:, 0] - bias) - self.variance)), 0.0)
-        return np.array([bias, math.sqrt(bias * bias + 4 * between), abs(treatment), abs(outcome)])
-
-
 def _lacks(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Lack | None]:
     filled = np.array([site.filled for site in sites])
     gaps = gaps_of(filled)
     if not any(gaps):
         return [None] * len(sites)
-    if CARRIED_LACK.applies(request.method):
-        carrying = Donors(request, sites, *_standing(request, sites, gaps)[:2])
-        return [carrying.lack(site, gap) if gap else None for site, gap in zip(sites, gaps, strict=True)]
-    has, doubt, measures = _standing(request, sites, gaps)
-    donors = _Donors(1 / doubt, np.array([site.everyone.variance for site in sites]), has, measures)
-    found = {gap: _lack(request, donors, gap) for gap in set(gaps) if gap}
-    return [found.get(gap) for gap in gaps]
+    donors = Donors(request, sites, *_standing(request, sites, gaps))
+    return [donors.lack(site, gap) if gap else None for site, gap in zip(sites, gaps, strict=True)]
 
 
-def _standing(
-    request: ScoreRequest, sites: Sequence[SiteSums], gaps: Sequence[Gap]
-) -> tuple[Floats, Floats, Floats]:
-    """Which covariates each site has measured, the variance of its measures, and the measures."""
+def _standing(request: ScoreRequest, sites: Sequence[SiteSums], gaps: Sequence[Gap]) -> tuple[Floats, Floats]:
+    """Which covariates each site has measured, and the variance of its measures."""
     covariates = len(request.question.covariates)
     has, nothing = np.ones((len(sites), covariates)), np.zeros((len(request.gaps) + covariates, 3))
     for row, site, gap in zip(has, sites, gaps, strict=True):
@@ -142,21 +113,7 @@ def _standing(
         total(precision, 0), 1e-300
     )
     own = matvec(1 - has, np.abs(alone))
-    return has, variance + own * own, measures
-
-
-def _lack(request: ScoreRequest, donors: _Donors, gap: Gap) -> Lack:
-    """A gap's bias, from its own ablation, or else from those of its covariates one by one."""
-    names = tuple(request.question.covariates[index] for index in gap)
-    if gap in request.gaps and (whole := donors.measure(request.gaps.index(gap), gap)) is not None:
-        return Lack(names, float(whole[0]), float(whole[1]))
-    singles = [donors.measure(len(request.gaps) + index, (index,)) for index in gap]
-    if unmeasured := tuple(name for name, single in zip(names, singles, strict=True) if single is None):
-        return Lack(unmeasured, 0.0, math.inf)
-    biases, allowances, treatment, outcome = np.array(singles).T
-    # One covariate may sway the treatment and another the outcome. This bounds what they do together.
-    crossed = max(float(total(treatment) * total(outcome) - dot(treatment, outcome)), 0.0)
-    return Lack(names, float(total(biases)), float(total(allowances)) + crossed)
+    return has, variance + own * own
 
 
 def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
@@ -203,7 +160,7 @@ def _weighed(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
 
 def _donors(request: ScoreRequest, sites: Sequence[SiteSums]) -> tuple[Sequence[Gap], Donors]:
     gaps = gaps_of(np.array([site.filled for site in sites]))
-    return gaps, Donors(request, sites, *_standing(request, sites, gaps)[:2])
+    return gaps, Donors(request, sites, *_standing(request, sites, gaps))
 
 
 def _in_time(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack | None]) -> list[Lack | None]:
@@ -247,8 +204,6 @@ def _widened(request: ScoreRequest, sites: Sequence[SiteSums], lacks: list[Lack 
     Its risk may be far higher, or the covariate commoner there, which only its gap from the others can show.
     That may as well be a true difference, so no estimate moves, and no site leaves.
     """
-    if not CARRIED_LACK.applies(request.method):
-        return lacks
     gaps, donors = _donors(request, sites)
     times = {gap: donors.most_times(gap) for gap in set(gaps)}
     measured, by_risk, most, applied = np.array(
@@ -291,9 +246,8 @@ def _leaving(request: ScoreRequest, sites: Sequence[SiteSums], lacks: Sequence[L
     if np.isinf(allowances).any():
         return np.flatnonzero(np.isinf(allowances)).tolist()
     rows, variance = np.array([(site.rows, site.everyone.variance) for site in sites]).T
-    ranks, deviation = allowances, math.sqrt(median(rows * variance))
-    if CARRIED_LACK.applies(request.method):
-        ranks = _ranks(lacks, allowances, _LITTLE * deviation)
+    deviation = math.sqrt(median(rows * variance))
+    ranks = _ranks(lacks, allowances, _LITTLE * deviation)
     limits = np.unique(ranks)[::-1]
     kept = (ranks <= limits[:, None]) * rows
     shares = kept / total(kept)[:, None]

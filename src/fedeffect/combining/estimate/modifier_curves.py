@@ -24,7 +24,6 @@ from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, cos, exp, log, total
 from fedeffect.messages.cohort.encoding import Category
 from fedeffect.messages.learner.problem import CODE_UNIT
-from fedeffect.messages.methods import DECLARED_STEPS, FOURIER_CURVES, SEEN_POINTS, WHOLE_LEVELS
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.modifier_features import REACH
 from fedeffect.study.conditions import ColumnMismatch
@@ -40,16 +39,14 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
     """Each modifier's curve. The small basis gives it for a category, and beyond the outermost cells."""
     request, sinusoids, found = profiles.network.request, None, {}
     features, axes = request.basis.fourier, {}
-    if FOURIER_CURVES.applies(request.method) and features.size:
+    if features.size:
         sinusoids = PooledFourierSums.of(profiles, np.where(profiles.network.discordant, 0.0, 1.0))
         alone = [group.numbers[0] for group in features.groups if group.numbers and len(group.support) == 1]
         axes = {features.axes[axis].source: axis for axis in alone}
     for name in request.question.modifiers:
-        values, psi = request.basis.grid(name, request.method)
+        values, psi = request.basis.grid(name)
         source = request.question.covariates.index(name)
-        is_whole = WHOLE_LEVELS.applies(request.method) and isinstance(
-            request.encoding.columns[source], Category
-        )
+        is_whole = isinstance(request.encoding.columns[source], Category)
         effects = (profiles.on_basis() if is_whole else profiles).at(
             _with_steps(request, source, values, psi)
         )
@@ -59,15 +56,14 @@ def along_modifiers(profiles: Profiles) -> dict[str, tuple[ModifierPoint, ...]]:
             for at in np.flatnonzero(np.abs(codes) <= REACH):
                 effects[at] = profiles.network.possible(finer[at])
         found[name] = tuple(map(ModifierPoint, values, effects))
-        if SEEN_POINTS.applies(request.method):
-            found[name] = tuple(compress(found[name], are_seen(profiles.network, psi, profiles.sums.gram)))
+        found[name] = tuple(compress(found[name], are_seen(profiles.network, psi, profiles.sums.gram)))
     return found
 
 
 def _with_steps(request: ScoreRequest, source: int, values: tuple[float | str, ...], psi: Floats) -> Floats:
     """`psi`, with the flag of each subgroup that this number alone decides."""
     column, psi = request.encoding.columns[source], psi.copy()
-    if DECLARED_STEPS.applies(request.method) and not isinstance(column, Category):
+    if not isinstance(column, Category):
         for name, text in request.question.subgroups.items():
             if set((condition := parse_condition(text)).columns()) == {column.name}:
                 # The encoding does not say if these are dates or times. The constants fit only one kind.

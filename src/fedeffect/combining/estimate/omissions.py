@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterator, Sequence
 from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.types import Omission
 from fedeffect.combining.sums.types import BasisSums, SiteSums
-from fedeffect.messages.methods import SITES_TRAITS
 
 Has = Callable[[SiteSums], bool]
 
@@ -82,5 +81,5 @@ def _describes(network: Contributors, modifier: str) -> Has:
 
     constant = [basis for basis in map(sent, network.sums) if basis and is_constant(basis)]
     levels = {tuple(2 * basis.mix[columns] > basis.mix[0]) for basis in constant}
-    are_compared = len(levels) > 1 and SITES_TRAITS.applies(request.method)
+    are_compared = len(levels) > 1
     return lambda site: (basis := sent(site)) is not None and (are_compared or not is_constant(basis))

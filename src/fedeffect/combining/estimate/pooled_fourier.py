@@ -13,7 +13,6 @@ from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.transfer.curve import Curve, fill_unknown, pooled_curve
 from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, floats
-from fedeffect.messages.methods import EVERYONES_CURVES
 
 AT_A_JUMP = 0.4
 """The error variance that is added for each unit of the fit's squared second differences. Sinusoids blur a
@@ -102,7 +101,7 @@ class PooledFourierSums:
         (level,), (error,), _ = replace(consensus, omitted=0.0).at(self.small_mix[None].copy())
         filled = fill_unknown(psi, profiles.population)
         (without, _, allowance), (with_them, _, _) = consensus.at(filled), everyone.at(filled)
-        if EVERYONES_CURVES.applies(profiles.network.request.method) and (weighted := self._small(profiles)):
+        if weighted := self._small(profiles):
             # The weights change whom the gaps are for. The small basis shows by how much.
             curve, gram = weighted
             theirs, their_error, _ = curve.at(fill_unknown(psi, gram))

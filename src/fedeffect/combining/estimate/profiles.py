@@ -28,16 +28,6 @@ from fedeffect.combining.transfer.curve import (
 from fedeffect.combining.transfer.regression import regression_effect
 from fedeffect.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
-from fedeffect.messages.methods import (
-    EVERYONES_CURVES,
-    LOCAL_BIAS,
-    MEASURED_VARIANCE,
-    ODD_TERMS,
-    OFF_BASIS,
-    SEEN_POINTS,
-    SITES_OWN_MIX,
-    UNSEEN_PAIRS,
-)
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.off_basis_grids import ROWS
 from fedeffect.study.grammar import parse_condition
@@ -77,7 +67,7 @@ class Profiles:
     """Coefficients that give a very small network's point estimates."""
     population: Floats
     """The sum of psi psi' over the patients whose mix fills in what a profile does not specify."""
-    loose: Curve | None
+    loose: Curve
     """The first curve, with its named terms hardly shrunk."""
     by_share: bool = False
     """Whether a subgroup that a site withholds is taken to be as rare there as its rough share says."""
@@ -91,9 +81,7 @@ class Profiles:
         )
         if agreeing is None or everyone is None:
             return None
-        if SEEN_POINTS.applies(network.request.method) and any(
-            s.basis and s.basis.levelled for s in network.sums
-        ):
+        if any(s.basis and s.basis.levelled for s in network.sums):
             hidden = hidden_bias(network.request.basis, network.agreeing, pooled_curve(agreeing))
             agreeing = replace(agreeing, bias=np.vstack([agreeing.bias, hidden]))
         mixes = total([site.basis.mix for site in network.sums if site.basis is not None], 0)
@@ -102,25 +90,21 @@ class Profiles:
             network, headline.estimate, np.where(network.discordant, network.borrowing.implied, own)
         )
         curves = [pooled_curve(agreeing).through(mixes / mixes[0], level)]
-        loose = None
-        if ODD_TERMS.applies(network.request.method):
-            loose = pooled_curve(agreeing, loose=True).through(mixes / mixes[0], level)
+        loose = pooled_curve(agreeing, loose=True).through(mixes / mixes[0], level)
         if network.discordant.any():
             level = _on_scale(network, network.everyone.estimate, own)
             curves.append(pooled_curve(everyone).through(mixes / mixes[0], level))
         curves = [_with_steps_in_numbers(network.request.basis, each, agreeing.gram) for each in curves]
         arms = [s.basis.arms for s in network.agreeing if s.basis is not None and s.basis.arms is not None]
         regression = regression_effect(total(arms, 0)) if len(arms) == len(network.agreeing) else None
-        population = everyone if EVERYONES_CURVES.applies(network.request.method) else agreeing
-        return cls(network, agreeing, tuple(curves), regression, population.gram, loose)
+        return cls(network, agreeing, tuple(curves), regression, everyone.gram, loose)
 
     def at(self, psi: Floats, site: int | None = None) -> list[Interval]:
         """The effect at each row of `psi`, in which NaN is a column that the profile does not specify."""
         rows = fill_unknown(psi, self.population_at(site))
         fits, unshown = self.fits(site), self.unshown(psi)
-        if self.loose is not None and UNSEEN_PAIRS.applies(self.network.request.method):
-            basis, sites = self.network.request.basis, self.network.agreeing
-            unshown += pair_allowance(basis, sites, self.loose, self.sums.gram, psi)
+        basis, sites = self.network.request.basis, self.network.agreeing
+        unshown += pair_allowance(basis, sites, self.loose, self.sums.gram, psi)
         (effect, error, _), allowance = fits.shrunk.at(rows), self.curves[0].at(rows)[2]
         found = shrunk_intervals(effect, error, allowance + unshown, *fits.unshrinking(rows))
         if site is None:
@@ -130,7 +114,7 @@ class Profiles:
         if self.regression is not None:
             points = matvec(rows, self.regression)
             own = None if site is None else self.network.sums[site].basis
-            if own is not None and EVERYONES_CURVES.applies(self.network.request.method):
+            if own is not None:
                 points += self.network.borrowing.effect[site] - dot(own.mix, self.regression) / own.mix[0]
             found = list(map(_pointing, found, points.tolist()))
         return list(map(self.network.possible, found))
@@ -138,19 +122,19 @@ class Profiles:
     def on_basis(self) -> "Profiles":
         """For means over all who have a flag of the basis."""
         curves = tuple(replace(curve, averages_out=True, at_a_step=None) for curve in self.curves)
-        return replace(self, curves=curves, loose=self.loose and replace(self.loose, averages_out=True))
+        return replace(self, curves=curves, loose=replace(self.loose, averages_out=True))
 
     def readings(self, site: int | None) -> list["Profiles"]:
         """A site with next to nobody in a subgroup looks like one that lacks its column, so both count."""
         sums, rarer = None if site is None else self.network.sums[site], replace(self, by_share=True)
-        if sums is None or sums.basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
+        if sums is None or sums.basis is None:
             return [self]
         return [self] if np.array_equal(self._restoring(sums), rarer._restoring(sums)) else [self, rarer]
 
     def population_at(self, site: int | None) -> Floats:
         """As `population`, with one site's means. With few patients, columns vary as in the network."""
         basis = None if site is None else self.network.sums[site].basis
-        if site is None or basis is None or not SITES_OWN_MIX.applies(self.network.request.method):
+        if site is None or basis is None:
             return self.population
         usual, restoring = self.population / self.population[0, 0], self._restoring(self.network.sums[site])
         mean = matvec(restoring, basis.mix / basis.mix[0])
@@ -193,17 +177,15 @@ class Profiles:
         """The network's first curve, or one site's."""
         if site is None:
             return Fits(self.curves[0], self.loose)
-        alone, method = np.arange(len(self.network.sums)) == site, self.network.request.method
-        own = pool(self.network, floats(alone)) if MEASURED_VARIANCE.applies(method) else None
+        alone = np.arange(len(self.network.sums)) == site
+        own = pool(self.network, floats(alone))
         sums = self.network.sums[site]
-        restoring = self._restoring(sums) if sums.basis and SITES_OWN_MIX.applies(method) else None
+        restoring = self._restoring(sums) if sums.basis else None
         of_site = partial(site_curve, self.network.borrowing, site, self.curves[0], own, restoring)
-        return Fits(of_site(), self.loose and of_site(loose=True))
+        return Fits(of_site(), of_site(loose=True))
 
     def unshown(self, psi: Floats) -> Floats:
         """Each row's allowance for the patients of a level that every site withholds."""
-        if not SEEN_POINTS.applies(self.network.request.method):
-            return np.zeros(len(psi))
         return unshown_allowance(self.network.request, self.network.agreeing, psi)
 
     def patient_spread(self) -> float:
@@ -270,22 +252,8 @@ def pool(network: Contributors, weights: Floats) -> Pooled | None:
     if not parts:
         return None
     gram, pull, noise, bias, added = (total(np.array(part), 0) for part in zip(*parts, strict=True))
-    missed = _missed(sites) if OFF_BASIS.applies(network.request.method) else 0.0
-    widening, is_local = (
-        float(noise[0, 0] / (noise[0, 0] - added)),
-        LOCAL_BIAS.applies(network.request.method),
-    )
-    return Pooled(
-        gram,
-        pull,
-        noise,
-        bias,
-        named,
-        missed,
-        widening,
-        not is_local,
-        MEASURED_VARIANCE.applies(network.request.method),
-    )
+    widening = float(noise[0, 0] / (noise[0, 0] - added))
+    return Pooled(gram, pull, noise, bias, named, _missed(sites), widening)
 
 
 def _missed(sites: Sequence[SiteSums]) -> float:

@@ -11,7 +11,6 @@ import numpy as np
 from fedeffect.combining.sums.types import SiteSums
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import total
-from fedeffect.messages.methods import UNSEEN_FEW
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.moments import EXPECTED, Effect
 
@@ -23,7 +22,7 @@ that can expect plenty keeps its own. If the whole network has few, they may be 
 def floored(request: ScoreRequest, sites: Sequence[SiteSums]) -> list[Effect]:
     """Each site's effect, with a floor under its variance from the network's mean squared residual."""
     effects = [site.everyone for site in sites]
-    if not UNSEEN_FEW.applies(request.method) or request.question.outcome_type != "continuous":
+    if request.question.outcome_type != "continuous":
         return effects
     shown = {at: site.sensitivity for at, site in enumerate(sites) if site.sensitivity is not None}
     if not shown:

@@ -18,7 +18,6 @@ from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Bound, Interval, Range, Sensitivity
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
-from fedeffect.messages.methods import CALIBRATED_RISKS, CARRIED_LACK, OMISSIONS
 from fedeffect.messages.score.moments import Effect, Moments
 
 STRENGTHS = (0.01, 0.03, 0.05, 0.1)  # the shares r at which bounds are shown, by judgement
@@ -104,16 +103,15 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
     if network.request.question.proxies:
         return None
     parts = [network.part(_control(name)) for name in network.request.question.negative_controls]
-    if OMISSIONS.applies(network.request.method):
-        # A control shows the bias of the sites that record it, which need not be that of the others.
-        parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
+    # A control shows the bias of the sites that record it, which need not be that of the others.
+    parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
     readings = [network.readings(part) for part in parts]
     controls, main = [found[0] for found in readings if found], network.readings(network.part(everyone))[0]
     if len(controls) < FEWEST_CONTROLS:
         return None
     # The allowance for a lacking covariate, in standard errors. It does not average out over the controls.
     allowed = [each.allowance / each.standard_error for each in controls]
-    common = float(total(allowed)) / len(allowed) * CARRIED_LACK.applies(network.request.method)
+    common = float(total(allowed)) / len(allowed)
     ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
     own = log_risk_ratio(main) if network.is_risk else None
     if own is not None and len(ratios) >= FEWEST_CONTROLS:
@@ -122,9 +120,8 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
         found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
         ratio = exp(np.clip([found.estimate, found.low, found.high], -50, 50))
         untreated = main.arms[CONTROL] * np.ones(3)
-        if CALIBRATED_RISKS.applies(network.request.method):
-            # Confounding hides only what the treated would have had without treatment.
-            untreated += _untreated_risk_of_treated(network, main) * (exp(own[0]) / ratio - 1)
+        # Confounding hides only what the treated would have had without treatment.
+        untreated += _untreated_risk_of_treated(network, main) * (exp(own[0]) / ratio - 1)
         ends = untreated * (ratio - 1)
         return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
     standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])

@@ -13,12 +13,11 @@ from fedeffect.combining.estimate.types import Interval, Site
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, Floats, total
-from fedeffect.messages.methods import SHARP_SITES
 from fedeffect.messages.protocol import NonContributor
 
-_QUANTILES, _SPANNING_QUANTILES = (0.973, 0.997), (0.955, 0.995)
-"""The near and far quantiles of `_leaning`: for a 97% interval, and for the 95% one of methods 1 and 2. At
-97%, a borrowed interval that is cut to it still covers: journal/sharp-intervals.md."""
+_QUANTILES = (0.973, 0.997)
+"""The near and far quantiles of `_leaning`, for a 97% interval. A borrowed interval that is cut to it then
+still covers: journal/sharp-intervals.md."""
 
 
 def site_entries(
@@ -33,16 +32,13 @@ def site_entries(
     lent = weights.times(bias) if isinstance(weights, LowRank) else matmul(weights, bias)
     margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(lent)))
     effects = floored(network.request, network.sums)
-    sharp = SHARP_SITES.applies(network.request.method)
-    quantiles = _QUANTILES if sharp else _SPANNING_QUANTILES
-    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *quantiles))
+    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *_QUANTILES))
     entries = [Site(b.site, b.status, b.reason, expected_rows=b.rows) for b in non_contributors]
     for index, (name, sums) in enumerate(zip(network.names, network.sums, strict=True)):
         own = sums.everyone.estimate
         borrowed = around(borrowing.effect[index], margins[index])
         leaning = _leaning(own, near[index], far[index], float(borrowing.expected[index]))
-        if sharp:
-            borrowed = _cut(borrowed, leaning)
+        borrowed = _cut(borrowed, leaning)
         valid = spanning(borrowed, leaning)
         discordant = network.discordant[index]
         entries.append(

@@ -6,7 +6,6 @@ from functools import reduce
 from itertools import combinations
 
 import numpy as np
-from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from fedeffect.combining.estimate.contributors import Contributors, Pick, SiteEffects
@@ -22,7 +21,6 @@ from fedeffect.combining.estimate.intervals import around, critical, spanning
 from fedeffect.combining.estimate.profiles import Profiles
 from fedeffect.combining.estimate.types import Arm, Arms, Contrast, Interval, Range, Subgroup
 from fedeffect.exact.maths import Floats, exp, log, total
-from fedeffect.messages.methods import DESCRIPTIONS, OMISSIONS
 from fedeffect.messages.score.moments import ROWS, Effect, without
 
 Correlation = Callable[[Effect, Effect], float]
@@ -42,9 +40,8 @@ def subgroups(network: Contributors) -> dict[str, Subgroup]:
             found[name] = Subgroup(
                 one.estimate, one.low, one.high, rows, omitted, Range(joint.low, joint.high)
             )
-        if DESCRIPTIONS.applies(network.request.method):
-            ratio = risk_ratio(network, _inside(name)) if network.is_risk else None
-            found[name] = replace(found[name], arms=_arms(network, name, part), risk_ratio=ratio)
+        ratio = risk_ratio(network, _inside(name)) if network.is_risk else None
+        found[name] = replace(found[name], arms=_arms(network, name, part), risk_ratio=ratio)
     return found
 
 
@@ -93,10 +90,8 @@ def _contrast(
     correlation: Correlation,
 ) -> Contrast | None:
     """The difference of two effects, over the sites that have both, or it would also compare hospitals."""
-    omitted: tuple[str, ...] | UnsetType = UNSET
-    if OMISSIONS.applies(network.request.method):
-        both = first.released & second.released
-        first, second, omitted = first.only(both), second.only(both), network.named(~both)
+    both = first.released & second.released
+    first, second, omitted = first.only(both), second.only(both), network.named(~both)
     shown = _difference(network.readings(first), network.readings(second), correlation)
     shown = network.limited(shown, 2.0) if network.is_risk else shown
     return None if shown is None else Contrast(*names, shown, omitted)

@@ -12,7 +12,6 @@ from fedeffect.combining.sums.types import SiteSums
 from fedeffect.disclosure.table_one import term_units
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.cohort.encoding import Number
-from fedeffect.messages.methods import CLUSTERED_TABLE
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.baseline_terms import OTHER, ColumnTerms, column_terms, sampled_rows
 
@@ -41,8 +40,7 @@ def table_one(request: ScoreRequest, sites: Sequence[SiteSums]) -> TableOne | No
     # After weighting, each arm stands for all of its site's patients.
     stands_for = np.stack([rows, np.repeat(total(rows)[:, None], 2, 1)], 1)
     unread = 1 / sampled - 1 / rows
-    if CLUSTERED_TABLE.applies(request.method):
-        unread *= floats([[b.clustering] for _, b in described])
+    unread *= floats([[b.clustering] for _, b in described])
     sampling = np.stack([unread, unread * rows / np.clip(effective, 1.0, rows)], 1)
 
     def pool(present: Floats) -> _Pool:

@@ -11,7 +11,6 @@ from fedeffect.exact.maths import Floats, normal_quantile, total
 from fedeffect.messages.cohort.description import NORMAL_SCORES
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
-from fedeffect.messages.methods import SEEN_POINTS
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest, header_of
 from fedeffect.study.codes import as_number
@@ -46,7 +45,7 @@ def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) ->
         *_sources(request, profiles, margin),
         *_cohort(request, profiles),
         *_terms(request, psi, gram),
-        *(_references(network, psi) if SEEN_POINTS.applies(request.method) else ()),
+        *(_references(network, psi)),
     ):
         for row in np.flatnonzero(rows).tolist():
             causes[row] = causes[row] or cause

@@ -7,13 +7,10 @@ from msgspec import UNSET
 
 from fedeffect.combining.estimate.attrition import unassigned
 from fedeffect.combining.estimate.contributors import Contributors
-from fedeffect.combining.estimate.intervals import reach
-from fedeffect.combining.estimate.model_bias import HIDDEN, may_hide_bias
 from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
 from fedeffect.combining.estimate.unadjusted_flags import unadjusted_allowance
 from fedeffect.combining.transfer.evidence import median
-from fedeffect.messages.methods import BIAS_ONLY_WIDENS, FEWER_WARNINGS, UNASSIGNED
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 12
@@ -38,7 +35,6 @@ def warnings(
         *_doubted(network),
         *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
-        *_hidden_bias(network),
         *_rare_flags(network),
         *_calibration(spanned),
         *_failed_at_sites(network, sites, checks),
@@ -69,7 +65,7 @@ def _missing(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
 def _unassigned(network: Contributors) -> Iterator[str]:
     """Warns of sites at which over a fifth of the cohort has no recorded treatment."""
     sites = network.without(lambda site: 4 * unassigned(site) <= site.rows)
-    if sites and UNASSIGNED.applies(network.request.method):
+    if sites:
         lost = sum(map(unassigned, network.sums))
         share = lost / (lost + network.everyone.rows)
         yield (
@@ -131,26 +127,15 @@ def _vary_widely(network: Contributors) -> bool:
     return network.borrowing.spread > max(abs(network.everyone.estimate), 2 * error)
 
 
-def _hidden_bias(network: Contributors) -> Iterator[str]:
-    """Warns of bias that a small study could not find, but only if it could bring zero into the interval."""
-    effect, hidden = network.everyone, HIDDEN * network.everyone.standard_error
-    if 0 < abs(effect.estimate) - reach(effect) < hidden and may_hide_bias(network.request, network.sums):
-        yield (
-            "The study is too small to find every interaction among the confounders. One that it missed "
-            f"could move the effect by {hidden:.2g}, which would bring zero into the interval."
-        )
-
-
 def _rare_flags(network: Contributors) -> Iterator[str]:
     """Warns if the allowance for flags that no model can use about doubles the interval."""
-    if BIAS_ONLY_WIDENS.applies(network.request.method):
-        allowance = unadjusted_allowance(network.request, network.sums)
-        if allowance > 2 * network.everyone.standard_error:
-            yield (
-                f"The interval allows {allowance:.2g} for flags that too few of a site's patients have to be "
-                "adjusted for. To narrow it, join rare flags of one kind, or leave out those that cannot "
-                "confound."
-            )
+    allowance = unadjusted_allowance(network.request, network.sums)
+    if allowance > 2 * network.everyone.standard_error:
+        yield (
+            f"The interval allows {allowance:.2g} for flags that too few of a site's patients have to be "
+            "adjusted for. To narrow it, join rare flags of one kind, or leave out those that cannot "
+            "confound."
+        )
 
 
 def _calibration(spanned: Interval | None) -> Iterator[str]:
@@ -166,10 +151,9 @@ def _failed_at_sites(
 ) -> Iterator[str]:
     """Names the sites at which each check failed.
 
-    Among many sites, some small one fails some check in nearly every study. So from method 3, a check must
+    Among many sites, some small one fails some check in nearly every study. So a check must
     also fail for the network, or at sites with many of the patients.
     """
-    sparing = FEWER_WARNINGS.applies(network.request.method)
     overall = {check.name for check in checks if check.verdict == "fail"}
     failed: dict[str, list[str]] = {}
     for site in sites:
@@ -177,7 +161,7 @@ def _failed_at_sites(
             if check.verdict == "fail":
                 failed.setdefault(check.name, []).append(site.site)
     for name, where in sorted(failed.items()):
-        if not sparing or name in overall or (name != "model_bias" and holds_much(network, where)):
+        if name in overall or (name != "model_bias" and holds_much(network, where)):
             yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
 
 

@@ -21,16 +21,15 @@ from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Number
 from fedeffect.messages.gaps import shares_of
 from fedeffect.messages.layout import MASKED
-from fedeffect.messages.methods import OFF_SCALE
 from fedeffect.messages.request import CURVE_POINTS, ScoreRequest
-from fedeffect.messages.score import legacy, moments
+from fedeffect.messages.score import moments
 from fedeffect.messages.score import summary as at
 from fedeffect.messages.score.balance_terms import LEADING_ROWS, THOUSAND, WITHHELD
 from fedeffect.messages.score.bias_evidence import BiasEvidence
 from fedeffect.messages.score.moments import Effect, Moments
 
 
-def _effects(sent: Floats, unshrunk: Floats | None, centre: Floats, scale: Floats) -> Floats:
+def _effects(sent: Floats, unshrunk: Floats, centre: Floats, scale: Floats) -> Floats:
     """A row of figures for each effect, on the outcome's own scale. `centre` and `scale` are columns."""
     square, (control, treated, apart) = scale * scale, sent[:, at.SQUARES].T
     point = np.ones((len(sent), 3))
@@ -49,9 +48,8 @@ def _effects(sent: Floats, unshrunk: Floats | None, centre: Floats, scale: Float
     figures[:, moments.NOISE] = noise * square
     figures[:, moments.SHARED_NOISE] = sent[:, at.SHARED_NOISE] * square[:, 0]
     figures[:, moments.BIAS] = sent[:, at.BIAS] * scale
-    if unshrunk is not None:
-        figures[:, moments.UNSHRUNK] = np.column_stack([unshrunk, np.full(len(sent), apart[0])]) * square
-        figures[:, moments.UNSHRUNK.start + 1] *= square[:, 0]
+    figures[:, moments.UNSHRUNK] = np.column_stack([unshrunk, np.full(len(sent), apart[0])]) * square
+    figures[:, moments.UNSHRUNK.start + 1] *= square[:, 0]
     return figures
 
 
@@ -81,19 +79,15 @@ def _ablations(sent: Floats, scale: float) -> Floats:
 
 def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
     arrays, question, outcome = summary.arrays, request.question, request.encoding.outcome
-    # An older method can read a newer summary, and has no use for the parts at its end.
-    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=False))
-    noisy, units = "count_noise" in arrays, _units(request)
-    if noisy:
-        found = map(Effect, _effects(arrays["effects"], arrays.get("unshrunk"), units[:, :1], units[:, 1:]))
-    else:
-        found = map(legacy.effect, arrays["effects"], *units.T.tolist())
+    released = dict(zip(at.parts(request), arrays["released"].tolist(), strict=True))
+    units = _units(request)
+    found = map(Effect, _effects(arrays["effects"], arrays["unshrunk"], units[:, :1], units[:, 1:]))
     effects = {name: e if released[name] else None for name, e in zip(request.effects, found, strict=True)}
     everyone, (control, treated) = effects["everyone"], arrays["rows"].tolist()
     assert everyone is not None
     curve = tuple(filter(None, (effects.get(f"curve {index}") for index in range(CURVE_POINTS))))
     ablations, of_controls, sets = None, None, len(request.gaps) + len(question.covariates)
-    if released.get("knockouts"):
+    if released["knockouts"]:
         own, further = at.ablation_rows(request)
         ablations = _ablations(arrays["knockouts"][:own], outcome.scale)
         of_controls = arrays["knockouts"][own:] if further else None
@@ -115,23 +109,21 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         basis=_basis(summary, outcome.scale, released) if released["vectors"] else None,
         checks=_checks(request, summary, released),
         fourier=_fourier_sums(summary, outcome.scale),
-        bias=BiasEvidence(*arrays.get("bias", np.zeros(0)).tolist()).scaled(outcome.scale),
-        filled=shares_of(arrays["filled"]) if "filled" in arrays else None,
+        bias=BiasEvidence(*arrays["bias"].tolist()).scaled(outcome.scale),
+        filled=shares_of(arrays["filled"]),
         ablations=None if ablations is None else ablations[:sets],
         time_ablations=None if ablations is None else ablations[sets:],
         control_ablations=of_controls,
-        baseline=_baseline(summary) if released.get("baseline") else None,
+        baseline=_baseline(summary) if released["baseline"] else None,
         excluded=excluded_rows(summary),
-        tallies=arrays.get("tallies"),
-        tally_noise=float(arrays.get("tally_noise", [0.0])[0]),
+        tallies=arrays["tallies"],
+        tally_noise=float(arrays["tally_noise"][0]),
         at_risk=arrays.get("at_risk"),
     )
-    if OFF_SCALE.applies(request.method) and (off_scale := _off_scale(request, sums.checks)):
+    if off_scale := _off_scale(request, sums.checks):
         sums = replace(sums, basis=None, fourier=None, off_scale=off_scale)
     if not released["sensitivity"]:
         return sums
-    if not noisy:
-        return replace(sums, sensitivity=legacy.sensitivity(arrays["sensitivity"], outcome.scale))
     return replace(sums, sensitivity=_sensitivity(arrays["sensitivity"], everyone, outcome.scale))
 
 
@@ -158,7 +150,7 @@ def _is_numbered(levels: Sequence[str]) -> bool:
 
 def _baseline(summary: Message) -> Baseline:
     arrays = summary.arrays
-    clustering = max(float(arrays.get("clustering", [1.0])[0]), 1.0)
+    clustering = max(float(arrays["clustering"][0]), 1.0)
     return Baseline(arrays["baseline"], arrays["baseline_noise"], arrays["comparable"] > 0, clustering)
 
 
@@ -180,13 +172,13 @@ def _basis(summary: Message, scale: float, released: dict[str, bool]) -> BasisSu
     matrices, units, arms = released["matrices"], np.r_[np.ones(vectors.shape[1]), scale], None
     if released["regressions"]:
         arms = layout.square(summary.arrays["regressions"]) * units * units[:, None]
-    missed, crossed = summary.arrays.get("off_basis"), summary.arrays.get("crossed")
+    missed, crossed = summary.arrays.get("off_basis"), summary.arrays["crossed"]
     return BasisSums(
         off_basis=missed * (scale * scale) if missed is not None and missed.any() else None,
         arms=arms,
-        crossed=crossed * [[[1.0]], [[scale * scale]]] if crossed is not None and matrices else None,
-        squares=summary.arrays.get("squares") if matrices else None,
-        squares_error=float(summary.arrays.get("squares_error", [0.0])[0]),
+        crossed=crossed * [[[1.0]], [[scale * scale]]] if matrices else None,
+        squares=summary.arrays["squares"] if matrices else None,
+        squares_error=float(summary.arrays["squares_error"][0]),
         mix=vectors[0],
         scores=vectors[1] * scale,
         bias=vectors[2:] * scale,
@@ -211,11 +203,11 @@ def _checks(request: ScoreRequest, summary: Message, released: dict[str, bool]) 
         n[0], n[1], n[2], n[3], (n[4], n[5]), (n[6], n[7]), causes[:2], *unseen[2:], *causes[2:]
     )
     balance = np.where(arrays["balance"] == WITHHELD, np.nan, arrays["balance"] / THOUSAND)
-    event_noise, balance_noise = arrays.get("count_noise", np.zeros(2)).tolist()
+    event_noise, balance_noise = arrays["count_noise"].tolist()
     return Checks(
         event_noise=event_noise,
         balance_noise=balance_noise,
-        balance_rows=LEADING_ROWS if "count_noise" in arrays else legacy.BALANCE_ROWS,
+        balance_rows=LEADING_ROWS,
         lost=lost_rows(summary),
         unknown=tuple(arrays["unknown"].tolist()),
         reached=tuple(arrays["reached"].tolist()),

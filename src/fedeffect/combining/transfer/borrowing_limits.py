@@ -9,7 +9,6 @@ import numpy as np
 
 from fedeffect.combining.transfer.evidence import Evidence
 from fedeffect.exact.maths import Floats, total
-from fedeffect.messages.methods import STEIN_LIMIT
 
 MOST_MOVE = 2.4
 """The furthest that borrowing may move a site, in its own standard errors. This is Efron and Morris's limited
@@ -25,11 +24,8 @@ the widest bound found which keeps its error within 1.1 times that of not borrow
 def allowed_share(evidence: Evidence, move: Floats, lean: Floats) -> Floats:
     """The share of `move` that each site may make. `lean` is the weight that it put on its prediction."""
     error = np.sqrt(evidence.variance)
-    if not STEIN_LIMIT.applies(evidence.method):
-        limit = min(max(evidence.sites / 6, 0.5), MOST_MOVE) * error
-    else:
-        gap = np.abs(move) / np.maximum(lean, 1e-100)
-        limit = np.clip(_most_lean(evidence, gap / error) * gap, FREE_MOVE * error, MOST_MOVE * error)
+    gap = np.abs(move) / np.maximum(lean, 1e-100)
+    limit = np.clip(_most_lean(evidence, gap / error) * gap, FREE_MOVE * error, MOST_MOVE * error)
     return limit / np.maximum(np.abs(move), limit)
 
 

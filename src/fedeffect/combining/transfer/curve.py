@@ -31,7 +31,6 @@ from fedeffect.exact.linalg import (
     solve_factored,
 )
 from fedeffect.exact.maths import Floats, exp, log, total
-from fedeffect.messages.methods import MEASURED_VARIANCE
 
 _GRID_POINTS = 9  # prior variances that are tried for each block of the basis
 OMITTED_SHARES = (0.005, 0.4, 2.5)
@@ -55,9 +54,6 @@ class Pooled:
     """The variance of the effect that sites measured off the basis, on the outcome's scale."""
     widening: float = 1.0
     """`noise[0, 0]` over the variance of the scores' total. `BasisSums.excess` takes it above 1."""
-    shrinks_bias: bool = True
-    follows_noise: bool = False
-    """Whether a column's ridge is looser where the scores vary more, as in `_noisier`."""
 
     def centred(self, scaling: Scaling) -> Scaling:
         """The same scales, about these patients' means."""
@@ -119,8 +115,8 @@ def pooled_curve(sums: Pooled, *, loose: bool = False) -> Curve:
     of_named = ladder[-1:] if loose else ladder
     grid = np.where(block, ladder[None, :, None] / 4, of_named[:, None, None])
     grid = grid.reshape(len(of_named) * len(ladder), -1)
-    if sums.follows_noise:
-        grid = grid * np.maximum(diagonal(noise) / np.maximum(diagonal(gram), 1e-100), 1.0)[1:]
+    # Where the scores vary more, a column's ridge is looser, as in `_noisier`.
+    grid = grid * np.maximum(diagonal(noise) / np.maximum(diagonal(gram), 1e-100), 1.0)[1:]
     lower = cholesky(gram[1:, 1:] + np.eye(columns - 1) / grid[:, None, :])
     slopes = solve_factored(lower, pull[1:, None])[..., 0]
     log_evidence = 0.5 * (dot(slopes, pull[1:]) - log_determinant(lower) - total(log(grid)))
@@ -131,12 +127,12 @@ def pooled_curve(sums: Pooled, *, loose: bool = False) -> Curve:
     scatter = np.pad(slopes, ((0, 0), (1, 0))) - slope
     covariance = matmul(matmul(bread, noise + prior), bread) + matmul((chance * scatter).T, scatter)
     # The scores choose the prior, and a flat curve says nothing of where an unseen bias lies.
-    of_bias = bread if sums.shrinks_bias else inverse(gram + np.minimum(prior, _BIAS_RIDGE * rows))
+    of_bias = inverse(gram + np.minimum(prior, _BIAS_RIDGE * rows))
     bias = matmul(scaling.sums(sums.bias), of_bias) / scaling.unit
     omitted = max(_omitted(gram, pull, named), sums.missed / (scaling.unit * scaling.unit))
     curve = Curve(scaling, np.zeros(columns), slope, covariance, float(pull[0] / rows), omitted, bias)
     # A bar on treatment is often a rule on a modifier, and a smooth fit has only half of a step at its edge.
-    return curve if sums.shrinks_bias else replace(curve, at_a_step=np.append(0.0, bias[0, 1:]))
+    return replace(curve, at_a_step=np.append(0.0, bias[0, 1:]))
 
 
 def _omitted(gram: Floats, pull: Floats, named: int) -> float:
@@ -181,10 +177,8 @@ def site_curve(
     evidence, model = borrowing.evidence, borrowing.model
     guess, family, unit = model.guess, borrowing.labels[borrowing.family[site]], evidence.scaling.unit
     alone = 1.0 * (np.arange(evidence.sites) == site)
-    looser = (
-        _noisier(evidence.scaling, network.scaling) if MEASURED_VARIANCE.applies(evidence.method) else None
-    )
-    if loose and looser is not None:
+    looser = _noisier(evidence.scaling, network.scaling)
+    if loose:
         looser[: evidence.named] /= np.where(_are_measured(evidence, site), min(guess.ridge[0], 1.0), 1.0)
     others = fit_families(evidence, guess.core * (1 - alone)[:, None], guess.spread, guess.ridge, looser)
     mean, covariance = others.function(int(family))

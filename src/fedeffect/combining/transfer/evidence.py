@@ -40,7 +40,6 @@ class EvidenceSums:
     """Sum of psi times the score; all zero where `gram` is."""
     named: int
     """Columns before the first Fourier term, the intercept included."""
-    method: int
 
 
 @dataclass(frozen=True)
@@ -78,7 +77,6 @@ class Evidence:
     """Each part's quadratic form: (part, site, packed upper triangle)."""
     degrees: Floats
     """(part, site): the directions in which the site has evidence."""
-    method: int
     off_support: Flags | None = None
     """Sites that are forced into the tail, so that no other site borrows from them."""
 
@@ -139,7 +137,7 @@ def weigh_evidence(sums: EvidenceSums) -> Evidence:
             form, degrees[part, some] = eliminate(rest, block)
             forms[part, some] = form[:, upper[0], upper[1]]
     variance = sums.variance / (scaling.unit * scaling.unit)
-    return Evidence(scaling, sums.named, sums.rows, own, variance, mix, known, forms, degrees, sums.method)
+    return Evidence(scaling, sums.named, sums.rows, own, variance, mix, known, forms, degrees)
 
 
 def choose_scaling(gram: Floats, unit: float) -> Scaling:

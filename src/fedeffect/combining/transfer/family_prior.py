@@ -14,14 +14,13 @@ import numpy as np
 
 from fedeffect.combining.transfer.logspace import log_total, shares
 from fedeffect.exact.maths import Floats, log, total
-from fedeffect.messages.methods import BLOCKED_CHAIN
 
 _STICKINESS = np.array([0.0, 0.7, 0.92, 0.99])[:, None]
 _PRIOR = np.array([0.5, 0.1, 0.2, 0.2])
 _FEW_SITES = 100  # with more sites, the chain is filtered in blocks, for speed
 
 
-def family_priors(rows: Floats, log_likelihood: Floats, share: Floats, method: int) -> tuple[Floats, float]:
+def family_priors(rows: Floats, log_likelihood: Floats, share: Floats) -> tuple[Floats, float]:
     """Each site's log probability of each family given only the other sites, and the log evidence."""
     sites, count = log_likelihood.shape
     if count == 1:
@@ -29,7 +28,7 @@ def family_priors(rows: Floats, log_likelihood: Floats, share: Floats, method: i
     order = np.argsort(rows, kind="stable")
     likelihood = shares(log_likelihood[order])
     # The chain is reversible, so one filter run from both ends gives the smoother.
-    run = _filter_in_blocks if sites > _FEW_SITES and BLOCKED_CHAIN.applies(method) else _filter
+    run = _filter_in_blocks if sites > _FEW_SITES else _filter
     start = np.broadcast_to(share, (2, len(_PRIOR), count))
     before, steps = run(np.stack([likelihood, likelihood[::-1]], 1), share, start)
     log_evidence = log(_PRIOR) + total(log(steps[:, 0]), 0)

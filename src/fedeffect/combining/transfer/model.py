@@ -17,7 +17,6 @@ from fedeffect.combining.transfer.families import Families, Forecast, fit_famili
 from fedeffect.combining.transfer.family_prior import family_priors
 from fedeffect.combining.transfer.logspace import log_add, log_total, shares
 from fedeffect.exact.maths import Floats, exp, log, total
-from fedeffect.messages.methods import LEAST_SPREAD
 
 _TAIL_SD = np.array([0.0, 2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
 """The tail's scales, as multiples of a core site's whole error. The last reaches an outcome in the wrong
@@ -77,8 +76,7 @@ def sweep(evidence: Evidence, guess: Iterate) -> HierarchicalModel:
     gain = _log_likelihood(evidence, predicted, grid) - now[..., None]
     belief = shares(total(site_spread_likelihood(log_core, log_tail, gain), -2) + log(spread_prior()))
     spread = exp(total(belief * log(grid)))
-    if LEAST_SPREAD.applies(evidence.method):
-        spread = np.maximum(spread, _least_spread(evidence, predicted))
+    spread = np.maximum(spread, _least_spread(evidence, predicted))
     # Judge again: a core chosen under a wide spread would let odd sites donate under a narrow one.
     then, next_core, _, log_evidence = _judge(evidence, guess, predicted, spread)
     in_core = exp(np.maximum(next_core, -200.0))
@@ -140,7 +138,7 @@ def _family_priors(evidence: Evidence, guess: Iterate, log_likelihood: Floats) -
         prior = np.where(guess.fixed > 0, 0.0, -1e9)
         return prior, float(total(log_total(prior + log_likelihood)))
     counts = total(guess.core, 0) + 0.5
-    return family_priors(evidence.rows, log_likelihood, counts / total(counts), evidence.method)
+    return family_priors(evidence.rows, log_likelihood, counts / total(counts))
 
 
 def _spread_grid(evidence: Evidence) -> Floats:

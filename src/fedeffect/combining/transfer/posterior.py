@@ -22,8 +22,7 @@ from fedeffect.combining.transfer.model import (
 from fedeffect.combining.transfer.outliers import outlier_chances
 from fedeffect.combining.transfer.search import fit
 from fedeffect.exact.linalg import dot, matmul, matvec, transpose
-from fedeffect.exact.maths import Floats, log, normal_cdf, total
-from fedeffect.messages.methods import STEIN_LIMIT
+from fedeffect.exact.maths import Floats, log, total
 
 SPLIT_CAUTION = 3.5
 """For intervals, the log odds of having several families are raised by this."""
@@ -31,11 +30,6 @@ CAUTION = 1.0
 """For intervals, the prior density of the log spread grows as the spread to this power."""
 MARGIN = 1.1
 """Variances are raised by this, as the predictions take the learned quantities as known."""
-GROSS = 6.0
-"""In method 1's test, a site this many standard deviations out is no evidence on how far ordinary sites
-differ."""
-WARY = 0.1
-"""In that test, the prior probability that the other sites do not differ at all."""
 
 
 @dataclass(frozen=True)
@@ -99,8 +93,6 @@ class Borrowing:
     implied: Floats
     """What the main family predicts for its patients, without it."""
     implied_variance: Floats
-    outside: Flags
-    """Whether the site's probability of being in the main family's core is under 0.1."""
     spread: float
     """The SD of core sites' effects about their family's prediction."""
 
@@ -117,11 +109,6 @@ class Borrowing:
         unusual = evidence.mix - total(evidence.mix, 0) / evidence.sites
         doubt = dot(matmul(unusual, covariance), unusual) + unknown_mix(evidence, fitted[:, None])[:, 0]
         return outlier_chances(evidence.own - fitted, evidence.variance + np.abs(doubt), evidence.rows)
-
-    @property
-    def surprise(self) -> Floats:
-        """The chance of a gap from `implied` as wide as the site's, by the spread that the others show."""
-        return _surprise(self.evidence, self.model, int(self.labels[0]))
 
     def weights(self) -> Floats:
         """W[s, t]: how far site s's effect moves if all of site t's scores move by one.
@@ -165,8 +152,7 @@ def borrow(sums: EvidenceSums, off_support: Flags | None = None) -> Borrowing:
     allowed = allowed_share(evidence, move, lean)
     effect = evidence.own + allowed * move
     variance = MARGIN * total(cautious * (variances + (effects - effect) * (effects - effect)), 0)
-    if STEIN_LIMIT.applies(evidence.method):
-        variance = np.maximum(variance, MARGIN * (1 - allowed * lean) * evidence.variance)
+    variance = np.maximum(variance, MARGIN * (1 - allowed * lean) * evidence.variance)
 
     best, unit = shrinkages[0], evidence.scaling.unit
     labels = np.argsort(-total(best.in_core, 0), kind="stable")
@@ -182,7 +168,6 @@ def borrow(sums: EvidenceSums, off_support: Flags | None = None) -> Borrowing:
         expected=unit * predicted.level[np.arange(evidence.sites), labels[family]],
         implied=unit * predicted.level[:, main],
         implied_variance=unit * unit * predicted.doubt[LEVEL, :, main],
-        outside=best.model.next.core[:, main] < 0.1,
         spread=unit * float(np.sqrt(best.model.guess.spread[LEVEL])),
     )
 
@@ -216,13 +201,3 @@ def _components(model: HierarchicalModel, log_prior: Floats) -> Floats:
     weight = log(belief) - log_add(log_total(core, 1), outside[:, None])
     logs = np.concatenate([core + weight[:, None], model.log_tail + log_total(weight)[:, None, None]], -1)
     return shares(logs.reshape(len(logs), -1)).reshape(logs.shape)
-
-
-def _surprise(evidence: Evidence, model: HierarchicalModel, main: int) -> Floats:
-    """Each site's p-value, averaged over the spreads that the other sites allow, as in Student's t test."""
-    each = site_spread_likelihood(model.log_core, model.log_tail, model.level_gain)
-    variance = (evidence.variance + model.forecast.doubt[LEVEL, :, main])[:, None] + model.spread_grid
-    usual = evidence.variance + model.forecast.doubt[LEVEL, :, main] + model.guess.spread[LEVEL]
-    each[model.forecast.misfit[LEVEL, :, main] > GROSS * GROSS * usual] = 0.0
-    belief = shares(log(spread_prior(WARY)) + total(each, 0) - each)
-    return dot(belief, 2 * normal_cdf(-np.sqrt(model.forecast.misfit[LEVEL, :, main, None] / variance)))

@@ -12,7 +12,6 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.exact.tracing import look_up
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT
-from fedeffect.messages.methods import SEEN_POINTS
 from fedeffect.messages.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, BasisTerm
 from fedeffect.messages.score.modifier_features import ModifierFeatures
 from fedeffect.study.conditions import Mask
@@ -188,10 +187,10 @@ class Basis:
             raise ValueError(f"Column {column.name!r} holds text in the profiles, but numbers in the study.")
         return column.encode(values)
 
-    def grid(self, modifier: str, method: int) -> tuple[tuple[float | str, ...], Floats]:
+    def grid(self, modifier: str) -> tuple[tuple[float | str, ...], Floats]:
         """Some values of one modifier, and psi at each: NaN in every column that depends on anything else."""
         index = self._question.covariates.index(modifier)
-        values, along = self._points(index, method)
+        values, along = self._points(index)
         own = [
             1 + at for at, term in enumerate(self.terms) if term.kind != "subgroup" and term.source == index
         ]
@@ -206,7 +205,7 @@ class Basis:
         psi[:, [0, *own]] = units[[0, *own]].T / UNIT
         return values, psi
 
-    def _points(self, index: int, method: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
+    def _points(self, index: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
         column = self._columns[index]
         if index not in self.covariates:
             return (), np.zeros(0, np.int16)
@@ -216,7 +215,7 @@ class Basis:
         values = np.array(column.knots)
         if column.continuous:
             spaced = column.decode(np.arange(-4, 5) * (0.4 * CODE_UNIT))
-            slack = np.gradient(spaced) / 10 if SEEN_POINTS.applies(method) else np.full(len(spaced), np.inf)
+            slack = np.gradient(spaced) / 10
             values = np.unique(_rounded(np.clip(spaced, *column.bounds), slack))
         return tuple(values.tolist()), column.encode(values)
 

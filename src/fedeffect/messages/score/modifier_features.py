@@ -2,7 +2,6 @@
 
 Each feature is the cosine of one to three numbers, times the signs of up to two flags. Each modifier is cut
 into cells, so a feature is a small table, and a site can take all its sums through a few grids of cells.
-Stored bundles hold only the number of features, so no change here may alter the features of a stored method.
 """
 
 import math

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.support.caching import cached_property
@@ -64,17 +63,6 @@ class Effect:
 
     def __init__(self, figures: Floats) -> None:
         self.figures = figures
-
-    @classmethod
-    def of(
-        cls, rows: int, moments: Moments, expected: Floats, fourth: float, bias: Floats, one_event: ArrayLike
-    ) -> "Effect":
-        """An effect that has no privacy noise."""
-        figures = np.zeros(BIAS.start + len(bias))
-        figures[ROWS], figures[TOTALS], figures[PRODUCTS] = rows, moments.totals, moments.products.ravel()
-        figures[EXPECTED], figures[FOURTH] = expected, fourth
-        figures[ONE_EVENT], figures[BIAS] = one_event, bias
-        return cls(figures)
 
     @property
     def rows(self) -> int:

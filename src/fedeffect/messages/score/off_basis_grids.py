@@ -2,7 +2,6 @@
 
 from itertools import combinations
 
-from fedeffect.messages.methods import OFF_BASIS
 from fedeffect.messages.request import ScoreRequest
 
 ROWS = 1 << 16
@@ -13,8 +12,6 @@ _MOST_SINGLES, _MOST_PAIRS = 6, 10  # grids of one modifier and of two: judgemen
 
 def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
     """Each grid's covariates: a number alone, or any two. Modifiers that were listed first come first."""
-    if not OFF_BASIS.applies(request.method):
-        return []
     terms = [term for term in request.basis.terms if term.kind != "subgroup"]
     sources = list(dict.fromkeys(term.source for term in terms))
     pairs = sorted(combinations(range(len(sources)), 2), key=sum)[:_MOST_PAIRS]

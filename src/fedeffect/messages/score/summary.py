@@ -11,18 +11,8 @@ from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.criteria import STEPS, criteria
 from fedeffect.messages.layout import MASKED
-from fedeffect.messages.methods import (
-    CARRIED_LACK,
-    CLUSTERED_TABLE,
-    DESCRIPTIONS,
-    LACKING_COLUMNS,
-    MEASURED_VARIANCE,
-    NOISE,
-    UNOBSERVED,
-    UNSHRUNK,
-)
 from fedeffect.messages.request import ScoreRequest
-from fedeffect.messages.score import legacy, off_basis_grids
+from fedeffect.messages.score import off_basis_grids
 from fedeffect.messages.score.balance_terms import BINS, PROXY_FIGURES, THOUSAND, balance_terms
 from fedeffect.messages.score.baseline_terms import term_count
 from fedeffect.messages.score.bias_evidence import BIAS_TERMS, BiasEvidence
@@ -35,7 +25,7 @@ mean. It is a judgement, and sets the width of the bounds where an arm is empty.
 ABLATION_FIGURES = 4
 """For each set of covariates: the bias of leaving it out; the standard deviations that it gives to the log
 odds of treatment and to the outcome; and that of the bias over patients. A summary adds that of the noise on
-the bias. Method 3 has only the first three."""
+the bias."""
 
 # An effect's figures, in order. Pairs run (control, treated), and variances are those of totals.
 ROWS, WEIGHT, SQUARED_WEIGHT, MEANS = 0, 1, 2, slice(3, 5)
@@ -55,6 +45,8 @@ OTHER_PARTS = (
     "support",
     "histogram",
     "balance",
+    "knockouts",
+    "baseline",
 )
 _LARGEST = 1e100
 _DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
@@ -70,12 +62,12 @@ _DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
 def ablated_outcomes(request: ScoreRequest) -> int:
     """A competing event adds a second, since the restricted mean's bias does not follow from the risk's."""
     plan = request.question.follow_up
-    return 1 + bool(plan and plan.competing and CARRIED_LACK.applies(request.method))
+    return 1 + bool(plan and plan.competing)
 
 
 def ablated_controls(request: ScoreRequest) -> int:
     """The negative controls follow those, with a row for each gap and none for single covariates."""
-    return len(request.question.negative_controls) * CARRIED_LACK.applies(request.method)
+    return len(request.question.negative_controls)
 
 
 def ablation_rows(request: ScoreRequest) -> tuple[int, int]:
@@ -88,37 +80,29 @@ def ablation_rows(request: ScoreRequest) -> tuple[int, int]:
 
 def parts(request: ScoreRequest) -> tuple[str, ...]:
     """What each entry of `released` stands for."""
-    later = {"knockouts": LACKING_COLUMNS, "baseline": DESCRIPTIONS}
-    return (*request.effects, *OTHER_PARTS, *(name for name in later if later[name].applies(request.method)))
+    return (*request.effects, *OTHER_PARTS)
 
 
 def shapes(request: ScoreRequest) -> layout.Shapes:
     size, grids = request.basis.size, len(off_basis_grids.grids(request))
-    noisy: layout.Shapes = {
+    covariates = len(request.question.covariates)
+    return {
         "effects": ("float64", (len(request.effects), BIAS.stop)),
         "bias": ("float64", (len(BiasEvidence._fields),)),
         "vectors": ("float64", (2 + BIAS_TERMS, size)),  # psi times 1, G and each bias term
         "sensitivity": ("float64", (4,)),  # sigma^2 and nu^2, and the variance of each
         "crossed": ("float64", (2, len(request.question.subgroups), size)),  # as in `BasisSums`
         "count_noise": ("float64", (2,)),  # its variance in an arm's events, and in a standardised difference
-    }
-    covariates = len(request.question.covariates)
-    figures = ABLATION_FIGURES + 1 if CARRIED_LACK.applies(request.method) else 3
-    lacking: layout.Shapes = {
         "filled": ("uint8", (covariates,)),  # as `gaps.halvings` gives it
-        "knockouts": ("float64", (sum(ablation_rows(request)), figures)),
-    }
-    squares: layout.Shapes = {"squares": ("float64", (size,)), "squares_error": ("float64", (1,))}
-    return {
-        **(squares if MEASURED_VARIANCE.applies(request.method) else {}),
-        **(lacking if LACKING_COLUMNS.applies(request.method) else {}),
-        **(noisy if NOISE.applies(request.method) else legacy.shapes(len(request.effects), size)),
-        **(_description_shapes(request) if DESCRIPTIONS.applies(request.method) else {}),
+        "knockouts": ("float64", (sum(ablation_rows(request)), ABLATION_FIGURES + 1)),
+        "squares": ("float64", (size,)),
+        "squares_error": ("float64", (1,)),
+        **_description_shapes(request),
         **({"off_basis": ("float64", (grids, 2))} if grids else {}),
         **(_fourier_shapes(request.basis.fourier) if request.basis.fourier.size else {}),
         # For the squares of each effect's difference: the noisy sum less the shrunk one, the variance of that
         # noise, and how far off the shrunk one could be.
-        **({"unshrunk": ("float64", (len(request.effects), 3))} if UNSHRUNK.applies(request.method) else {}),
+        "unshrunk": ("float64", (len(request.effects), 3)),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
         "events": ("int64", (2,)),
@@ -131,7 +115,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         "levelled": ("uint8", (size,)),
         "proxies": ("float64", (PROXY_FIGURES * bool(request.question.proxies),)),
         "explained": ("int16", (2,)),
-        "support": ("int64", (12 if UNOBSERVED.applies(request.method) else 10,)),
+        "support": ("int64", (12,)),
         "histogram": ("int64", (2, BINS)),
         "balance": ("int16", (2, len(balance_terms(request.encoding)))),
     }
@@ -146,7 +130,7 @@ def _description_shapes(request: ScoreRequest) -> layout.Shapes:
     return {
         "baseline": ("float64", (2, 2, term_count(request.encoding))),
         "baseline_noise": ("float64", (2, 2)),
-        **({"clustering": ("float64", (1,))} if CLUSTERED_TABLE.applies(request.method) else {}),
+        "clustering": ("float64", (1,)),
         "comparable": ("uint8", (len(question.covariates),)),
         "excluded": ("int64", (len(criteria(question)), 2)),
         "excluded_noise": ("float64", (1,)),
@@ -183,9 +167,8 @@ def check(request: ScoreRequest, summary: Message) -> None:
         ("explained", -9 * THOUSAND, THOUSAND),
     ]:
         layout.check_range(summary, name, low, high)
-    if "knockouts" in arrays:
-        layout.check_range(summary, "knockouts", -1e6, 1e6)
-        layout.check_range(summary, "bias", -1e6, 1e6)
+    layout.check_range(summary, "knockouts", -1e6, 1e6)
+    layout.check_range(summary, "bias", -1e6, 1e6)
     for name, bounds in _DESCRIPTION_RANGES.items():
         if name in arrays:
             layout.check_range(summary, name, *bounds)
@@ -194,11 +177,9 @@ def check(request: ScoreRequest, summary: Message) -> None:
             summary, "fourier", [[-2.0 * rows - 1e6], [-_LARGEST]], [[2.0 * rows + 1e6], [_LARGEST]]
         )
         layout.check_range(summary, "fourier_noise", 0, _LARGEST)
-    if "squares" in arrays:
-        layout.check_range(summary, "squares", -1e6, 1e6)
-        layout.check_range(summary, "squares_error", 0, 1e12)
-    if "unshrunk" in arrays:
-        layout.check_range(summary, "unshrunk", [-_LARGEST, 0.0, 0.0], _LARGEST)
+    layout.check_range(summary, "squares", -1e6, 1e6)
+    layout.check_range(summary, "squares_error", 0, 1e12)
+    layout.check_range(summary, "unshrunk", [-_LARGEST, 0.0, 0.0], _LARGEST)
     if "off_basis" in arrays:
         layout.check_range(summary, "off_basis", [-2 * _LARGEST, 0.0], 2 * _LARGEST)
     _, causes = np.split(arrays["support"][6:], 2)
@@ -208,10 +189,7 @@ def check(request: ScoreRequest, summary: Message) -> None:
     for name, sums in zip(request.effects, effects, strict=True):
         layout.require(released[name] or not sums.any(), "a withheld part is not empty")
     risk = request.question.outcome_type != "continuous"
-    if NOISE.applies(request.method):
-        _check_noisy(summary, rows, risk=risk)
-    else:
-        legacy.check(summary, request.effects, risk=risk)
+    _check_noisy(summary, rows, risk=risk)
     if released["vectors"]:
         mix = arrays["vectors"][0]
         layout.require(mix[0] == rows and (np.abs(mix) <= 8 * rows).all(), "its patient mix is out of range")
