@@ -79,7 +79,7 @@ def test_a_profile_unlike_any_patient_gets_a_cause_and_the_others_an_effect(colu
     profiles = {"age": [40.0, 70.0], "lab": [148.0, 140.0], "payer": ["a", "b"]}
     profiles[column][1] = value
     table = MemoryTable.of(profiles)
-    found = effects_or_causes(adults().request, adults().summaries, table, None, None)
+    found = effects_or_causes(adults().request, adults().summaries, table, None)
     (said,) = (each for each in found if isinstance(each, str))
     assert repr(column) in said and cause in said
     assert adults().predict(table).count(None) == 1

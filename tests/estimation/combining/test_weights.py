@@ -37,7 +37,7 @@ def test_the_factors_give_the_weights_and_grow_with_the_sites_alone():
 
 
 @pytest.mark.parametrize("sites", [101, 121, 700])
-def test_the_chain_of_families_is_the_same_when_it_is_filtered_in_blocks(sites):
+def test_the_chain_of_families_is_the_same_when_it_is_filtered_in_blocks(sites, monkeypatch):
     rng = np.random.default_rng(0)
     rows, share = rng.random(sites), np.array([0.6, 0.3, 0.1])
     logs = (
@@ -45,7 +45,9 @@ def test_the_chain_of_families_is_the_same_when_it_is_filtered_in_blocks(sites):
         + 300 * (rng.random((sites, 3)) < 0.02)
         + 3 * np.outer(rows < 0.3, share < 0.2)
     )
-    for blocked, plain in zip(*(family_priors(rows, logs, share, method) for method in (3, 2)), strict=True):
+    in_blocks = family_priors(rows, logs, share)
+    monkeypatch.setattr("fedeffect.combining.transfer.family_prior._FEW_SITES", sites)
+    for blocked, plain in zip(in_blocks, family_priors(rows, logs, share), strict=True):
         assert blocked == pytest.approx(plain, abs=1e-8)
 
 

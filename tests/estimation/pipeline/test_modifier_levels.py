@@ -293,7 +293,7 @@ def test_areas_in_digits_that_differ_by_hospital_leave_the_other_curves(spelt):
 
 def test_predict_names_the_column_that_no_site_has_on_the_networks_scale():
     finished, profile = with_areas(own_wards), {"kind": ["1"], "diabetes": np.ones(1)}
-    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None, None)
+    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None)
     assert "Column 'kind' is not on one scale" in cause
 
 
@@ -302,5 +302,5 @@ def test_the_range_of_years_that_a_study_saw_is_given_in_years():
         network([3000] * 2, lambda r, rows, at: {"kind": r.uniform(2000, 2020, rows)}, lambda c: 0)
     )
     profile = MemoryTable.of({"kind": np.array([2200.0])})
-    (cause,) = effects_or_causes(finished.request, finished.summaries, profile, None, None)
+    (cause,) = effects_or_causes(finished.request, finished.summaries, profile, None)
     assert "about 2000 to 2020" in cause

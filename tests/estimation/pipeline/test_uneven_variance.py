@@ -105,7 +105,7 @@ def test_a_noisy_kinds_large_effect_is_not_shrunk_by_a_ridge_that_quiet_kinds_se
         return rows * np.block([[np.array([[0.1 + mass.sum()]]), mass[None]], [mass[:, None], np.diag(mass)]])
 
     gram, effects = sums(np.ones(9)), np.r_[np.zeros(9), 0.12]
-    pooled = Pooled(gram, gram @ effects, sums(variance), np.zeros((0, 10)), 10)
+    pooled = Pooled(gram, gram @ effects, sums(variance), np.zeros((1, 10)), 10)
     profile = np.r_[1.0, np.zeros(8), 1.0][None]
     even = replace(pooled, noise=gram * pooled.noise[0, 0] / rows)
     loose, tight = (pooled_curve(each).at(profile) for each in (pooled, even))
