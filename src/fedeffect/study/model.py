@@ -5,6 +5,9 @@ from typing import Literal
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
 LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
+LARGEST_OUTCOME = 1e18
+"""An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
+it."""
 IDENTIFIER = "patient_id"
 
 OutcomeType = Literal["binary", "continuous", "survival"]
@@ -74,6 +77,10 @@ class Question(_Section, frozen=True, kw_only=True):
     noise: int | UnsetType = UNSET
     derived: dict[str, str] | UnsetType = UNSET
     sites: SiteChoice | UnsetType = UNSET
+    outcome_bounds: tuple[float, float] | UnsetType = UNSET
+    """A continuous outcome beyond these counts as the nearer one."""
+    cluster: str | UnsetType = UNSET
+    """A column. The rows of a site that share its value are not independent."""
 
     @property
     def noise_factor(self) -> int:

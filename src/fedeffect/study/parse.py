@@ -12,6 +12,7 @@ from fedeffect.study.derived import check_derived, sources
 from fedeffect.study.grammar import folded_condition
 from fedeffect.study.model import (
     IDENTIFIER,
+    LARGEST_OUTCOME,
     LONGEST_HORIZON,
     Coverage,
     Proxies,
@@ -75,6 +76,7 @@ def parse_member(document: object) -> Study:
     study = folded(convert(document, Study, StudyError))
     _check_sizes(study)
     _check_follow_up(study)
+    _check_bounds(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
     study = without_unused(study)
@@ -114,6 +116,7 @@ def folded(study: Study) -> Study:
         fit_cohort=folded_condition(study.fit_cohort) if study.fit_cohort else study.fit_cohort,
         noise=UNSET if study.noise == 1 else study.noise,
         derived=_folded_formulas(study.derived or {}) or UNSET,
+        cluster=UNSET if study.cluster is UNSET else fold(study.cluster),
         sites=UNSET if study.sites is UNSET else _in_order(study.sites),
     )
 
@@ -176,7 +179,23 @@ def _check_follow_up(study: Study) -> None:
         raise StudyError("`follow_up.landmark` must be at least 0, and before the horizon.")
 
 
+def _check_bounds(study: Study) -> None:
+    if study.outcome_bounds is UNSET:
+        return
+    if study.outcome_type != "continuous":
+        raise StudyError('`outcome_bounds` needs outcome_type = "continuous".')
+    low, high = study.outcome_bounds
+    if not -LARGEST_OUTCOME <= low < high <= LARGEST_OUTCOME:
+        raise StudyError(
+            f"`outcome_bounds` must be [lowest, highest], and within {LARGEST_OUTCOME:g} of zero."
+        )
+
+
 def _check_roles(study: Study) -> None:
+    if study.cluster == "":
+        raise StudyError("`cluster` must name a column.")
+    if study.cluster == IDENTIFIER:
+        raise StudyError("One patient's rows are always taken together, so leave `cluster` out.")
     for modifier in study.modifiers:
         if modifier not in study.covariates:
             raise StudyError(

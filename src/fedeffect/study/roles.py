@@ -27,6 +27,7 @@ Role = Literal[
     "negative_control",
     "proxy",
     "follow_up",
+    "cluster",
 ]
 
 
@@ -88,6 +89,8 @@ def named(question: Question) -> list[tuple[Role, str]]:
     found += [("modifier", column) for column in question.modifiers]
     if question.proxies:
         found += [("proxy", column) for column in (*question.proxies.treatment, *question.proxies.outcome)]
+    if question.cluster:
+        found.append(("cluster", question.cluster))
     return list(dict.fromkeys(found))
 
 

@@ -23,7 +23,7 @@ SECTIONS = ("outcomes", "variants")
 
 Document = Mapping[str, Any]
 
-_OUTCOME_KEYS = ("outcome", "outcome_type", "follow_up", "derived", "negative_controls")
+_OUTCOME_KEYS = ("outcome", "outcome_type", "outcome_bounds", "follow_up", "derived", "negative_controls")
 _MERGED = ("follow_up", "coverage", "derived")
 _MOST_NAMED = 8
 _VARIANTS_PER_NOISE = 10
@@ -140,6 +140,8 @@ def _changed(base: Document, changes: Document) -> Document:
     study = dict(base)
     if changes.get("outcome_type", "survival") != "survival":
         study.pop("follow_up", None)
+    if changes.get("outcome", base.get("outcome")) != base.get("outcome"):
+        study.pop("outcome_bounds", None)
     for key, value in changes.items():
         if key in _MERGED and isinstance(value, dict):
             study[key] = {**(study.get(key) or {}), **value}
@@ -213,6 +215,8 @@ def _differences(main: Study, study: Study) -> Iterator[str]:
             continue
         if key == "cohort" and old and (new or "").startswith(f"{old} AND "):
             yield f"restricted to {str(new).removeprefix(f'{old} AND ')}"
+        elif key == "outcome_bounds":
+            yield f"{key}: {' to '.join(map(_in_words, new)) if new else 'the default'}"
         elif isinstance(new, tuple | list):
             for word, these, those in (("with", new, old), ("without", old, new)):
                 if only := [name for name in these if name not in those]:

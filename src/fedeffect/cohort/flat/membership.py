@@ -13,9 +13,8 @@ from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.table.masks import Masks
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.rows import Words, pack
-from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME
 from fedeffect.study.conditions import Mask
-from fedeffect.study.model import Question
+from fedeffect.study.model import LARGEST_OUTCOME, Question
 from fedeffect.study.table import Table, spans
 
 _CENSUS_ROWS = 1 << 19

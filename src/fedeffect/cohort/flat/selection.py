@@ -19,12 +19,11 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
 from fedeffect.exact.rows import unpack
 from fedeffect.messages.cohort.criteria import MOST_CRITERIA
-from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME
 from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
-from fedeffect.study.model import FollowUp, Question
+from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, Question
 from fedeffect.study.table import Labels, Table, read_columns, to_precision
 
 

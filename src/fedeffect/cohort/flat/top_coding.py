@@ -25,11 +25,11 @@ from fedeffect.disclosure.decisions import always_enough, counted_by, margins, p
 from fedeffect.disclosure.noise import Noise
 from fedeffect.exact.maths import Floats, exp, log, total
 from fedeffect.exact.random import drawn_below, hash64
-from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME, Outcome
+from fedeffect.messages.cohort.encoding import Outcome
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.computing import Typed
 from fedeffect.study.derived import make_room_to_recurse
-from fedeffect.study.model import Question
+from fedeffect.study.model import LARGEST_OUTCOME, Question
 from fedeffect.study.ranges import Range
 from fedeffect.study.roles import formulas
 from fedeffect.study.table import Table, spans

@@ -16,12 +16,11 @@ from fedeffect.cohort.vetting.numeral_text import as_numbers
 from fedeffect.cohort.vetting.unrecorded import has_pile_of_zeros
 from fedeffect.disclosure.decisions import counted_by, is_enough, patients_among
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Condition, Constant, Mask
 from fedeffect.study.formulas import spelt
-from fedeffect.study.model import Question
+from fedeffect.study.model import LARGEST_OUTCOME, Question
 from fedeffect.study.roles import Role, conditions, every_test, formulas, operands, selection_of
 from fedeffect.study.table import Labels, Table, Values, read_columns, spans, to_precision
 

@@ -19,16 +19,13 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT,
 from fedeffect.study.codes import among, as_number, may_be_another_code
 from fedeffect.study.table import Labels, Values
 
-LARGEST_OUTCOME = 1e18
-"""An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
-it."""
-
 MOST_MERGED = 0.03
 """The share of a site's patients whose common levels may go unnamed, and so share a code."""
 
 _TAIL_START = 4  # standard deviations, where a scale of CODE_UNIT to each ends
 
 Codes = NDArray[np.int16]
+BoundsSource = Literal["study", "dictionary", "profile"]
 
 
 class Typical(Struct, frozen=True):
@@ -160,6 +157,16 @@ class Outcome(Struct, frozen=True):
     scale: float = 1.0
     unknown: bool = False
     """Whether some site lacks enough outcomes that being observed needs a model, and not just a rate."""
+    bounds: tuple[float, float] = (0.0, 1.0)
+    """In the outcome's units. A value beyond them counts as the nearer one, so they limit what a patient adds
+    to any sum."""
+    bounds_from: BoundsSource = "study"
+
+    @property
+    def reach(self) -> float:
+        """The furthest that a standardised value can lie from zero."""
+        low, high = self.bounds
+        return max(high - self.centre, self.centre - low) / self.scale
 
 
 class Encoding(Struct, frozen=True, omit_defaults=True):

@@ -12,13 +12,13 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.messages.cohort.description import Description, Kind
-from fedeffect.messages.cohort.encoding import LARGEST_OUTCOME, Category, Number, SourceColumn
+from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.cohort.fillers import Recorded
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.planning.cohort import consensus
 from fedeffect.planning.cohort.bound import least_share
 from fedeffect.study.conditions import All, Condition, conjuncts
-from fedeffect.study.model import Question, SiteChoice
+from fedeffect.study.model import LARGEST_OUTCOME, Question, SiteChoice
 from fedeffect.study.roles import condition_of, formulas
 
 LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8

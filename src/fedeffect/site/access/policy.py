@@ -71,6 +71,7 @@ class ColumnRules(_Section, frozen=True):
     negative_control: tuple[str, ...] = ()
     proxy: tuple[str, ...] = ()
     follow_up: tuple[str, ...] = ()
+    cluster: tuple[str, ...] = ()
     never: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
@@ -159,6 +160,7 @@ subgroup = []
 negative_control = []
 proxy = []
 follow_up = []
+cluster = []
 
 [approval]
 hold = false         # true: each study waits for `fedeffect site approve`
