@@ -95,6 +95,13 @@ class Layout:
         enough = patients >= floor
         return tuple(part for part in self.parts if enough[list(part.needs)].all())
 
+    def open_entries(self, counts: Vector, floor: float) -> NDArray[np.bool_]:
+        """Which entries of a noisy vector that begins with these counts may be shown."""
+        is_open = np.arange(self.size) < self.counts
+        for part in self.opened(self.patients(counts), floor):
+            is_open[self.places[part.name]] = True
+        return is_open
+
     def read(self, vector: Vector, sites: tuple[str, ...], floor: float, noise_scale: float) -> "Total":
         """The total that a noisy vector stands for. The entries of closed parts are not read."""
         patients = self.patients(vector)

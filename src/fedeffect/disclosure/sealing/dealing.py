@@ -1,0 +1,42 @@
+"""Which coordinator holds which of a site's seeds."""
+
+from collections import Counter
+from functools import cache
+from itertools import combinations
+
+from fedeffect.messages.sealed import SEEDS
+
+Seats = tuple[int, ...]
+
+
+def majority(members: int) -> int:
+    return members // 2 + 1
+
+
+@cache
+def deal(seats: Seats) -> dict[int, tuple[int, ...]]:
+    """The seeds that each seat holds.
+
+    Each seed is withheld from one largest minority, so every majority has them all. Up to five seats, every
+    minority lacks one. Ten seeds cannot do that for more, and there any two coordinators lack one.
+
+    A repeated study has the same seeds, perhaps under other coordinators. So among three or more, seat N
+    never holds seed N, and a coordinator that keeps its seat does not complete its set as others come and go.
+    """
+    size = majority(len(seats)) - 1
+    minorities = list(combinations(sorted(seats), size))
+    lacking: Counter[Seats] = Counter()
+    withheld = {}
+
+    def coalitions(minority: Seats) -> list[Seats]:
+        return list(combinations(minority, min(size, 2)))
+
+    def need(minority: Seats) -> tuple[int, int]:
+        lacked = [lacking[coalition] for coalition in coalitions(minority)]
+        return lacked.count(0), -sum(lacked)
+
+    for seed in sorted(range(SEEDS), key=lambda seed: seed not in seats):
+        with_its_seat = [minority for minority in minorities if seed in minority]
+        withheld[seed] = max(with_its_seat or minorities, key=need)
+        lacking.update(coalitions(withheld[seed]))
+    return {seat: tuple(seed for seed in range(SEEDS) if seat not in withheld[seed]) for seat in seats}

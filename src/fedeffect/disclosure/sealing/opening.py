@@ -1,0 +1,95 @@
+"""The rules by which one coordinator gathers shares, as a state machine.
+
+Its caller sends what `wanted` gives, and passes back each reply or failure, in any order. It ends with every
+batch's combined share, which has the same bytes whoever answered.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Literal
+
+from fedeffect.disclosure.sealing.batches import Batch
+from fedeffect.disclosure.sealing.envelopes import Envelopes, Label, Scope
+from fedeffect.disclosure.sealing.shares import Hand, Member, Refused, Shares, Wanted, added
+from fedeffect.messages.sealed import SEEDS
+from fedeffect.messages.sums import Vector
+
+State = Literal["counts", "sums", "open", "short"]
+"""It is `short` once those who could answer lack a seed between them."""
+
+
+class Opening:
+    def __init__(
+        self,
+        scope: Scope,
+        batches: Sequence[Batch],
+        labels: Mapping[str, Label],
+        envelopes: Mapping[str, Envelopes],
+        holders: Mapping[str, bytes],
+    ) -> None:
+        """`holders` has each coordinator's public key."""
+        self._scope, self._batches, self._labels = scope, batches, labels
+        self._envelopes, self._holders = envelopes, holders
+        self.state: State = "counts"
+        self.answered: set[str] = set()
+        """The coordinators that answered the call for counts."""
+        self.broken: set[str] = set()
+        """The sites whose envelopes one of those found bad."""
+        self._count_shares: tuple[tuple[bytes, ...], ...] = ()
+        self._holders_of: defaultdict[Hand, set[str]] = defaultdict(set)
+        self._begin({(number,): set(holders) for number in range(SEEDS)})
+
+    def wanted(self) -> dict[str, Wanted]:
+        """What to ask of each coordinator, once in each of the first two states."""
+        return {holder: self._wanted_of(holder) for holder in sorted(self._awaited)}
+
+    def hear(self, holder: str, asked: Wanted, shares: Shares | None) -> None:
+        """Takes in a reply, or None if there will be none. Raises `Refused` if two holders disagree."""
+        is_late = bool(asked.count_shares) != (self.state == "sums")
+        if is_late or holder not in self._awaited:
+            return
+        self._awaited.remove(holder)
+        if shares is not None:
+            self.answered.add(holder)
+            self.broken.update(shares.broken)
+            for hand, given in shares.given:
+                if self._given.setdefault(hand, given) != given:
+                    others = ", ".join(sorted(self._holders_of[hand]))
+                    raise Refused(f"The share of {holder} differs from that of {others}.")
+                self._holders_of[hand].add(holder)
+        if self._given.keys() == self._hands.keys():
+            self._advance()
+        elif not self._awaited:
+            self.state = "short"
+
+    def shares(self) -> dict[Batch, Vector]:
+        """Once it is open: what to subtract from the sum of each batch's masked vectors."""
+        by_batch = zip(*self._given.values(), strict=True)
+        return dict(zip(self._batches, map(added, by_batch), strict=True))
+
+    def _begin(self, hands: dict[Hand, set[str]]) -> None:
+        self._hands = hands
+        self._awaited = set[str]().union(*hands.values())
+        self._given: dict[Hand, tuple[bytes, ...]] = {}
+
+    def _advance(self) -> None:
+        """Seeds that have the same holders are then asked for as one hand, so that few vectors travel."""
+        if self.state == "sums":
+            self.state = "open"
+            self._awaited = set()
+            return
+        self.state = "sums"
+        self._count_shares = tuple(zip(*(self._given[hand] for hand in self._hands), strict=True))
+        numbers: defaultdict[frozenset[str], list[int]] = defaultdict(list)
+        for hand in self._hands:
+            numbers[frozenset(self._holders_of[hand])] += hand
+        self._holders_of.clear()
+        self._begin({tuple(hand): set(holders) for holders, hand in numbers.items()})
+
+    def _wanted_of(self, holder: str) -> Wanted:
+        def member(site: str) -> Member:
+            return Member(self._labels[site], self._envelopes.get(site, {}).get(self._holders[holder]))
+
+        members = tuple(tuple(map(member, batch.sites)) for batch in self._batches)
+        hands = tuple(hand for hand, holders in self._hands.items() if holder in holders)
+        return Wanted(self._scope, members, hands, self._count_shares)

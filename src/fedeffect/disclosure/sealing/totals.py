@@ -1,0 +1,78 @@
+"""A round's stored opening, and the totals that it makes of the round's summaries.
+
+An opening lists the batches, each with its repeat and its ten shares as one sum. It says nothing of who gave
+them, and holds no envelope.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from fedeffect.disclosure.sealing.batches import protection_for
+from fedeffect.exact.message import Message
+from fedeffect.messages import sealed
+from fedeffect.messages.protocol import BadSummary
+from fedeffect.messages.sums import Layout, Total, Vector
+from fedeffect.study.spelling import some_of
+
+_MOST_NAMED = 8
+
+
+@dataclass(frozen=True, eq=False)
+class OpenedBatch:
+    sites: tuple[str, ...]
+    repeat: int
+    share: Vector
+
+
+def packed(batches: Iterable[OpenedBatch]) -> Message:
+    ordered = sorted(batches, key=lambda batch: batch.sites)
+    listed = [(batch.sites, batch.repeat) for batch in ordered]
+    return Message({"batches": listed}, {"shares": np.array([batch.share for batch in ordered], np.int64)})
+
+
+def unpacked(opening: Message | None) -> list[OpenedBatch]:
+    if opening is None:
+        return []
+    listed = msgspec.convert(opening.meta["batches"], list[tuple[tuple[str, ...], int]])
+    return [OpenedBatch(*each, share) for each, share in zip(listed, opening.arrays["shares"], strict=True)]
+
+
+def totals(layout: Layout, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:
+    """One for each batch, and one for each site that protected its own sums, in the order of their sites.
+
+    Raises `BadSummary` unless the opening holds each sealed summary once, and follows the floor.
+    """
+    batches = unpacked(opening)
+    opened = sorted(site for batch in batches for site in batch.sites)
+    if len(set(opened)) < len(opened) or not all(site in summaries for site in opened):
+        raise BadSummary("The opening does not list the summaries' sites once each.")
+    found = [_of_batch(layout, batch, summaries) for batch in batches]
+    for site in summaries.keys() - set(opened):
+        summary = summaries[site]
+        if sealed.is_sealed(summary):
+            raise BadSummary(f"The opening leaves out {site}.")
+        protection = sealed.protection_in(summary)
+        found.append(
+            layout.read(sealed.vector_of(summary), (site,), protection.floor, protection.noise_scale)
+        )
+    return sorted(found, key=lambda total: total.sites)
+
+
+def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Message]) -> Total:
+    noisy = -batch.share
+    asked = []
+    for site in batch.sites:
+        summary = summaries[site]
+        noisy += sealed.vector_of(summary)
+        asked.append(sealed.protection_in(summary))
+    protection = protection_for(asked, batch.repeat)
+    is_open = layout.open_entries(noisy, protection.floor)
+    if batch.share[~is_open].any() or not sealed.is_possible(noisy[is_open], len(batch.sites)):
+        raise BadSummary(
+            f"The sealed sums of {some_of(batch.sites, _MOST_NAMED)} open to no possible total. One of those "
+            "sites, or a coordinator, is faulty."
+        )
+    return layout.read(noisy, batch.sites, protection.floor, protection.noise_scale)

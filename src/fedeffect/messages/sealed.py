@@ -1,0 +1,95 @@
+"""The arrays by which a summary carries a vector of sums, sealed or under its site's own protection.
+
+Both forms have one shape, which the layout fixes. Neither depends on who the coordinators are.
+"""
+
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.exact.message import Message
+from fedeffect.messages.layout import MOST_ROWS, Shapes, check_range, require
+from fedeffect.messages.sums import LARGEST, Layout, Vector
+
+SEEDS = 10
+"""Five coordinators have ten largest minorities, and each must lack a seed. Every network uses as many, so
+that the same rows give the same bytes in all of them."""
+SEED_BYTES = 32
+
+FLOOR_MARGIN = 10
+"""A noisy count must pass `min_cell` by this, so that a group under `min_cell` opens once in 8,000 times."""
+MOST_NOISE = 2**16
+"""As a multiple of a layout's. It is far above what a policy and a study can ask for together."""
+
+_VECTOR, _PROTECTION, _NONCE, _COMMITMENTS = "sums", "sums_protection", "sums_nonce", "sums_commitments"
+
+
+class Protection(Struct, frozen=True, array_like=True):
+    """What a site asks of any total that holds its sums."""
+
+    min_cell: int
+    noise_scale: float
+    """A multiple of the layout's noise."""
+
+    @property
+    def floor(self) -> float:
+        return self.min_cell + FLOOR_MARGIN * self.noise_scale
+
+
+def shapes(layout: Layout) -> Shapes:
+    return {
+        _VECTOR: ("int64", (layout.size,)),
+        _PROTECTION: ("float64", (2,)),
+        _NONCE: ("uint8", (SEED_BYTES,)),
+        _COMMITMENTS: ("uint8", (SEEDS * SEED_BYTES,)),
+    }
+
+
+def arrays(
+    vector: Vector,
+    protection: Protection,
+    nonce: bytes = bytes(SEED_BYTES),
+    commitments: bytes = bytes(SEEDS * SEED_BYTES),
+) -> dict[str, NDArray[Any]]:
+    """Without a nonce, the site has applied the protection itself."""
+    return {
+        _VECTOR: vector,
+        _PROTECTION: np.array([protection.min_cell, protection.noise_scale], np.float64),
+        _NONCE: np.frombuffer(nonce, np.uint8),
+        _COMMITMENTS: np.frombuffer(commitments, np.uint8),
+    }
+
+
+def is_sealed(summary: Message) -> bool:
+    return _NONCE in summary.arrays and bool(summary.arrays[_NONCE].any())
+
+
+def vector_of(summary: Message) -> Vector:
+    return summary.arrays[_VECTOR]
+
+
+def protection_in(summary: Message) -> Protection:
+    min_cell, noise_scale = summary.arrays[_PROTECTION]
+    return Protection(int(min_cell), float(noise_scale))
+
+
+def nonce_of(summary: Message) -> bytes:
+    return summary.arrays[_NONCE].tobytes()
+
+
+def commitments_of(summary: Message) -> bytes:
+    return summary.arrays[_COMMITMENTS].tobytes()
+
+
+def check(summary: Message) -> None:
+    """A masked vector may hold anything. Its range is checked in the total."""
+    check_range(summary, _PROTECTION, (1, 0), (MOST_ROWS, MOST_NOISE))
+    if not is_sealed(summary):
+        require(is_possible(vector_of(summary), sites=1), "its sums are out of range")
+
+
+def is_possible(total: Vector, sites: int) -> bool:
+    """Whether so many sites' vectors, with noise, could add up to this."""
+    return bool((np.abs(total / LARGEST) < sites + 1).all())
