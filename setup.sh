@@ -17,25 +17,28 @@ has_etcd() {
 }
 
 # Installing Debian's package would start a system service, so only its program is unpacked.
-unpack_etcd() (
-  mkdir -p "$root/.tools" && cd "$root/.tools"
-  apt-get download -qq etcd-server || { as_root apt-get update -qq && apt-get download -qq etcd-server; }
-  dpkg-deb --extract etcd-server_*.deb debian
-  rm etcd-server_*.deb
-  ln -sf "$PWD/debian/usr/bin/etcd" "$venv/bin/etcd"
+etcd_from_apt() (
+  command -v apt-get >/dev/null && mkdir -p "$root/.tools" && cd "$root/.tools" &&
+    { apt-get download -qq etcd-server || { as_root apt-get update -qq && apt-get download -qq etcd-server; }; } &&
+    dpkg-deb --extract etcd-server_*.deb debian && rm etcd-server_*.deb &&
+    ln -sf "$PWD/debian/usr/bin/etcd" "$venv/bin/etcd" && has_etcd
 )
 
-install_etcd() {
+etcd_from_dnf() {
+  command -v dnf >/dev/null && as_root dnf install -y etcd && has_etcd  # this enables no service
+}
+
+etcd_from_conda() {
   local conda
-  if conda=$(type -P micromamba || type -P mamba || type -P conda); then
-    "$conda" create -q -y -p "$root/.tools" --override-channels -c conda-forge etcd
-    ln -sf "$root/.tools/bin/etcd" "$venv/bin/etcd"
-  elif command -v apt-get >/dev/null; then
-    unpack_etcd
-  elif command -v dnf >/dev/null; then
-    as_root dnf install -y etcd  # this enables no service
-  fi
-  has_etcd || { echo "Put etcd 3.4.16 or later on the PATH, and run this again." && return 1; }
+  conda=$(type -P micromamba || type -P mamba || type -P conda) &&
+    "$conda" create -q -y -p "$root/.tools/conda" --override-channels -c conda-forge "$1" &&
+    ln -sf "$root/.tools/conda/bin/etcd" "$venv/bin/etcd" && has_etcd
+}
+
+# etcd's makers no longer support 3.4. Where conda-forge has nothing later, the system's package is the newer.
+install_etcd() {
+  etcd_from_conda 'etcd>=3.5.3' 2>/dev/null || etcd_from_apt || etcd_from_dnf || etcd_from_conda 'etcd=3.4' ||
+    { echo "Put etcd 3.5.3 or later on the PATH, and run this again." && return 1; }
 }
 
 {

@@ -18,7 +18,15 @@ def test_the_flag_is_named_as_this_etcd_names_it(tmp_path, listed, chosen):
 
 @pytest.mark.parametrize(
     ("says", "complaint"),
-    [("3.3.25", "is 3.3.25"), ("3.4.9", "is 3.4.9"), ("", "no version"), ("3.10.0", None)],
+    [
+        ("3.3.25", "is 3.3.25"),
+        ("3.4.9", "is 3.4.9"),
+        ("3.5.0", "corrupt"),
+        ("3.5.2", "corrupt"),
+        ("3.5.3", None),
+        ("", "no version"),
+        ("3.10.0", None),
+    ],
 )
 def test_an_old_etcd_is_refused_by_its_version(tmp_path, monkeypatch, says, complaint):
     (program := tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {says}'\n")

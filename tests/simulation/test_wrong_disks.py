@@ -320,9 +320,9 @@ def test_a_home_of_two_voters_that_nobody_can_reach_waits(wanted):
 @pytest.mark.parametrize("disk", ["backup", "empty"])
 def test_newcomers_that_were_given_a_backup_wait_for_the_voters_that_they_replace(disk):
     async def scenario(world):
+        world.majority = 2
         clients, (a, _, _, d, e) = await serving(world, THREE), world.machines.values()
         backup = relabelled(a.image(), restored=True)
-        world.majority = 2
         await eventually(world, a, lambda run: clients.create(run, "since"), 5)
         for machine in world.machines.values():
             machine.crash()
@@ -357,7 +357,9 @@ def test_an_old_folder_of_one_voter_waits_for_those_who_are_still_leaving():
 
 def test_a_backup_is_restored_among_those_who_have_voted():
     async def scenario(world):
+        world.majority = 2
         clients = await serving(world, THREE)
+        world.majority = 3
         backup = relabelled(world.machines["a"].image(), restored=True)
         for machine in world.machines.values():
             machine.crash()

@@ -28,6 +28,8 @@ class Epoch(Struct, frozen=True):
     them."""
     certificates: dict[str, bytes] = {}
     """Each member's. An arbiter that has a port of its own admits only the voters'."""
+    round_trip_s: float = 0.0
+    """An arbiter that holds elections times them for this, so that all its members do so alike."""
 
     @property
     def majority(self) -> int:
@@ -85,6 +87,8 @@ class Heartbeat(Struct, frozen=True):
     certificate: bytes = b""
     hung: bool = False
     """Its disk has not answered for a while."""
+    round_trips_s: dict[str, float] = {}
+    """To each replica that it hears: the least of the last few, since a busy machine only adds to them."""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number

@@ -19,7 +19,7 @@ from fedeffect.ledger.seams import Request
 from fedeffect.ledger.term import Term
 
 HEDGES_S = (0.07,) * 10 + (0.3,) * 3
-"""The wait before each further hedged attempt: short for as long as two elections take, and then longer
+"""The wait before each further hedged attempt: short for two elections on a fast link, and then longer
 (journal/reads-and-stalls.md)."""
 SMALL_BYTES, BYTES_A_SECOND = 16_384, 125_000
 """Judgements. A larger record gets the time that its share of a slow link needs, since every attempt sends it
@@ -70,10 +70,9 @@ class EtcdArbiter:
     async def run(self, term: Term, working: Callable[[], None]) -> None:
         self._term = term
         await self._await_turn(term)
-        round_trip_s = max((self._mesh.round_trip_s[name] for name in self._prompt_others(term)), default=0)
         urls = self._peer_urls(term.members)
         admitted = [term.epoch.certificates[name] for name in term.members]
-        async with self._launcher.started(term.nonce, urls, round_trip_s, admitted) as member:
+        async with self._launcher.started(term.nonce, urls, term.epoch.round_trip_s, admitted) as member:
             self._member = member
             try:
                 await self._await_decision(member, PROBES_TO_START, term)

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 import aiohttp
 from msgspec import msgpack
 
+from fedeffect.ledger import elections
 from fedeffect.ledger.config import LedgerConfig
 from fedeffect.ledger.interface import LedgerError, Unavailable
 from fedeffect.ledger.network import address, tls_context
@@ -24,10 +25,9 @@ from fedeffect.ledger.record import Record
 
 OLDEST = (3, 4, 16)
 """The oldest release of etcd that is tested."""
+UNSOUND = ((3, 5, 0), (3, 5, 1), (3, 5, 2))
+"""The releases that etcd's makers warn against, since their members can come to hold different data."""
 ASK_S = 10.0
-ELECTION_MS, TRIPS_AN_ELECTION, BEATS_AN_ELECTION = (150, 1000), 4, 6
-"""The election timeout is four round trips, within these bounds, and spans six heartbeats. Writes stop for
-one to two timeouts when etcd's leader dies (journal/coordinator-speed.md)."""
 QUOTA_BYTES = 256 << 20
 """A cluster that fills this is replaced, like one that fails. The size is a judgement."""
 _NEEDED = f"replicated coordinators need etcd {'.'.join(map(str, OLDEST))} or later on the PATH"
@@ -54,6 +54,8 @@ def checked_etcd() -> str:
         raise LedgerError(f"{_NEEDED}, and {program} states no version")
     if (version := tuple(map(int, found.groups()))) < OLDEST:
         raise LedgerError(f"{_NEEDED}, and {program} is {'.'.join(map(str, version))}; upgrade it")
+    if version in UNSOUND:
+        raise LedgerError(f"etcd 3.5.0 to 3.5.2 can corrupt data, and {program} is one of them; upgrade it")
     return program
 
 
@@ -61,11 +63,6 @@ def flag_to_skip_address_check(program: str) -> str:
     """etcd 3.6 took `experimental-` off this flag's name, and 3.7 refuses to start with the old one."""
     flag = "peer-skip-client-san-verification"
     return flag if f"--{flag}".encode() in _ask(program, "--help") else f"experimental-{flag}"
-
-
-def _timing(round_trip_s: float) -> list[str]:
-    election_ms = min(max(round(1000 * TRIPS_AN_ELECTION * round_trip_s), ELECTION_MS[0]), ELECTION_MS[1])
-    return [f"--election-timeout={election_ms}", f"--heartbeat-interval={election_ms // BEATS_AN_ELECTION}"]
 
 
 @contextmanager
@@ -171,7 +168,7 @@ class Launcher:
             async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
                 with _in_memory(self.certificate, self._key, b"".join([self.certificate, *admitted])) as pems:
                     arguments = self._arguments(cluster, peer_urls, listen_url, url, pems)
-                    process = self._spawn(arguments + _timing(round_trip_s), pems)
+                    process = self._spawn(arguments + elections.flags(round_trip_s), pems)
                 try:
                     yield EtcdMember(cluster, process, url, peer_urls[self._config.name], session)
                 finally:

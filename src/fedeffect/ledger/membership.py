@@ -4,10 +4,12 @@ The times here are judgements, which trade a short outage against needless epoch
 """
 
 import asyncio
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from fedeffect.ledger import elections
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
 from fedeffect.ledger.interface import Unavailable
@@ -21,6 +23,8 @@ BEAT_S = 0.1
 """The time between heartbeats."""
 SILENCE_S = 1.0
 """A replica that takes longer than this to answer a heartbeat counts as down."""
+TRIPS_KEPT = 5
+"""Of the round trips to each replica."""
 TURN_S = 0.25
 """Replicas that want a new epoch take turns this far apart, so that they seldom compete."""
 READMIT_S = 3.0
@@ -78,6 +82,7 @@ class Membership:
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
         self._expected_by: dict[str, float] = {}
+        self._trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=TRIPS_KEPT))
         mesh.serve(Greet, self._greet)
         mesh.serve(Seal, self._seal)
         mesh.serve(Begin, self._begin)
@@ -110,6 +115,7 @@ class Membership:
             wanted,
             self._mesh.certificate,
             self.hung,
+            {name: min(self._trips_s[name], default=0.0) for name in self.heard},
         )
 
     def standings(self) -> dict[str, Standing]:
@@ -141,8 +147,12 @@ class Membership:
             asked_at = self._clock()
             self._expected_by[name] = asked_at + 2 * self._mesh.round_trip_s[name] + BEAT_S
             try:
+                if name not in self.heard:  # the call that connects takes several round trips
+                    await self._mesh.ask(name, Greet(), SILENCE_S)
+                    asked_at = self._clock()
                 self.heard[name] = heartbeat = await self._mesh.ask(name, Greet(), SILENCE_S)
                 took_s = self._mesh.round_trip_s[name] = self._clock() - asked_at
+                self._trips_s[name].append(took_s)
                 self._mesh.due_at[name] = self._clock() + 1.5 * BEAT_S + 2 * took_s
                 if heartbeat.epoch:
                     await self._begin(Begin(heartbeat.epoch))
@@ -208,8 +218,11 @@ class Membership:
         number = rules.next_number(sealed, mesh.known.index(mesh.name), len(mesh.known))
         members = {name: heartbeats[name].standing.ticket for name in sorted(heartbeats)}
         certificates = {name: heartbeats[name].certificate for name in members}
+        voters = self._next_voters(heartbeats)
+        trips = {name: heartbeats[name].round_trips_s for name in members}
+        trip_s = elections.round_trip_s(trips, voters or mesh.voters)
         epoch = Epoch(
-            number, mesh.token(), members, voters=self._next_voters(heartbeats), certificates=certificates
+            number, mesh.token(), members, voters=voters, certificates=certificates, round_trip_s=trip_s
         )
         seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
