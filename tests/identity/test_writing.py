@@ -2,6 +2,8 @@
 
 import errno
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,7 @@ from fedeffect.identity import home
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.site.home import SiteHome
+from tests.end_to_end.network import eventually
 from tests.end_to_end.test_deploying import enrol, step
 
 USER = 65534
@@ -58,6 +61,26 @@ def test_a_running_node_can_read_roots_withdrawal_at_once(tmp_path):
 def test_a_command_of_roots_leaves_the_home_to_its_user(tmp_path, monkeypatch, role, command):
     monkeypatch.chdir(tmp_path)
     step(*command.split(), "--home", path := users_home(tmp_path, role))
+    assert not roots(path)
+
+
+@as_root
+@pytest.mark.parametrize("role", ["coordinator", "site"])
+def test_a_node_that_root_ran_leaves_the_home_to_its_user(tmp_path, monkeypatch, role):
+    monkeypatch.chdir(tmp_path)
+    path = users_home(tmp_path, role)
+    if role == "coordinator":
+        step("coordinator", "found", "--home", path)
+    else:
+        (table := tmp_path / "stays.csv").write_text("age\n70\n")
+        (path / "site.toml").write_text(f'[source]\npath = "{table}"\n')
+    made = "data/scratch" if role == "coordinator" else "data/snapshots/*.state"
+    node = subprocess.Popen([sys.executable, "-m", "fedeffect", role, "--home", path], stderr=subprocess.PIPE)
+    try:
+        eventually(lambda: [*path.glob(made)] and "started" in os.read(node.stderr.fileno(), 65536).decode())
+    finally:
+        node.terminate()
+        node.communicate(timeout=60)
     assert not roots(path)
 
 

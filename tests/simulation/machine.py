@@ -170,6 +170,10 @@ class Run:
                 if self.db.total_changes != changes:
                     self.machine.uncommitted = None
                 await self.examine()
+            except Unavailable as error:
+                if is_full and isinstance(error.__cause__, sqlite3.OperationalError):
+                    raise DiskFull("full") from error  # `query_only` stands in for a disk with no room
+                raise
             finally:
                 self.machine.db.execute("pragma query_only = false")
             if work.__name__ == "install":

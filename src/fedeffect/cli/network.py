@@ -37,7 +37,8 @@ def _replica(text: str) -> Replica:
     name, _, address = text.partition("=")
     try:
         parts = urlsplit(f"//{address}")
-        host, port = parts.hostname, parts.port or Replica("", "").port
+        host = (parts.hostname or "").encode("idna").decode()  # as DNS and certificates spell it
+        port = parts.port or Replica("", "").port
     except ValueError:
         host = None
     if not host or port > 65_533:

@@ -61,7 +61,7 @@ def node_command(run: Callable[[Path], None]) -> click.Group:
     """A command that runs a node when given `--home`, and is otherwise a group of commands about it."""
 
     @click.group(run.__name__, help=run.__doc__, invoke_without_command=True, no_args_is_help=True)
-    @click.option("--home", type=EXISTING_FOLDER, help="The node's folder.")
+    @click.option("--home", type=EXISTING_FOLDER, callback=hand_back_after, help="The node's folder.")
     @click.pass_context
     def group(ctx: click.Context, home: Path | None) -> None:
         if ctx.invoked_subcommand:

@@ -118,14 +118,17 @@ class Client:
                 return self.wait(study, after=after, timeout_s=timeout_s, progress=steps.follow)
         deadline, gives_up_at = time.monotonic() + timeout_s, -math.inf
         hold_s = WATCH_EVERY_S if progress and after is None else api.MAX_WAIT_S
+        is_in_touch = False  # restarts may cut every held call, so only one that is not held shows an outage
         while True:
-            wait_s = max(0.0, min(hold_s, deadline - time.monotonic()))
+            wait_s = max(0.0, min(hold_s, deadline - time.monotonic())) if is_in_touch else 0.0
             try:
                 result = self._show(study, {"wait_s": wait_s, "after": after})
             except Unreachable:
-                if time.monotonic() > min(gives_up_at, deadline):
+                if time.monotonic() > (deadline if is_in_touch else min(gives_up_at, deadline)):
                     raise
+                is_in_touch = False
                 continue
+            is_in_touch = True
             gives_up_at = time.monotonic() + OUTAGE_S
             status = result.status
             awaited = after is not None and status.versions <= after and not status.closed

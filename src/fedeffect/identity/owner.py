@@ -9,6 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 _DEPTH = 3  # of a home's deepest settings, as in record/revoked/NAME
+_NODES_FOLDERS = ("ledger", "answers", "scratch", "snapshots", "work", "pins")
+"""In `data`, where a table may lie too."""
 
 
 def give_file(descriptor: int, path: Path) -> None:
@@ -25,7 +27,8 @@ def hand_back(home: Path) -> None:
         if os.geteuid() != 0 or (owner := (home / "keys").stat()).st_uid == 0:
             return
         _give_entry(home / "data", owner)
-        for top in (home / "keys", home / "record", home / "data" / "ledger"):
+        _give_entry(home / "data" / "in-hand.json", owner)
+        for top in (home / "keys", home / "record", *(home / "data" / name for name in _NODES_FOLDERS)):
             with suppress(OSError):
                 for _, _, names, folder in os.fwalk(top):
                     _give(folder, owner)

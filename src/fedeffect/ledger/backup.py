@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from fedeffect.ledger import reached
 from fedeffect.ledger.files import digest_of, kept_whole, make_shelves, path_of
 from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked
-from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable, View
+from fedeffect.ledger.interface import LedgerError, Unavailable, View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.rows import StoreDamaged, StoreView
 from fedeffect.ledger.seams import SHELVES
@@ -85,7 +85,7 @@ def _copy(
                 copy.execute("pragma journal_mode = delete")
     except StoreDamaged as error:
         raise LedgerError(f"the records in {folder} are damaged; use another copy") from error
-    except (sqlite3.DatabaseError, OSError, DiskFull) as error:
+    except (sqlite3.DatabaseError, OSError, Unavailable) as error:
         raise LedgerError(f"{folder} cannot be copied to {destination}: {error}") from error
     return count
 

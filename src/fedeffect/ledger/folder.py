@@ -16,6 +16,7 @@ from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, StoreDamaged
 from fedeffect.ledger.store import Store, save_sums
 from fedeffect.ledger.tasks import log
 from fedeffect.support.disk import sync_path
+from fedeffect.support.sqlite import keeps_log
 
 RECORDS, FILES, REACHED = "records.db", "files", "records.db-reached"
 
@@ -47,6 +48,8 @@ def inspected_store(folder: Path, *, to_serve: bool = False) -> Iterator[Store]:
             "pragma journal_mode = wal; pragma synchronous = full; pragma cache_size = -16384;"
             "pragma journal_size_limit = 67108864"
         )
+        if to_serve and not keeps_log(writer):
+            raise LedgerError(f"SQLite cannot keep its write-ahead log in {folder}; use a local disk")
         reader.execute("pragma cache_size = -16384")
         if writer.execute("select count(*) from sqlite_master").fetchone() == (0,):
             writer.executescript(SCHEMA)

@@ -13,7 +13,7 @@ from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
-from fedeffect.ledger.interface import DiskFull, LedgerError
+from fedeffect.ledger.interface import LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import HttpTransport, dial, listen
 from fedeffect.ledger.paxos import PaxosArbiter
@@ -109,7 +109,7 @@ async def open_ledger(config: LedgerConfig, *, held: bool = False) -> AsyncItera
         if (origin := _origin(store, config)) != store.origin:
             try:
                 store.describe(origin)
-            except DiskFull as error:
+            except Unavailable as error:
                 raise LedgerError(str(error)) from error
         disk = stack.enter_context(closing(Volume(config.folder, store)))
         replica = LedgerNode(stack, await stack.enter_async_context(dial(config, files)), store, disk, files)

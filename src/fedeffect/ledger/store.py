@@ -15,6 +15,7 @@ from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
 from fedeffect.ledger.rows import Queries, StoreDamaged
 from fedeffect.ledger.timeline import Timeline, name_of
+from fedeffect.support.sqlite import lacks_room
 
 MOST_SEALS = 64
 """A store that seals more epochs than this, and installs none, stops listing them. It is a judgement."""
@@ -124,7 +125,8 @@ class Store:
                 marks = sealed, installed, _checksum(sums, sealed, installed, described), described
                 self._db.execute("update mark set sealed = ?, installed = ?, checksum = ?, origin = ?", marks)
         except sqlite3.OperationalError as error:
-            raise DiskFull(f"the store cannot be written: {error}") from error
+            kind = DiskFull if lacks_room(error) else Unavailable
+            raise kind(f"the store cannot be written: {error}") from error
         except sqlite3.DatabaseError as error:
             self._own.damaged = True
             raise StoreDamaged from error

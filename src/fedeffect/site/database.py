@@ -1,14 +1,18 @@
 """The site's one SQLite file. A `durable` change is on disk when its transaction ends."""
 
+import fcntl
+import os
 import sqlite3
 import threading
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 from fedeffect.site.home import RecordLost
+from fedeffect.support.sqlite import keeps_log
 
 FORMAT = 1
 
@@ -40,6 +44,7 @@ CREATE TABLE IF NOT EXISTS accounted_until AS
 CREATE TABLE IF NOT EXISTS log_head (one INTEGER PRIMARY KEY, log_bytes INTEGER, log_line TEXT)"""
 """Tables that a file made by an earlier release may lack. Such a file has others, which nothing reads."""
 
+_PATIENCE_S, _RETRY_S = 30.0, 0.002  # while another process writes; judgements
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
@@ -54,17 +59,32 @@ def set_aside(path: Path) -> None:
         file.rename(file.with_name(f"damaged-{stamp}-{file.name}"))
 
 
+def _lock_in_time(descriptor: int) -> None:
+    deadline = time.monotonic() + _PATIENCE_S
+    while time.monotonic() < deadline:
+        with suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        time.sleep(_RETRY_S)
+    raise sqlite3.OperationalError("database is locked")
+
+
 class Database:
     """Safe to share between threads, and to open from a command while the node runs."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._lock = path, threading.RLock()
-        self._connection = sqlite3.connect(path, timeout=30, check_same_thread=False)
+        self._path, self._lock = Path(path), threading.RLock()
+        self._has_turn = False
+        self._connection = sqlite3.connect(path, timeout=_PATIENCE_S, check_same_thread=False)
         with self.transaction() as connection:
             connection.executescript(
                 "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
                 "PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 16000000;"
             )
+            if not keeps_log(connection):
+                raise sqlite3.DatabaseError(
+                    f"SQLite cannot keep a write-ahead log for {path}; use a local disk"
+                )
             found = self.value("PRAGMA user_version")
             if found == 0:
                 connection.executescript(_SCHEMA)
@@ -90,13 +110,32 @@ class Database:
     @contextmanager
     def transaction(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
         """A power cut may undo one that is not `durable`, but only as a whole."""
-        with self._in_use(), self._connection:
+        with self._in_use(), self._turn_to_write(), self._connection:
             self._connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
             yield self._connection
 
     def close(self) -> None:
         with self._lock:
             self._connection.close()
+
+    @contextmanager
+    def _turn_to_write(self) -> Iterator[None]:
+        """Lets one connection at a time commit, and run the checkpoint that may follow.
+
+        SQLite's own lock ends before the checkpoint, and before 3.51.3 a write beside a checkpoint can be
+        lost. The folder is locked, since closing a descriptor of the file would drop SQLite's locks on it.
+        """
+        if self._has_turn:
+            yield
+            return
+        folder = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            _lock_in_time(folder)
+            self._has_turn = True
+            yield
+        finally:
+            self._has_turn = False
+            os.close(folder)
 
     @contextmanager
     def _in_use(self) -> Iterator[None]:

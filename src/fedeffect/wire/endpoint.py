@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractStreamWriter
 
 from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
 from fedeffect.wire.routes import PING
@@ -27,6 +28,8 @@ T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
 
 SILENT_S = 60.0
+PIECE_BYTES = 64 << 10
+"""An upload counts as silent while it sends less than this."""
 IDLE_S = 55.0
 """A caller drops an idle connection a little before the coordinator would."""
 SLOWEST_PING_S, LAST_LOOK_S = 5.0, 0.02
@@ -52,6 +55,24 @@ class Failed(Exception):
     """One coordinator could not serve the call; another may."""
 
 
+class _Upload(aiohttp.Payload):
+    """A body whose every piece must leave in time. aiohttp's `sock_read` begins only once all is sent."""
+
+    def __init__(self, body: bytes, silent_s: float) -> None:
+        super().__init__(body)
+        self._size = len(body)
+        self._silent_s = silent_s
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return str(self._value, encoding, errors)
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        for start in range(0, len(self._value), PIECE_BYTES):
+            async with asyncio.timeout(self._silent_s):
+                await writer.write(self._value[start : start + PIECE_BYTES])
+                await writer.drain()
+
+
 class Endpoint:
     def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
         self.url, self._session, self.beat_s = url, session, beat_s
@@ -72,7 +93,10 @@ class Endpoint:
     ) -> T:
         connect_s, began = self._connect_s, self._clock()
         timeout = aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=silent_s)
-        self._sending_bytes += (size := len(options.get("data") or b""))
+        size = len(options.get("data") or b"")
+        if size > PIECE_BYTES:
+            options["data"] = _Upload(options["data"], silent_s)
+        self._sending_bytes += size
         try:
             async with self._session.request(method, self.url + path, timeout=timeout, **options) as response:
                 self._connect_s = CONNECT_S[0]
