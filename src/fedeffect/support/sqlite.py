@@ -13,4 +13,4 @@ def lacks_room(error: BaseException) -> bool:
 def keeps_log(connection: sqlite3.Connection) -> bool:
     """Whether write-ahead logging took effect. Where it cannot, SQLite keeps its old mode in silence."""
     (mode,) = connection.execute("pragma journal_mode").fetchone()
-    return bool(mode == "wal")
+    return mode in ("wal", "memory")  # a database in memory needs none
