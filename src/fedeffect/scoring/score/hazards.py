@@ -28,7 +28,6 @@ EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
 
 _PIECE_ENDS = EDGES[::2]
 """The last cell of each piece of follow-up, within which hazards are proportional."""
-_PIECE_OF_EDGE = _PIECE_ENDS.searchsorted(EDGES)
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12
 _MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
@@ -62,8 +61,11 @@ class Hazard:
 
     def ratios(self, indices: Floats) -> Floats:
         """For cell 0, and then for each of the curve's intervals."""
+        return self.ratios_at(indices, EDGES)
+
+    def ratios_at(self, indices: Floats, cells: Cells) -> Floats:
         centred = indices - self.centre[:, None]
-        return np.stack([_ratio(slopes, centred) for slopes in self.slopes])[_PIECE_OF_EDGE]
+        return np.stack([_ratio(slopes, centred) for slopes in self.slopes])[_PIECE_ENDS.searchsorted(cells)]
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:

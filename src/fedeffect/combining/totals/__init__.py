@@ -1,0 +1,1 @@
+"""Figures from the totals of the Score round's additive sums, as if the rows had been pooled."""

@@ -1,0 +1,30 @@
+"""Adding the totals of several batches of sites."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.sums import Total
+
+
+@dataclass(frozen=True)
+class Noisy:
+    values: Floats
+    variances: Floats
+    """Of the noise on each value."""
+    sites: frozenset[str]
+
+
+def added(batches: Sequence[Total], *names: str) -> list[Noisy] | None:
+    """Each of these parts over the batches in which all of them opened, or None if they did in none."""
+    opened = [batch for batch in batches if all(name in batch.sums for name in names)]
+    if not opened:
+        return None
+    opened.sort(key=lambda batch: batch.sites)
+    sites = frozenset(site for batch in opened for site in batch.sites)
+    parts = []
+    for name in names:
+        values = total([batch.sums[name] for batch in opened], 0)
+        variances = total([batch.variances[name] for batch in opened], 0)
+        parts.append(Noisy(values, variances, sites))
+    return parts

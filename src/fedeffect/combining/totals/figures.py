@@ -1,0 +1,70 @@
+"""What some batches of sites together say of each measure."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.combining.totals.batches import Noisy, added
+from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.ratios import Expectations, TwoArms, two_arms
+from fedeffect.exact.maths import floats
+from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
+from fedeffect.messages.sums import Total
+
+_MOST_SPENT = 0.9  # of the rows' degrees of freedom
+
+
+@dataclass(frozen=True)
+class Pooled:
+    """Its figures are in standardised units, and None where too few patients let their sums open."""
+
+    plan: ScorePlan
+    batches: Sequence[Total]
+
+    def part(self, name: str) -> Noisy | None:
+        found = added(self.batches, name)
+        return None if found is None else found[0]
+
+    def means(self, measure: Measure) -> TwoArms | None:
+        """Each arm's adjusted mean, or its risk by the horizon."""
+        if not measure.has_means:
+            course = self.course(measure)
+            return None if course is None else course.risks(len(course.edges) - 1)
+        part = self.part(f"means {measure.name}")
+        if part is None:
+            return None
+        known = self._expectations(measure)
+        if measure.outcome == 0:
+            known = replace(known, inflation=self._inflation())
+        return two_arms(part, known)
+
+    def course(self, measure: Measure) -> Course | None:
+        parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")
+        if parts is None:
+            return None
+        rates = two_arms(
+            parts[0], replace(self._expectations(measure), centre=measure.what.rate, is_rate=True)
+        )
+        if rates is None:
+            return None
+        edges = measure.edges
+        scale = floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, edges)]
+        return Course.of(edges, rates, parts[1], scale if measure.outcome == 0 else edges)
+
+    def _expectations(self, measure: Measure) -> Expectations:
+        clusters = self.part("clusters")
+        return Expectations(
+            centre=measure.what.mean,
+            usual_weight=measure.usual_weight,
+            spread=None if self.plan.is_risk else measure.what.spread,
+            clusters=float(clusters.values[0]) if clusters and self.plan.rows_in_cluster else math.inf,
+        )
+
+    def _inflation(self) -> float:
+        parts = added(self.batches, "freedom", "rows 0.0")
+        assert parts is not None  # they open before any other
+        freedom, rows = parts
+        spent = freedom.values[0] / (rows.values[0] + rows.values[1]) / self.plan.outcomes[0].recorded
+        return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))

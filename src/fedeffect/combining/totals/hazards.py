@@ -1,0 +1,193 @@
+"""Hazard ratios and cumulative risks, from weighted events and exposure in a few intervals.
+
+The sums are pooled before anything is estimated, so a site with no event counts like any other. Within an
+interval each hazard is taken as constant. Variances are robust: the rate's own, over independent units, times
+what the course of events over time does to them.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.combining.totals.batches import Noisy
+from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
+from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.maths import Floats, bisect, exp, floats, log, total
+from fedeffect.messages.score import sealed
+
+_MOST_LEAVING = 0.99  # of those exposed, in one interval
+_WIDEST_LOG_RATIO = 14.0
+
+
+@dataclass(frozen=True)
+class LogRatio:
+    estimate: float
+    standard_error: float
+    degrees: float
+
+
+@dataclass(frozen=True)
+class Course:
+    """Weighted sums, (arms, intervals), with the noise smoothed out."""
+
+    edges: Floats
+    rates: TwoArms
+    events: Floats
+    event_doubt: Floats
+    """The variance that the noise leaves in each interval's events, before they are made to add up."""
+    competing: Floats
+    exposed: Floats
+    exposed_noise: Floats
+
+    @classmethod
+    def of(cls, edges: Floats, rates: TwoArms, intervals: Noisy, scale: Floats) -> "Course":
+        """`scale` is the share of the cumulative hazard that is expected by each edge."""
+        noise = intervals.variances
+        exposed = floats([_falling(arm) for arm in intervals.values[sealed.EXPOSED]])
+        exposed = np.maximum(exposed, np.sqrt(noise[sealed.EXPOSED]) + 1e-9)
+        expected = exposed * np.maximum(np.diff(scale), np.diff(edges) / 10)
+        in_all = np.maximum(rates.values * rates.denominators, 0.0)
+        events, doubt = _shared_out(in_all, expected, intervals.values[sealed.EVENTS], noise[sealed.EVENTS])
+        seen = intervals.values[sealed.COMPETING]
+        competing, _ = _shared_out(
+            np.maximum(total(seen), 0.0), exposed * np.diff(edges), seen, noise[sealed.COMPETING]
+        )
+        exposed = np.maximum(exposed, (events + competing) / _MOST_LEAVING)
+        course = cls(edges, rates, events, doubt, competing, exposed, noise[sealed.EXPOSED])
+        spread = np.sqrt(course._misfit(scale))
+        return replace(course, rates=replace(rates, sampling=rates.sampling / (spread[:, None] * spread)))
+
+    @property
+    def time_at_risk(self) -> Floats:
+        """In lengths of each interval."""
+        leaving = np.maximum((self.events + self.competing) / self.exposed, 1e-6)
+        return self.exposed * leaving / -log(1 - leaving)
+
+    def hazard_ratio(self) -> LogRatio | None:
+        """The root of the weighted Cox score. None unless each arm surely has an event."""
+        rates = self.rates
+        if (rates.values <= np.sqrt(rates.noise) / 2).any():
+            return None
+        both = total(self.events, 0)
+        observed = total(self.events[1])
+        log_ratio = float(
+            bisect(lambda at: dot(both, self._share(at)) - observed, -_WIDEST_LOG_RATIO, _WIDEST_LOG_RATIO)
+        )
+        share = self._share(floats(log_ratio))
+        information = float(dot(both, share * (1 - share)))
+        variance = self.variance(np.stack([-share, 1 - share]))
+        return LogRatio(log_ratio, math.sqrt(variance) / information, rates.degrees)
+
+    def trend(self, log_ratio: float) -> float:
+        """The z score of a log hazard ratio that changes steadily from the first events to the last."""
+        both = total(self.events, 0)
+        share = self._share(floats(log_ratio))
+        information = both * share * (1 - share)
+        rank = (np.add.accumulate(both) - both / 2) / total(both)
+        rank = rank - dot(information, rank) / total(information)
+        slopes = np.stack([-share, 1 - share]) * rank
+        score = float(total(dot(slopes, self.events)))
+        return score / math.sqrt(max(self.variance(slopes, across_arms=False), 1e-300))
+
+    def risks(self, by: int) -> TwoArms:
+        """Each arm's Aalen-Johansen risk of the event by the edge at this place."""
+        return self._integral(floats(np.arange(len(self.edges) - 1) < by), 0.0)
+
+    def time_lost(self, *, to_either: bool) -> TwoArms:
+        """The share of the horizon that comes after the event, or after either kind of event."""
+        left = 1 - (self.edges[:-1] + self.edges[1:]) / 2
+        return self._integral(left, left if to_either else 0.0)
+
+    def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
+        """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
+        sampling, noise = self._covariance(slopes)
+        if not across_arms:
+            sampling = np.diag(np.diag(sampling))
+        return float(dot(np.abs(DIFFERENCE), matvec(sampling + np.diag(noise), np.abs(DIFFERENCE))))
+
+    def _misfit(self, scale: Floats) -> Floats:
+        """By how much each arm's squared residuals are too large, since sites took its hazard to follow
+        `scale`."""
+        rate = np.maximum(self.rates.values, 0.0)[:, None]
+        expected = rate * np.diff(scale) * self.time_at_risk
+        accrued = rate * (scale[:-1] + scale[1:]) / 2
+        excess = 2 * dot(accrued, expected - self.events) / np.maximum(total(self.events), 1e-9)
+        return np.clip(1 + excess, 0.5, 2.0)
+
+    def _share(self, log_ratio: Floats) -> Floats:
+        """The treated arm's expected share of each interval's events."""
+        control, treated = self.time_at_risk
+        raised = treated * exp(log_ratio)
+        return raised / (control + raised)
+
+    def _integral(self, of_event: Floats, of_competing: Floats | float) -> TwoArms:
+        """The mean of a function that is worth so much for each kind of ending in each interval."""
+        leaving = (self.events + self.competing) / self.exposed
+        after = np.multiply.accumulate(1 - leaving, axis=1)
+        before = np.hstack([np.ones((2, 1)), after[:, :-1]])
+        gains = before * (of_event * self.events + of_competing * self.competing) / self.exposed
+        values = total(gains)
+        # Whoever leaves in an interval also forgoes what she could have gained later.
+        forgone = (values[:, None] - np.add.accumulate(gains, axis=1)) / after
+        shrinking = np.sqrt(1 - leaving)  # a share of those exposed is binomial
+        sampling, noise = self._covariance(before * (of_event - forgone) / self.exposed * shrinking)
+        slopes = before * (of_competing - forgone) / self.exposed * shrinking
+        sampling = sampling + np.diag(dot(slopes * slopes, self.competing) * self._weight_of_an_event)
+        return TwoArms(values, self.exposed[:, 0], sampling, noise, self.rates.degrees)
+
+    @property
+    def _weight_of_an_event(self) -> Floats:
+        """What an arm's variance gains for each unit of weighted events."""
+        rates = self.rates
+        events = np.maximum(rates.values, np.sqrt(rates.noise))
+        return np.diag(rates.sampling) * rates.denominators / events
+
+    def _covariance(self, slopes: Floats) -> tuple[Floats, Floats]:
+        """Each arm's sum of slopes times events: the arms' sampling covariance, and each one's noise."""
+        rates = self.rates
+        shares = (self.events + 1e-9) / total(self.events + 1e-9)[:, None]
+        mean = dot(shares, slopes)
+        squares = dot(shares, slopes * slopes)
+        of_totals = rates.sampling * (rates.denominators[:, None] * rates.denominators)
+        sampling = of_totals * (mean[:, None] * mean)
+        sampling[np.diag_indices(2)] = np.diag(of_totals) * squares
+
+        around = slopes - mean[:, None]
+        by_exposure = slopes * self.events / self.exposed
+        noise = rates.noise * np.square(rates.denominators * mean)
+        noise = (
+            noise
+            + dot(around * around, self.event_doubt)
+            + dot(by_exposure * by_exposure, self.exposed_noise)
+        )
+        return sampling, noise
+
+
+def _shared_out(in_all: Floats, shape: Floats, seen: Floats, noise: Floats) -> tuple[Floats, Floats]:
+    """Each arm's total, shared among the intervals as noisy counts and an expected shape say, with its doubt.
+
+    The expected shape may be wrong by its own size, and by more where the counts show it to be.
+    """
+    guess = in_all[:, None] * shape / total(shape)[:, None]
+    prior = np.maximum(guess * guess + noise / 4, np.square(seen - guess) - noise) + 1e-12
+    trust = prior / (prior + noise)
+    counts = guess + trust * (seen - guess)
+    doubt = trust * noise
+    room = doubt + 1e-12
+    counts = counts + room * ((in_all - total(counts)) / total(room))[:, None]
+    counts = np.maximum(counts, 0.0) + 1e-12
+    return counts * (in_all / total(counts))[:, None], doubt
+
+
+def _falling(values: Floats) -> list[float]:
+    """The nearest sequence that never rises, by pooling adjacent violators."""
+    pools: list[tuple[float, int]] = []
+    for value in values.tolist():
+        sum_so_far, count = value, 1
+        while pools and pools[-1][0] / pools[-1][1] < sum_so_far / count:
+            earlier, more = pools.pop()
+            sum_so_far += earlier
+            count += more
+        pools.append((sum_so_far, count))
+    return [pooled / count for pooled, count in pools for _ in range(count)]

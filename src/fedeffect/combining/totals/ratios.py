@@ -1,0 +1,145 @@
+"""Each arm's mean or rate, with its variance, from a ratio part."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.combining.totals.batches import Noisy
+from fedeffect.exact.linalg import dot, matmul, matvec, solve
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.messages.score import sealed
+
+DIFFERENCE = floats([-1.0, 1.0])
+
+_DOUBT = 0.5
+"""How far, as a share of itself, a sum of squares may be from what the arm's mean and weights imply."""
+_LEAST_SQUARES = 0.05
+"""Noise can take a sum of squares to nothing, so it is kept above its own error times this."""
+_MOST_CORRELATION = 0.999
+_LEAST_DEGREES = 2.0
+_MOST_DEGREES = 1e6
+
+_OBSERVED = floats([[1, 0, 0], [0, 1, 0], [1, 1, -2]])
+"""From the two arms' sums of squares and that of their products, to the three sums of squares that are
+sent."""
+
+
+@dataclass(frozen=True)
+class TwoArms:
+    """A figure in each arm. Arrays run (control, treated)."""
+
+    values: Floats
+    denominators: Floats
+    sampling: Floats
+    """The covariance of the values, (2, 2), without the noise."""
+    noise: Floats
+    """The variance that the noise adds to each."""
+    degrees: float
+    """Of freedom, for the variance of their difference."""
+
+    @property
+    def covariance(self) -> Floats:
+        return self.sampling + np.diag(self.noise)
+
+    def standard_error(self, gradient: Floats = DIFFERENCE) -> float:
+        """That of a function of the two values, by the delta method."""
+        return math.sqrt(dot(gradient, matvec(self.covariance, gradient)))
+
+
+@dataclass(frozen=True)
+class Expectations:
+    """What is known of a ratio before its sums are read."""
+
+    centre: float
+    usual_weight: Floats
+    spread: float | None
+    """A continuous outcome's standard deviation. That of a risk or a rate follows from its value."""
+    is_rate: bool = False
+    clusters: float = math.inf
+    inflation: float = 1.0
+    """Of the sums of squares, for what models took from them by being fitted on the same rows."""
+
+
+def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
+    """None if either arm has too little weight to be told from the noise."""
+    denominators = part.values[sealed.DENOMINATORS]
+    denominator_noise = part.variances[sealed.DENOMINATORS]
+    if (denominators <= 2 * np.sqrt(denominator_noise)).any():
+        return None
+    gaps = part.values[sealed.NUMERATORS] / denominators
+    values = known.centre + gaps
+    squares, doubt = _squares(part, gaps, values, known)
+
+    # However few the events, one more would have added a usual weight.
+    one_patient = np.square(known.usual_weight * (known.spread or 1.0))
+    noise = np.maximum(part.variances[sealed.NUMERATORS] + gaps * gaps * denominator_noise, one_patient)
+    clusters = max(known.clusters, 3.0)
+    sampling = squares * (known.inflation / (1 - 2 / clusters))
+
+    whole = float(dot(DIFFERENCE, matvec(sampling, DIFFERENCE)) + noise[0] + noise[1])
+    inverse_degrees = doubt / (2 * whole * whole) + 1 / (clusters - 2)
+    degrees = max(1 / max(inverse_degrees, 1 / _MOST_DEGREES), _LEAST_DEGREES)
+    scales = denominators[:, None] * denominators
+    return TwoArms(values, denominators, sampling / scales, noise / np.diag(scales), degrees)
+
+
+def _squares(part: Noisy, gaps: Floats, values: Floats, known: Expectations) -> tuple[Floats, float]:
+    """The sums of the products of the arms' residuals, (2, 2), and the variance of the error in that of their
+    difference. Where events are few the noise would swamp them, so they are drawn towards a prior guess."""
+    observed, noise = _observed(part, gaps)
+    guess = _guess(part, values, known)
+    doubts = _DOUBT * floats([guess[0], guess[1], math.sqrt(guess[0] * guess[1])])
+    doubts *= 1.0 if known.spread is None else 2.0
+    prior = np.diag(doubts * doubts)
+    crossed = matmul(prior, _OBSERVED.T)
+    spread = matmul(_OBSERVED, crossed) + np.diag(noise)
+    gain = solve(spread, crossed.T).T
+    start = floats([guess[0], guess[1], 0.0])
+    control, treated, across = (start + matvec(gain, observed - matvec(_OBSERVED, start))).tolist()
+    left = prior - matmul(gain, crossed.T)
+
+    control = max(control, _LEAST_SQUARES * guess[0])
+    treated = max(treated, _LEAST_SQUARES * guess[1])
+    most = _MOST_CORRELATION * math.sqrt(control * treated)
+    across = min(max(across, -most), most)
+    doubt = max(float(dot(_OBSERVED[2], matvec(left, _OBSERVED[2]))), 0.0)
+    return floats([[control, across], [across, treated]]), doubt
+
+
+def _observed(part: Noisy, gaps: Floats) -> tuple[Floats, Floats]:
+    """The sums of squares of each arm's residuals and of their difference, and the variance of their
+    noise."""
+    # A residual is the numerator less the gap times the denominator.
+    residuals = np.hstack([-np.diag(gaps), np.eye(2)])
+    rows = []
+    for weights in (residuals[0], residuals[1], residuals[1] - residuals[0]):
+        rows.append(_square_of(weights))
+    coefficients = floats(rows)
+    return matvec(coefficients, part.values), matvec(coefficients * coefficients, part.variances)
+
+
+def _square_of(weights: Floats) -> Floats:
+    """The coefficients on a ratio part's entries that give the sum of squares of this sum of its four
+    terms."""
+    across = weights[2] * weights[3]
+    coefficients = np.zeros(sealed.RATIO_SIZE)
+    for at, (i, j) in enumerate(sealed.PAIRS, sealed.PRODUCTS.start):
+        coefficients[at] = weights[i] * weights[j] * (1 if i == j else 2)
+        if i == j >= 2:
+            coefficients[at] += across
+    coefficients[sealed.DIFFERENCE] = -across
+    return coefficients
+
+
+def _guess(part: Noisy, values: Floats, known: Expectations) -> Floats:
+    """Each arm's sum of squares if the outcome had nothing to do with the weights."""
+    denominators = part.values[sealed.DENOMINATORS]
+    squared_weights = np.maximum(part.values[sealed.SQUARED_WEIGHTS], denominators * known.usual_weight / 2)
+    if known.spread is not None:
+        return squared_weights * (known.spread * known.spread)
+    least = known.usual_weight / denominators
+    if known.is_rate:
+        events = np.maximum(values, least)
+        return squared_weights * (events / (1 + events / 2))
+    return squared_weights * np.maximum(values * (1 - values), least)

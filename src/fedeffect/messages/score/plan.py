@@ -1,0 +1,154 @@
+"""The public figures that fix the noise on a Score round's totals, and the most that a patient can add.
+
+They come from earlier noisy totals and from declared bounds, never from a site's own rows. They need only be
+roughly right. journal/summary-format.md has the reasons for the constants.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from fedeffect.exact.maths import Floats, floats
+
+Estimand = Literal["ate", "att", "overlap"]
+
+LEAST_NOISE = 2.0
+"""In usual patients' contributions. Each figure then tells a quarter of a mu squared about one of them."""
+SAMPLING_SHARE = 0.2
+"""The noise is at least this share of the sum's sampling error, which widens an interval by 2%."""
+FURTHEST = 2.5
+"""No patient moves a sum by more than so many times its noise. Since the noise grows with the sampling error,
+lowering the weights that would do so biases an arm by at most half of a standard error."""
+
+FINE_EDGES = (0.0, 0.02, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0)
+COARSE_EDGES = (0.0, 0.05, 0.2, 0.4, 0.7, 1.0)
+"""Shares of the horizon that cut follow-up into intervals: for the headline, and for every other figure."""
+
+
+class PopulationPlan(Struct, frozen=True):
+    """Whom a figure is for: the whole cohort or one subgroup, weighted towards an estimand."""
+
+    rows: tuple[float, float]  # control, treated
+    estimand: Estimand
+    subgroup: int | None = None
+
+
+class OutcomePlan(Struct, frozen=True):
+    """An outcome in standardised units, in which a risk is itself."""
+
+    mean: float
+    spread: float
+    reach: float = 1.0
+    """How far from the mean its bounds let a value be."""
+    recorded: float = 1.0
+    """The share of rows that have it."""
+    rate: float = 0.0
+    """For survival: its events for each horizon at risk."""
+
+
+class ScorePlan(Struct, frozen=True):
+    """The first population is the headline's. The first outcome is the main one, which alone has a model."""
+
+    populations: tuple[PopulationPlan, ...]
+    outcomes: tuple[OutcomePlan, ...]
+    is_risk: bool
+    rows_each: float = 1.0
+    """The mean number of a patient's rows."""
+    rows_in_cluster: float = 0.0
+    """The mean number of a cluster's rows, if the study names a column of clusters."""
+    time_scale: tuple[float, ...] = ()
+    """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
+    evidence: int = 0
+    """How many kinds of evidence of bias the learner gives."""
+
+    @property
+    def is_survival(self) -> bool:
+        return bool(self.time_scale)
+
+    def measures(self) -> list["Measure"]:
+        """The main outcome in every population, and then each other outcome in the first."""
+        places = [(population, 0) for population in range(len(self.populations))]
+        places += [(0, outcome) for outcome in range(1, len(self.outcomes))]
+        return [Measure(self, population, outcome) for population, outcome in places]
+
+
+@dataclass(frozen=True, eq=False)
+class Measure:
+    """One outcome in one population. Its arrays run (control, treated)."""
+
+    plan: ScorePlan
+    population: int
+    outcome: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.population}.{self.outcome}"
+
+    @property
+    def whom(self) -> PopulationPlan:
+        return self.plan.populations[self.population]
+
+    @property
+    def what(self) -> OutcomePlan:
+        return self.plan.outcomes[self.outcome]
+
+    @property
+    def is_headline(self) -> bool:
+        return self.population == self.outcome == 0
+
+    @property
+    def is_restated(self) -> bool:
+        """Whether it is the headline again, for another estimand."""
+        return self.population > 0 and self.whom.subgroup is None
+
+    @property
+    def has_means(self) -> bool:
+        """Another outcome's risk by the horizon follows from its hazards."""
+        return self.outcome == 0 or not self.plan.is_survival
+
+    @property
+    def has_hazards(self) -> bool:
+        return self.plan.is_survival and not self.is_restated
+
+    @property
+    def edges(self) -> Floats:
+        return floats(FINE_EDGES if self.is_headline else COARSE_EDGES)
+
+    @property
+    def usual_weight(self) -> Floats:
+        """That of a usual patient with a recorded outcome, over all of her rows."""
+        rows = np.maximum(floats(self.whom.rows), 1.0)
+        control, treated = rows.tolist()
+        stands_for = {
+            "ate": control + treated,
+            "att": treated,
+            "overlap": control * treated / (control + treated),
+        }
+        return stands_for[self.whom.estimand] / rows * self.plan.rows_each / self.what.recorded
+
+    @property
+    def patients(self) -> Floats:
+        """About how many have a recorded outcome."""
+        return floats(self.whom.rows) / self.plan.rows_each * self.what.recorded
+
+    @property
+    def noise(self) -> Floats:
+        """The standard deviation of the noise on each arm's weighted sum of the outcome."""
+        least = max(LEAST_NOISE, self.what.reach) * math.sqrt(self._alike)
+        sampling = SAMPLING_SHARE * self.what.spread * np.sqrt(self.patients)
+        return self.usual_weight * np.maximum(least, sampling)
+
+    @property
+    def furthest(self) -> Floats:
+        return FURTHEST * self.noise
+
+    @property
+    def _alike(self) -> int:
+        """The figures that tell of the same outcome and so share one allowance of privacy."""
+        if self.population == 0:
+            return 1
+        others = self.plan.populations[1:]
+        return sum((other.subgroup is None) == self.is_restated for other in others)

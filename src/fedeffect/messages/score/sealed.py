@@ -1,0 +1,116 @@
+"""The layout of the Score round's additive sums.
+
+Every effect is a comparison of two ratios, one for each arm: a weighted sum of outcomes over a sum of
+weights, or weighted events over weighted time at risk. A *ratio part* holds their four sums, and the sums of
+products, over independent units, that their variance needs. Its outcomes are centred on the plan's mean or
+rate, so that the noise on a denominator hardly moves the ratio.
+"""
+
+import math
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import combinations_with_replacement
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
+from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
+
+# A ratio part's entries. Pairs run (control, treated).
+DENOMINATORS, NUMERATORS = slice(0, 2), slice(2, 4)
+PAIRS = tuple(pair for pair in combinations_with_replacement(range(4), 2) if pair != (2, 3))
+"""The products among those four terms. That of the two numerators follows from `DIFFERENCE`."""
+PRODUCTS = slice(4, 4 + len(PAIRS))
+DIFFERENCE = PRODUCTS.stop
+"""The square of the numerators' difference, which has less noise if it is sent as such."""
+SQUARED_WEIGHTS = slice(DIFFERENCE + 1, DIFFERENCE + 3)
+RATIO_SIZE = SQUARED_WEIGHTS.stop
+
+EVENTS, COMPETING, EXPOSED = range(3)
+"""The rows of an interval part. A patient whose follow-up ends by either kind of event is exposed for the
+whole of that interval, and one who is censored for her share of it."""
+
+_DETAIL = 1.5
+"""A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
+_STEPS_IN_NOISE = 10  # bits
+
+
+def part(name: str, noise: ArrayLike, needs: tuple[int, ...] = ARMS) -> Part:
+    """A part in the shape of its noise, with units that are about a thousandth of that."""
+    deviations = floats(noise)
+    units = np.ldexp(1.0, np.frexp(deviations)[1] - _STEPS_IN_NOISE)
+    return Part(name, deviations.shape, units, deviations, needs)
+
+
+def subgroup_counts(subgroup: int) -> tuple[int, ...]:
+    """The places of each arm's patients inside a subgroup, and then of those outside it."""
+    start = len(ARMS) + 4 * subgroup
+    return tuple(range(start, start + 4))
+
+
+def outcome_counts(plan: ScorePlan, outcome: int) -> tuple[int, ...]:
+    """The places of each arm's patients who are at risk of an outcome and have it recorded."""
+    if outcome == 0:
+        return ARMS
+    subgroups = sum(population.subgroup is not None for population in plan.populations)
+    start = len(ARMS) + 4 * subgroups + 2 * (outcome - 1)
+    return (start, start + 1)
+
+
+def count_total(plan: ScorePlan) -> int:
+    subgroups = sum(population.subgroup is not None for population in plan.populations)
+    return len(ARMS) + 4 * subgroups + 2 * (len(plan.outcomes) - 1)
+
+
+@lru_cache(maxsize=4)
+def effects_layout(plan: ScorePlan) -> Layout:
+    measures = plan.measures()
+    parts = [each for measure in measures for each in _parts(measure)]
+    headline = float(measures[0].noise.max())
+    parts.append(part("evidence 0.0", np.full(plan.evidence, headline / 2)))
+    parts.append(part("freedom", [COUNT_NOISE]))
+    parts.append(part("clusters", [COUNT_NOISE] * bool(plan.rows_in_cluster)))
+    return Layout(tuple(parts), count_total(plan))
+
+
+def _parts(measure: Measure) -> Iterator[Part]:
+    plan = measure.plan
+    subgroup = measure.whom.subgroup
+    needs = outcome_counts(plan, measure.outcome) if subgroup is None else subgroup_counts(subgroup)
+    if measure.has_means:
+        yield part(f"means {measure.name}", _ratio_noise(measure), needs)
+    if measure.has_hazards:
+        yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
+        yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
+    if measure.is_restated:
+        return
+    count = np.full(2, COUNT_NOISE * plan.rows_each)
+    if measure.outcome == 0:
+        yield part(f"rows {measure.name}", count, needs)
+    if plan.is_risk:
+        yield part(f"events {measure.name}", count, needs)
+    if measure.is_headline and plan.is_survival:
+        yield part("time at risk 0.0", count, needs)
+
+
+def _ratio_noise(measure: Measure) -> Floats:
+    """One patient moves each entry by at most `FURTHEST` times its noise."""
+    denominators = _DETAIL * measure.noise
+    deviations = np.concatenate([denominators, measure.noise])
+    furthest = FURTHEST * deviations
+    # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
+    in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
+    sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * measure.what.spread]))
+    products = [max(deviations[i] * sizes[j], deviations[j] * sizes[i]) for i, j in PAIRS]
+    difference = (deviations * sizes)[NUMERATORS].max()
+    squared_weights = measure.noise * np.maximum(measure.furthest, 2 * in_cluster)
+    return np.concatenate([deviations, products, [difference], squared_weights])
+
+
+def _interval_noise(measure: Measure) -> Floats:
+    """An event falls in one interval, but takes a patient out of the exposure of all that follow."""
+    intervals = len(measure.edges) - 1
+    by_row = _DETAIL * floats([1.0, 1.0, math.sqrt(intervals)])
+    return np.broadcast_to(by_row[:, None, None] * measure.noise[:, None], (3, 2, intervals))

@@ -1,0 +1,1 @@
+"""A site's additive sums for the Score round. Start at `site_sums.effect_sums`."""

@@ -1,0 +1,78 @@
+"""Secondary outcomes and negative controls, each of which costs only the rows that it lists.
+
+The block is summed once as if nobody had any outcome. For each outcome, the few patients who differ from that
+are taken out and put back as they are. Sums are whole numbers, so this equals summing every row again.
+"""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from fedeffect.cohort.rows import Ending, FollowUp, OtherOutcome, Places
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.score.plan import Measure
+from fedeffect.scoring.totals.measures import Sums, crude_sum, hazard_sums, weighted_means
+from fedeffect.scoring.totals.weighted import WeightedRows
+
+
+def other_sums(
+    measures: Sequence[Measure],
+    rows: WeightedRows,
+    outcomes: Sequence[OtherOutcome],
+    at_risk: FollowUp | None,
+) -> Iterator[tuple[Measure, Sums]]:
+    """Terms that add up to every measure's sums."""
+    if not measures:
+        return
+    nothing = np.zeros(len(rows.treated))
+    everyone = _sums(measures[0], rows, nothing, at_risk)
+    patient = np.cumsum(rows.first) - 1
+    starts = np.append(np.flatnonzero(rows.first), len(patient))
+    heaviest = rows.heaviest()
+    least = np.min([measure.furthest for measure in measures], axis=0)
+    heavy = np.flatnonzero((heaviest > least[:, None]).any(axis=0))
+
+    for measure, outcome in zip(measures, outcomes, strict=True):
+        listed = np.concatenate([outcome.rows, outcome.missing, outcome.excluded])
+        too_heavy = heavy[(heaviest[:, heavy] > measure.furthest[:, None]).any(axis=0)]
+        places = _rows_of(np.union1d(patient[listed], too_heavy), starts)
+        few = rows.take(places)
+        followed = at_risk and FollowUp(at_risk.lived[places], at_risk.ending[places])
+        as_if_none = _sums(measure, few, nothing[places], followed)
+        yield measure, everyone
+        yield measure, {kind: -sums for kind, sums in as_if_none.items()}
+        yield measure, _as_they_are(measure, few, places, outcome, followed)
+
+
+def _rows_of(patients: Places, starts: Places) -> Places:
+    lengths = starts[patients + 1] - starts[patients]
+    before = np.cumsum(lengths) - lengths
+    return np.arange(lengths.sum()) + np.repeat(starts[patients] - before, lengths)
+
+
+def _as_they_are(
+    measure: Measure, rows: WeightedRows, places: Places, outcome: OtherOutcome, followed: FollowUp | None
+) -> Sums:
+    listed = np.searchsorted(places, outcome.rows)
+    values = np.zeros(len(places))
+    values[listed] = outcome.values
+    kept = np.ones(len(places), bool)
+    kept[np.searchsorted(places, outcome.missing)] = False
+    kept[np.searchsorted(places, outcome.excluded)] = False
+    if followed is not None and outcome.follow_up is not None:
+        followed = FollowUp(followed.lived.copy(), followed.ending.copy())
+        followed.lived[listed] = outcome.follow_up.lived
+        followed.ending[listed] = outcome.follow_up.ending
+    return _sums(measure, rows.only(kept).limited(measure.furthest, values), values, followed)
+
+
+def _sums(measure: Measure, rows: WeightedRows, values: Floats, followed: FollowUp | None) -> Sums:
+    sums = {"patients": rows.patients(rows.inside)}
+    if followed is not None:
+        sums |= hazard_sums(measure, rows, followed)
+        sums["events"] = crude_sum(measure, rows, followed.ending == Ending.EVENT)
+        return sums
+    sums["means"] = weighted_means(rows, values)
+    if measure.plan.is_risk:
+        sums["events"] = crude_sum(measure, rows, values)
+    return sums

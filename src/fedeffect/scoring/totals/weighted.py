@@ -1,0 +1,131 @@
+"""Rows with their weights in one population, and sums over them that no order can change."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.rows import Block, Places
+from fedeffect.exact.maths import Floats
+from fedeffect.learner.interface import Fitted
+from fedeffect.messages.score.plan import Estimand, PopulationPlan
+from fedeffect.study.conditions import Mask
+
+ONE = 2.0**20
+"""Each row's term is rounded to a whole multiple of one part in this, and only whole numbers are added."""
+
+Whole = NDArray[np.int64]
+
+
+def rounded(values: Floats) -> Floats:
+    """In units of 1 / ONE, still held as floats."""
+    return np.rint(values * ONE)
+
+
+def summed(whole_values: Floats) -> Whole:
+    """Along the last axis."""
+    return whole_values.astype(np.int64).sum(axis=-1)
+
+
+@dataclass(frozen=True)
+class WeightedRows:
+    """Some whole patients' rows. The last axis of every array runs over the rows."""
+
+    treated: Mask
+    first: Mask  # a patient's first row
+    clusters: NDArray[np.int32] | None
+    inside: Mask
+    members: Floats
+    """How much each row counts in the population. It is h + h'(e) (T - e), which allows for e's being
+    fitted."""
+    weights: Floats
+    """Each row's weight in its own arm."""
+    retention: Floats | None = None
+    """For survival, (fine intervals, rows): a further weight for being the kind of patient who is
+    censored."""
+
+    @classmethod
+    def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand, whom: PopulationPlan) -> "WeightedRows":
+        inside = np.ones_like(block.treated) if whom.subgroup is None else block.subgroups[whom.subgroup]
+        weights = fitted.weights
+        if whom.estimand != balanced_for:
+            propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
+            weights = weights * (tilt(whom.estimand, propensity) / tilt(balanced_for, propensity))
+        members = _members(whom.estimand, fitted.propensity, block.treated)
+        return cls(block.treated, block.first, block.clusters, inside, members * inside, weights * inside)
+
+    @property
+    def arms(self) -> Mask:
+        """(2, rows): whether each row is a control, and whether it is treated."""
+        return np.stack([~self.treated, self.treated])
+
+    def take(self, rows: Places) -> "WeightedRows":
+        return WeightedRows(
+            self.treated[rows],
+            self.first[rows],
+            None if self.clusters is None else self.clusters[rows],
+            self.inside[rows],
+            self.members[rows],
+            self.weights[rows],
+            None if self.retention is None else self.retention[:, rows],
+        )
+
+    def only(self, kept: Mask) -> "WeightedRows":
+        inside = self.inside & kept
+        return replace(self, inside=inside, members=self.members * kept, weights=self.weights * kept)
+
+    def by_patient(self, whole_values: Floats) -> Floats:
+        """Each patient's sum of whole numbers."""
+        if self.first.all():
+            return whole_values
+        return np.add.reduceat(whole_values, np.flatnonzero(self.first), axis=-1)
+
+    def by_row(self, of_patients: Floats) -> Floats:
+        if self.first.all():
+            return of_patients
+        return of_patients[..., np.cumsum(self.first) - 1]
+
+    def room(self, sizes: Floats, furthest: Floats) -> Floats:
+        """For each row, its arm's limit over the sum of its patient's `sizes` in that arm."""
+        reached = self.by_row(self.by_patient(self.arms * rounded(sizes))) / ONE
+        ratios = furthest[:, None] / np.maximum(reached, 1 / ONE)
+        return np.where(self.treated, ratios[1], ratios[0])
+
+    def limited(self, furthest: Floats, values: Floats | float = 0.0) -> "WeightedRows":
+        """With lower weights where a patient could move a weighted sum further than her arm's limit.
+
+        The sum is of these values, or of any from 0 to 1.
+        """
+        room = self.room(np.abs(self.weights) * np.maximum(np.abs(values), 1.0), furthest)
+        retention = None if self.retention is None else np.minimum(self.retention, np.maximum(room, 1.0))
+        return replace(self, weights=self.weights * np.minimum(room, 1.0), retention=retention)
+
+    def heaviest(self) -> Floats:
+        """(2, patients): `limited` changes nothing of a patient unless one of these passes its limit."""
+        weights = self.by_patient(self.arms * (rounded(np.abs(self.weights)) + 1)) / ONE
+        if self.retention is None:
+            return weights
+        return weights * np.maximum.reduceat(
+            self.retention.max(axis=0, initial=1.0), np.flatnonzero(self.first)
+        )
+
+    def patients(self, among: Mask) -> Whole:
+        """How many in each arm have a row among these, in units of 1 / ONE."""
+        has_row = self.by_patient((self.arms & among).astype(np.float64)) > 0
+        return np.count_nonzero(has_row, axis=-1) * np.int64(ONE)
+
+
+def tilt(estimand: Estimand, propensity: Floats) -> Floats:
+    if estimand == "ate":
+        return np.ones_like(propensity)
+    if estimand == "att":
+        return propensity
+    return propensity * (1 - propensity)
+
+
+def _members(estimand: Estimand, propensity: Floats, treated: Mask) -> Floats:
+    if estimand == "ate":
+        return np.ones_like(propensity)
+    if estimand == "att":
+        return treated.astype(np.float64)
+    return np.square(treated - propensity)
