@@ -361,6 +361,9 @@ class Mortal:
         if self._run.machine.arbiter_broken:
             raise Unavailable("the arbiter cannot start")
 
+    async def reach(self, epoch):
+        await self._run.delay(self._run.world.network.latency() * 2)
+
     async def run(self, term, working):
         await self.rehearse()
         running = asyncio.create_task(self._arbiter.run(term, working))

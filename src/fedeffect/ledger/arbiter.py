@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Callable
 from typing import Protocol
 
+from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.tasks import log
@@ -28,6 +29,9 @@ class Arbiter(Protocol):
     async def rehearse(self) -> None:
         """Makes a trial start, which disturbs no other replica. Raises `Unavailable` if that fails."""
 
+    async def reach(self, epoch: Epoch) -> None:
+        """Raises `Unavailable` unless this learner can connect to a majority of the voters' arbiters."""
+
     async def decide(self, term: Term, record: Record) -> Record: ...
 
 
@@ -42,6 +46,9 @@ class SoleArbiter:
         working()
 
     async def rehearse(self) -> None:
+        pass
+
+    async def reach(self, epoch: Epoch) -> None:
         pass
 
     async def decide(self, term: Term, record: Record) -> Record:
@@ -64,6 +71,9 @@ class SoleOr:
 
     async def rehearse(self) -> None:
         await self._many.rehearse()
+
+    async def reach(self, epoch: Epoch) -> None:
+        await self._many.reach(epoch)
 
     async def decide(self, term: Term, record: Record) -> Record:
         return await self._of(term).decide(term, record)

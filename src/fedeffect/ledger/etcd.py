@@ -8,8 +8,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import cycle
+from urllib.parse import urlsplit
 
 from fedeffect.ledger.config import LedgerConfig
+from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.etcd_process import EtcdMember, Launcher
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
@@ -47,6 +49,18 @@ class Started(Request[bool], frozen=True):
     nonce: str
 
 
+class Trial(Request[None], frozen=True):
+    """Asks a lone voter, which runs no etcd, to start one for as long as this learner takes to knock."""
+
+    learner: str
+
+
+class Knock(Request[None], frozen=True):
+    """Asks a learner to connect to this voter's etcd."""
+
+    voter: str
+
+
 def _travel_s(record: Record) -> float:
     return max(record.size() - SMALL_BYTES, 0) / BYTES_A_SECOND
 
@@ -60,6 +74,8 @@ class EtcdArbiter:
         self._term: Term | None = None
         mesh.serve(Decide, self._transact)
         mesh.serve(Started, self._has_started)
+        mesh.serve(Trial, lambda trial: self.rehearse(trial.learner))
+        mesh.serve(Knock, lambda knock: self._knock(knock.voter))
 
     def _peer_urls(self, names: Sequence[str]) -> dict[str, str]:
         urls = {peer.name: address(peer.host, peer.arbiter_port) for peer in self._config().peers}
@@ -83,11 +99,28 @@ class EtcdArbiter:
             finally:
                 self._member = None
 
-    async def rehearse(self) -> None:
+    async def rehearse(self, learner: str | None = None) -> None:
         await self._launcher.check_program()
         alone = self._peer_urls([self._mesh.name])
         async with self._launcher.started(self._mesh.token(), alone) as member:
             await self._await_decision(member, PROBES_TO_START)
+            if learner:
+                await self._mesh.ask(learner, Knock(self._mesh.name), 2 * CALL_S)
+
+    async def reach(self, epoch: Epoch) -> None:
+        if len(epoch.voters) == 1:
+            await self._mesh.ask(epoch.voters[0], Trial(self._mesh.name), PROBES_TO_START * PROBE_S)
+        else:
+            await self._mesh.gather(epoch.voters, self._knock, lambda opened: len(opened) >= epoch.majority)
+
+    async def _knock(self, voter: str) -> None:
+        url = urlsplit(self._peer_urls([voter])[voter])
+        try:
+            async with asyncio.timeout(CALL_S):
+                _, connection = await asyncio.open_connection(url.hostname, url.port)
+        except OSError:
+            raise Unavailable(f"etcd's port is closed at {voter} ({url.netloc})") from None
+        connection.close()
 
     async def _await_decision(self, member: EtcdMember, probes: int, term: Term | None = None) -> None:
         """A member that is cut off has no leader, so a miss counts only while its replica has a majority."""

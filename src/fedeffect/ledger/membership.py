@@ -72,7 +72,7 @@ class Membership:
         self._clock = asyncio.get_running_loop().time
         self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
-        self.able = self.hung = False
+        self.able = self.hung = self.untried = False
         self.held = False
         """It proposes no epoch while this is set."""
         self._started_at = self._clock()
@@ -116,6 +116,7 @@ class Membership:
             self._mesh.certificate,
             self.hung,
             {name: min(self._trips_s[name], default=0.0) for name in self.heard},
+            self.untried,
         )
 
     def standings(self) -> dict[str, Standing]:
@@ -298,6 +299,7 @@ class Membership:
         if self._part:
             self._part.cancel()
         self._latest, self.epoch, self.able, self._begun_at = epoch, epoch, True, self._clock()
+        self.untried = self._mesh.name not in epoch.voters
         self._part = self._mesh.tasks.spawn(self._take_part(epoch))
 
     async def _take_part(self, epoch: Epoch) -> None:

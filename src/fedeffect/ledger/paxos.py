@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import Record
@@ -47,6 +48,9 @@ class PaxosArbiter:
 
     async def rehearse(self) -> None:
         pass
+
+    async def reach(self, epoch: Epoch) -> None:
+        """It uses the ledger's own port."""
 
     async def _vote(self, request: PaxosRequest) -> Vote:
         term = self._term

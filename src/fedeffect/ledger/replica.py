@@ -16,7 +16,7 @@ from fedeffect.ledger.catch_up import BucketHashes, CatchUp, Index
 from fedeffect.ledger.copies import Copies, Hold
 from fedeffect.ledger.epoch import Epoch, Heartbeat
 from fedeffect.ledger.interface import DiskFull, ReplicaStatus, Unavailable, View
-from fedeffect.ledger.membership import BEAT_S, Membership
+from fedeffect.ledger.membership import BEAT_S, STEP_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
 from fedeffect.ledger.rows import StoreView
@@ -60,6 +60,7 @@ class Replica:
         self._sending_large = asyncio.Lock()
         self._disk_fault: str | None = None
         self._catch_up_fault: str | None = None
+        self._reach_fault: str | None = None
         self._rivals: list[str] = []
         self._shown = 0
         self.has_retracted = False
@@ -126,6 +127,7 @@ class Replica:
         self._look_for_rivals()
         if self.mesh.name not in epoch.voters:
             log.info("caught up in epoch %d, without a vote", epoch.number)
+            await self._reach_arbiters(epoch)
             await asyncio.Future()
         self._term = term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
         self._news.set()
@@ -134,6 +136,18 @@ class Replica:
             await self._supervisor.run(term)
         finally:
             term.end()
+
+    async def _reach_arbiters(self, epoch: Epoch) -> None:
+        """A voter whose arbiter is cut off could stop all writes, even the one that would remove it."""
+        while self.membership.untried:
+            try:
+                await self._arbiter.reach(epoch)
+                self.membership.untried, self._reach_fault = False, None
+            except Unavailable as error:
+                if str(error) != self._reach_fault:
+                    log.warning("it cannot vote yet: %s", error)
+                self._reach_fault = str(error)
+                await asyncio.sleep(STEP_S)
 
     async def _catch_up(self, epoch: Epoch) -> bool:
         """One attempt, given up as soon as a donor falls silent or a better one appears."""
@@ -284,6 +298,8 @@ class Replica:
             return f"its data folder and that of {', '.join(self._rivals)} {DIFFERENT}"
         if mesh.name not in mesh.wanted:
             return "it has been taken out of the network; stop it"
+        if mesh.name not in mesh.voters and self._reach_fault:
+            return f"it has caught up, but cannot vote yet: {self._reach_fault}"
         if mesh.name not in mesh.voters:
             return "it has caught up, and will vote once every new coordinator has"
         if len(standings.keys() & {*mesh.voters}) < mesh.majority:
