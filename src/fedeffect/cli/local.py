@@ -21,11 +21,10 @@ from fedeffect.local.head_start import HeadStart
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
 from fedeffect.local.processes import STOP_SIGNALS
 from fedeffect.local.scratch import scratch_home
-from fedeffect.study.model import Study, StudyError
-from fedeffect.study.parse import read_study
+from fedeffect.study.model import Study
+from fedeffect.study.parse import read_document, read_study
 from fedeffect.study.series import parse_series
 from fedeffect.study.spelling import some_of
-from fedeffect.study.strict import read_toml
 from fedeffect.wire.study_api import Series, Status
 
 
@@ -105,7 +104,7 @@ def _run_series(
     report: Path | None,
     ahead: HeadStart | None,
 ) -> SeriesResult:
-    parse_series(document := read_toml(study, StudyError))
+    parse_series(document := read_document(study))
     with stoppable(), Steps() as steps, _temporary_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(series: Series) -> None:

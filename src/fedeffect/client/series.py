@@ -13,9 +13,8 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from fedeffect.client.result import Result, framed, notebook_module
-from fedeffect.study.model import StudyError
+from fedeffect.study.parse import read_document
 from fedeffect.study.spelling import unknown
-from fedeffect.study.strict import read_toml
 from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
@@ -98,7 +97,7 @@ class SeriesCalls:
         from fedeffect.study.series import parse_series
 
         is_file = isinstance(series, str | PathLike)
-        document = read_toml(Path(series).expanduser(), StudyError) if is_file else dict(series)  # type: ignore[arg-type]
+        document = read_document(Path(series).expanduser()) if is_file else dict(series)  # type: ignore[arg-type]
         parse_series(document)
         key = secrets.token_hex(16) if key is None else key
         submission = study_api.Submission(key=key, study=document, dry_run=dry_run)

@@ -4,6 +4,7 @@ import functools
 import glob
 import math
 import operator
+from collections.abc import Mapping
 from itertools import accumulate, takewhile
 from typing import Any
 
@@ -234,6 +235,26 @@ def and_terms(text: str) -> tuple[str, ...]:
             in_between = token.type == "_BETWEEN"
     cuts.append(tokens[-1 - pairs].end_pos or 0)
     return tuple(text[start:stop].strip() for start, stop in zip(cuts[::2], cuts[1::2], strict=True))
+
+
+def as_term(condition: str) -> str:
+    """It can be joined by AND. It gets brackets only if needed, since attrition counts terms outside them."""
+    tokens = _tokens(text := folded_condition(condition))
+    is_loose = any(
+        token.type == "_OR" and not depth for token, depth in zip(tokens, _depths(tokens), strict=True)
+    )
+    return f"({text})" if is_loose else text
+
+
+def renamed(text: str, names: Mapping[str, str]) -> str:
+    """A condition or formula that reads other columns. The new names must need no quotes."""
+    pieces, end = [], 0
+    for token in _tokens(text):
+        name = _unquote(token) if token.type == "QUOTED_NAME" else token.value
+        if token.type in ("NAME", "QUOTED_NAME") and name in names:
+            pieces += [text[end : token.start_pos], names[name]]
+            end = token.end_pos or 0
+    return "".join([*pieces, text[end:]])
 
 
 def _tokens(text: str) -> list[Token]:

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
+from fedeffect.study.omop.sections import ConceptIds, ConceptSet, Entry, Lookback, NewUsers
+
 LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
 LARGEST_OUTCOME = 1e18
 """An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
@@ -81,6 +83,15 @@ class Question(_Section, frozen=True, kw_only=True):
     """A continuous outcome beyond these counts as the nearer one."""
     cluster: str | UnsetType = UNSET
     """A column. The rows of a site that share its value are not independent."""
+    concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
+    lookbacks: dict[str, Lookback] | UnsetType = UNSET
+    new_users: NewUsers | UnsetType = UNSET
+    entry: Entry | UnsetType = UNSET
+
+    @property
+    def is_omop(self) -> bool:
+        """Whether each site compiles the study's table from its OMOP tables."""
+        return bool(self.new_users or self.entry)
 
     @property
     def noise_factor(self) -> int:

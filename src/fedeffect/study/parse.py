@@ -21,6 +21,9 @@ from fedeffect.study.model import (
     StudyError,
 )
 from fedeffect.study.nesting import check_fit_cohort
+from fedeffect.study.omop.atlas import with_exported_sets
+from fedeffect.study.omop.checks import check_design_columns
+from fedeffect.study.omop.lowering import lowered, with_implied_keys
 from fedeffect.study.roles import (
     check_conditions,
     conditions,
@@ -48,7 +51,12 @@ MAX_WAIT_S = 30 * 86_400
 
 
 def read_study(path: Path | str) -> Study:
-    return parse_study(read_toml(Path(path), StudyError))
+    return parse_study(read_document(Path(path)))
+
+
+def read_document(path: Path) -> dict[str, Any]:
+    """A study's or a series' file, with the concept sets that it keeps in files beside it."""
+    return with_exported_sets(read_toml(path, StudyError), path.parent)
 
 
 def parse_study(document: object) -> Study:
@@ -73,13 +81,15 @@ def parse_member(document: object) -> Study:
         raise StudyError(
             "[outcomes] and [variants] make a series. Submit it with `client.series`, or to /v1/series."
         )
-    study = folded(convert(document, Study, StudyError))
+    study = lowered(folded(convert(with_implied_keys(document), Study, StudyError)))
     _check_sizes(study)
     _check_follow_up(study)
     _check_bounds(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
     study = without_unused(study)
+    if study.is_omop:
+        check_design_columns(study)
     _check_roles(study)
     _check_proxies(study)
     _check_choice(study)

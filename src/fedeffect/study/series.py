@@ -8,9 +8,10 @@ from typing import Any
 import msgspec
 from msgspec import UNSET, Struct, UnsetType, structs
 
-from fedeffect.study.grammar import folded_condition
+from fedeffect.study.grammar import as_term
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort, wider
+from fedeffect.study.omop.lowering import with_implied_keys
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
 from fedeffect.study.roles import reads, uses, without_unused
 from fedeffect.study.spelling import some_of, unknown
@@ -149,10 +150,10 @@ def _changed(base: Document, changes: Document) -> Document:
             study.pop(key, None)
         elif key not in _Edits.__struct_fields__:
             study[key] = value
-    whole = convert(study, Study, StudyError)
+    whole = convert(with_implied_keys(study), Study, StudyError)
     if edits.restrict is not None:
         parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
-        study["cohort"] = " AND ".join(map(_as_criterion, parts))
+        study["cohort"] = " AND ".join(map(as_term, parts))
     dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
     if unknown_names := dropped - known:
         raise StudyError(unknown("covariate to drop", min(unknown_names), known))
@@ -160,14 +161,10 @@ def _changed(base: Document, changes: Document) -> Document:
     study["covariates"] += edits.add_covariates
     if "modifiers" not in changes:  # one that is no longer a covariate goes too
         kept = set(map(fold, study["covariates"]))
+        if whole.is_omop:  # its modifiers are covariates without being listed
+            kept |= set(map(fold, whole.modifiers)) - dropped
         study["modifiers"] = [name for name in whole.modifiers if fold(name) in kept]
     return study
-
-
-def _as_criterion(condition: str) -> str:
-    """Brackets only where they are needed, since attrition is counted for each term outside them."""
-    text = folded_condition(condition)
-    return f"({text})" if "OR" in text else text
 
 
 def measure_of(study: Study) -> str:

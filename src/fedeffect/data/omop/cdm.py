@@ -1,0 +1,95 @@
+"""The tables and columns that are read. They have the same names in CDM 5.3 and 5.4."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from fedeffect.study.omop.events import Domain
+
+
+class Field(NamedTuple):
+    """A CDM column. A `day` counts from 1970, and an optional column that is absent is read as blank."""
+
+    column: str
+    kind: Literal["id", "day", "number", "text"]
+    is_optional: bool = False
+
+
+@dataclass(frozen=True)
+class CdmTable:
+    name: str
+    fields: Mapping[str, Field]
+    """By the names that queries use."""
+    is_vocabulary: bool = False
+
+
+_PERSON = Field("person_id", "id")
+_VALUE = {"value": Field("value_as_number", "number", True), "unit": Field("unit_concept_id", "id", True)}
+
+
+def _events(name: str, concept: str, start: str, **others: Field) -> CdmTable:
+    return CdmTable(
+        name, {"person": _PERSON, "concept": Field(concept, "id"), "day": Field(start, "day"), **others}
+    )
+
+
+EVENTS: Mapping[Domain, CdmTable] = {
+    "condition": _events("condition_occurrence", "condition_concept_id", "condition_start_date"),
+    "drug": _events(
+        "drug_exposure",
+        "drug_concept_id",
+        "drug_exposure_start_date",
+        last_day=Field("drug_exposure_end_date", "day", True),
+        supply=Field("days_supply", "id", True),
+    ),
+    "procedure": _events("procedure_occurrence", "procedure_concept_id", "procedure_date"),
+    "measurement": _events("measurement", "measurement_concept_id", "measurement_date", **_VALUE),
+    "observation": _events("observation", "observation_concept_id", "observation_date", **_VALUE),
+    "device": _events("device_exposure", "device_concept_id", "device_exposure_start_date"),
+    "visit": _events("visit_occurrence", "visit_concept_id", "visit_start_date"),
+}
+PERSON = CdmTable(
+    "person",
+    {"person": _PERSON, "sex": Field("gender_concept_id", "id"), "born": Field("year_of_birth", "id")},
+)
+PERIOD = CdmTable(
+    "observation_period",
+    {
+        "person": _PERSON,
+        "first_day": Field("observation_period_start_date", "day"),
+        "last_day": Field("observation_period_end_date", "day"),
+    },
+)
+DEATH = CdmTable("death", {"person": _PERSON, "day": Field("death_date", "day")})
+CONCEPT = CdmTable(
+    "concept",
+    {
+        "concept": Field("concept_id", "id"),
+        "name": Field("concept_name", "text", True),
+        "domain": Field("domain_id", "text", True),
+        "standard": Field("standard_concept", "text", True),
+    },
+    is_vocabulary=True,
+)
+ANCESTOR = CdmTable(
+    "concept_ancestor",
+    {"ancestor": Field("ancestor_concept_id", "id"), "descendant": Field("descendant_concept_id", "id")},
+    is_vocabulary=True,
+)
+VOCABULARY = CdmTable(
+    "vocabulary",
+    {"id": Field("vocabulary_id", "text"), "version": Field("vocabulary_version", "text", True)},
+    is_vocabulary=True,
+)
+CDM_SOURCE = CdmTable(
+    "cdm_source",
+    {
+        "model": Field("cdm_version", "text", True),
+        "released": Field("cdm_release_date", "text", True),
+        "vocabulary": Field("vocabulary_version", "text", True),
+    },
+)
+TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, VOCABULARY, CDM_SOURCE)
+
+SEX_CONCEPTS = (8532, 8507)
+"""In the order of `columns.SEXES`."""

@@ -1,0 +1,73 @@
+"""Turns a design and a site's OMOP tables into the files of a `StoredCohort`."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import opening, records, vocabulary
+from fedeffect.data.omop.ancestors import write_history
+from fedeffect.data.omop.engine import Allowance, Engine
+from fedeffect.data.omop.manifest import FORMAT, Access, CohortManifest, Unusable
+from fedeffect.data.omop.patients import find_patients
+from fedeffect.data.sources.source import Source
+from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.events import Provenance
+from fedeffect.support import checked
+
+
+def compile_cohort(
+    source: Source, design: Design, access: Access, allowance: Allowance, folder: Path
+) -> None:
+    """Fills an empty folder. The same rows give the same files, in any order and from any format.
+
+    Raises `Unusable` if the arms or the main outcome cannot be resolved, and `TableError` for faulty tables.
+    """
+    with opening.opened(source, allowance, folder / "spill") as (engine, tables):
+        resolved = vocabulary.resolve(engine, tables, design, access)
+        for name in (*design.arms, design.outcomes[0]):
+            if name in resolved.problems:
+                raise Unusable(resolved.problems[name])
+        keys, dense = find_patients(engine, tables, design, resolved)
+        checked.write(folder / "keys", [keys])
+        checked.write(folder / "dense", dense.values())
+        records.gather(engine, tables, design, resolved, access)
+        sparse = _write_sparse(engine, design, folder / "sparse")
+        write_history(engine, tables, len(keys), folder)
+        vocabulary_version, release = vocabulary.versions(engine, tables)
+        provenance = Provenance(
+            vocabulary=vocabulary_version,
+            release=release,
+            set_hashes=resolved.hashes,
+            set_patients=records.set_patients(engine, design),
+            unmapped_percent=records.unmapped_percent(engine),
+        )
+    manifest = CohortManifest(
+        format=FORMAT,
+        design=design,
+        access=access,
+        rows=len(keys),
+        dense=tuple(dense),
+        sparse=sparse,
+        problems=resolved.problems,
+        provenance=provenance,
+        extract_date=source.extract_date or opening.last_change(source),
+    )
+    checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
+
+
+def _write_sparse(engine: Engine, design: Design, path: Path) -> dict[str, tuple[int, int]]:
+    spans: dict[str, tuple[int, int]] = {}
+
+    def pieces() -> Iterator[NDArray[Any]]:
+        written = 0
+        for column, entries in records.sparse_columns(engine, design):
+            start, _ = spans.get(column, (written, written))
+            written += len(entries)
+            spans[column] = start, written
+            yield entries
+
+    checked.write(path, pieces())
+    return spans

@@ -1,0 +1,132 @@
+"""An embedded DuckDB that keeps to a site's limits, and can open only the site's own files.
+
+Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in tables or as parameters.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.data.sources.source import TableError
+from fedeffect.support import checkpoints
+
+T = TypeVar("T")
+
+UNREADABLE = "Unreadable: "
+"""Begins the errors that queries raise themselves, which quote no patient's value."""
+
+_LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
+
+
+class Allowance(NamedTuple):
+    threads: int = 2
+    memory_mb: int = 512
+    disk_mb: int = 20_480
+
+
+class Engine:
+    def __init__(self, connection: duckdb.DuckDBPyConnection, runner: ThreadPoolExecutor) -> None:
+        self._connection = connection
+        self._runner = runner
+
+    def run(self, query: str, **parameters: object) -> None:
+        self._watched(lambda: self._connection.execute(query, parameters))
+
+    def rows(self, query: str, **parameters: object) -> list[tuple[Any, ...]]:
+        self.run(query, **parameters)
+        return self._watched(self._connection.fetchall)
+
+    def arrays(self, query: str, **parameters: object) -> dict[str, NDArray[Any]]:
+        """A blank number is NaN."""
+        return _as_arrays(
+            self._watched(lambda: self._connection.sql(query, params=parameters).to_arrow_table())
+        )
+
+    def batches(self, query: str, rows: int) -> Iterator[dict[str, NDArray[Any]]]:
+        """No other query may run until the last is read."""
+        reader: Any = self._watched(lambda: self._connection.sql(query).to_arrow_reader(rows))
+        batch = self._watched(lambda: next(reader, None))  # which waits for any sorting
+        while batch is not None:
+            checkpoints.check()
+            yield _as_arrays(batch)
+            batch = next(reader, None)
+
+    def put(self, name: str, columns: Mapping[str, ArrayLike]) -> None:
+        """Makes a table of whole numbers."""
+        self.append(name, pa.table({column: np.asarray(each, np.int64) for column, each in columns.items()}))
+
+    def append(self, name: str, rows: Any) -> None:
+        """Adds Arrow's rows to a table, which is made if it is new."""
+        self._connection.register("given", rows)
+        self.run(
+            f"CREATE TEMP TABLE IF NOT EXISTS {name} AS FROM given LIMIT 0; INSERT INTO {name} FROM given"
+        )
+        self._connection.unregister("given")
+
+    def _watched(self, work: Callable[[], T]) -> T:
+        """A query that is no longer wanted is interrupted."""
+        result = self._runner.submit(work)
+        try:
+            while not wait([result], _LOOK_EVERY_S).done:
+                checkpoints.check()
+        finally:
+            while not result.done():
+                self._connection.interrupt()
+                wait([result], _LOOK_EVERY_S)
+        return result.result()
+
+
+@contextmanager
+def engine(allowance: Allowance, spill: Path, readable: Iterable[Path] = ()) -> Iterator[Engine]:
+    """What does not fit in memory goes to the folder `spill`. Only files in the `readable` folders open."""
+    settings: dict[str, Any] = {
+        "threads": allowance.threads,
+        "memory_limit": f"{allowance.memory_mb}MiB",
+        "temp_directory": str(spill),
+        "max_temp_directory_size": f"{allowance.disk_mb}MiB",
+        "autoinstall_known_extensions": False,
+        "autoload_known_extensions": False,
+        "allow_community_extensions": False,
+        "python_enable_replacements": False,
+        "preserve_insertion_order": False,
+    }
+    with duckdb.connect(config=settings) as connection, ThreadPoolExecutor(1) as runner:
+        connection.execute("SET allowed_directories = ?", [[str(each) for each in (spill, *readable)]])
+        connection.execute(
+            "SET enable_progress_bar = false; SET TimeZone = 'UTC'; SET enable_external_file_cache = false; "
+            "SET enable_external_access = false; SET lock_configuration = true"
+        )
+        try:
+            yield Engine(connection, runner)
+        except (duckdb.Error, pa.ArrowException, OSError) as error:
+            raise _explained(error) from None
+
+
+def quoted(text: str) -> str:
+    """A file's name as an SQL literal."""
+    return "'" + text.replace("'", "''") + "'"
+
+
+def _as_arrays(table: Any) -> dict[str, NDArray[Any]]:
+    return {name: table[name].to_numpy(zero_copy_only=False) for name in table.column_names}
+
+
+def _explained(error: Exception) -> Exception:
+    """DuckDB's own words may quote a row. Once a result is streaming, they come in Arrow's errors."""
+    words = str(error)
+    if "max_temp_directory_size" in words:
+        return TableError("The cohort needs more disk than `resources.disk_mb` in policy.toml allows.")
+    if "Out of Memory Error" in words:
+        return checkpoints.OverLimit()
+    if isinstance(error, OSError) and error.errno:
+        return error
+    if UNREADABLE in words and "CSV Error" not in words:
+        return TableError(words.partition(UNREADABLE)[2].splitlines()[0])
+    return TableError(f"Cannot read the OMOP tables: {type(error).__name__}.", words)

@@ -1,0 +1,61 @@
+"""Finds the files of each table in a folder of OMOP tables."""
+
+import re
+from pathlib import Path
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.sources import folders
+from fedeffect.data.sources.source import TableError
+
+_TEXT = re.compile(r"\.[ct]sv(\.gz)?$", re.IGNORECASE)
+_SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
+
+
+def is_omop(folder: Path) -> bool:
+    return folder.is_dir() and {cdm.PERSON.name, cdm.PERIOD.name} <= set(map(_table_name, folder.iterdir()))
+
+
+def is_text(file: Path) -> bool:
+    return bool(_TEXT.search(file.name))
+
+
+def table_files(folder: Path) -> dict[str, list[Path]]:
+    """By the table's name. A table that is not read is not listed."""
+    names = {table.name for table in cdm.TABLES}
+    places: dict[str, Path] = {}
+    for path in sorted(folder.iterdir()):
+        name = _table_name(path)
+        if name in places:
+            raise TableError(f"{folder} has the table {name} twice: {places[name].name} and {path.name}.")
+        if name in names:
+            places[name] = path
+        elif (stem := name.split(".")[0]) in names and not any(
+            map(stem.__eq__, map(_table_name, folder.iterdir()))
+        ):
+            raise TableError(f"{path} cannot be read as the table {stem}. Save it as Parquet or CSV.")
+    return {name: _parts(path) for name, path in places.items()}
+
+
+def signature(folder: Path) -> list[tuple[str, int, int, int, int]]:
+    """A value that changes whenever the tables' rows may have."""
+    found = []
+    for files in table_files(folder).values():
+        for file in files:
+            state = file.stat()
+            found.append((str(file), state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns))
+    return found
+
+
+def _table_name(path: Path) -> str:
+    return _SUFFIX.sub("", path.name).lower()
+
+
+def _parts(path: Path) -> list[Path]:
+    if not path.is_dir():
+        return [path]
+    files = list(folders.walk(path))
+    if not files:
+        raise TableError(f"{path} holds no Parquet or CSV file.")
+    if not any(map(is_text, files)):
+        folders.check(path, files)
+    return files

@@ -1,0 +1,56 @@
+"""What a compiled cohort's folder holds."""
+
+import datetime
+
+import numpy as np
+from msgspec import Struct
+
+from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
+
+FORMAT = 1
+"""Raise it when the same tables and design would compile to other files."""
+
+ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
+PRIOR = -1
+"""An outcome's value for a patient who had it before being at risk. For others it is the event's day."""
+
+
+class Access(Struct, frozen=True):
+    """What a hospital lets studies read. A barred concept's descendants are barred too."""
+
+    domains: tuple[Domain, ...] = DOMAINS
+    barred: tuple[int, ...] = ()
+
+    def allows(self, other: "Access") -> bool:
+        return {*other.domains} <= {*self.domains} and {*self.barred} <= {*other.barred}
+
+
+class Problem(Struct, frozen=True):
+    """Why a concept set cannot be used here. It depends on no patient's record."""
+
+    reason: str
+    is_denied: bool = False
+
+
+class Unusable(Exception):
+    """A study needs a concept set that has a problem."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(problem.reason)
+        self.is_denied = problem.is_denied
+
+
+class CohortManifest(Struct, frozen=True, kw_only=True):
+    format: int
+    design: Design
+    access: Access
+    rows: int
+    dense: tuple[str, ...]
+    """The columns of the file `dense`, one after another, in single precision."""
+    sparse: dict[str, tuple[int, int]]
+    """Where each column's entries start and stop in the file `sparse`. A column with none is absent."""
+    problems: dict[str, Problem]
+    provenance: Provenance
+    extract_date: datetime.date
+    """The only field that the cohort's version does not cover."""

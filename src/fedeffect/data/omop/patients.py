@@ -1,0 +1,165 @@
+"""Finds each patient's day 0, arm and follow-up.
+
+It leaves the table `cohort (row, person, day0, observed_from, at_risk)` of those who meet the design's rules.
+"""
+
+import datetime
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.exact.random import Keys
+from fedeffect.study.keys import identifier_hashes
+from fedeffect.study.omop import columns
+from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.sections import Entry, OnTreatment
+
+_EPOCH = datetime.date(1970, 1, 1)
+_STARTERS = Among("person", "SELECT person FROM starts")
+
+Dense = dict[str, NDArray[np.float32]]
+
+
+def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> tuple[Keys, Dense]:
+    """The keys of everyone who has a day 0, in rising order, and their columns."""
+    _find_exposures(engine, tables, design, resolved)
+    if design.entry:
+        _start_at_entry(engine, design.entry)
+    else:
+        _start_new_users(engine)
+    _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
+    found = _followed(engine, tables, design)
+    keys = identifier_hashes(pa.array(found["person"], pa.int64()))
+    order = np.lexsort((found["person"], keys))
+    found = {name: values[order] for name, values in found.items()}
+    first, last = design.index.study_period or (datetime.date.min, datetime.date.max)
+    found[columns.IN_PERIOD] = ((first - _EPOCH).days <= found["day0"]) & (
+        found["day0"] <= (last - _EPOCH).days
+    )
+    rows = np.flatnonzero(found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD])
+    kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
+    engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
+    engine.run("DROP TABLE exposures; DROP TABLE starts; DROP TABLE ends")
+    return keys[order], {name: values.astype(np.float32) for name, values in found.items()}
+
+
+def merged(spans: str, gap: str) -> str:
+    """A query that joins each person's spans which leave at most `gap` days uncovered between them."""
+    return f"""SELECT person, min(first_day) AS first_day, max(last_day) AS last_day FROM (
+        SELECT *, count(*) FILTER (is_apart) OVER (PARTITION BY person ORDER BY first_day, last_day) AS run
+        FROM (
+            SELECT *, first_day - 1 - {gap} > max(last_day) OVER (
+                PARTITION BY person ORDER BY first_day, last_day
+                ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+            ) AS is_apart
+            FROM (SELECT DISTINCT person, first_day, last_day FROM ({spans}) WHERE first_day <= last_day)
+        )
+    ) GROUP BY person, run"""
+
+
+def _find_exposures(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> None:
+    """Every record of the two sets that decide the arms. An exposure with no end lasts for its supply."""
+    first, second = map(list(design.concepts).index, design.arms)
+    engine.run(
+        """CREATE TEMP TABLE arms AS SELECT concept, place = $first AS is_first FROM members
+        WHERE place IN ($first, $second)""",
+        first=first,
+        second=second,
+    )
+    engine.run("CREATE TEMP TABLE exposures (person BIGINT, is_first BOOL, day INTEGER, last_day BIGINT)")
+    has_eras = design.new_users and design.new_users.on_treatment
+    for domain in sorted(resolved.domains[design.arms[0]] | resolved.domains[design.arms[1]]):
+        last_day = "day"
+        if has_eras and domain == "drug":
+            last_day = (
+                "CASE WHEN last_day >= day THEN last_day WHEN supply > 0 THEN day + supply - 1 ELSE day END"
+            )
+        records = tables.read(cdm.EVENTS[domain], Among("concept", "SELECT concept FROM arms"))
+        engine.run(
+            f"""INSERT INTO exposures SELECT person, is_first, day, {last_day}
+            FROM {records} JOIN arms USING (concept) WHERE day IS NOT NULL"""
+        )
+
+
+def _start_new_users(engine: Engine) -> None:
+    engine.run(
+        """CREATE TEMP TABLE starts AS SELECT person, least(target, comparator) AS day0,
+            target IS DISTINCT FROM comparator AS is_one_drug,
+            CASE WHEN is_one_drug THEN target IS NOT DISTINCT FROM day0 END AS treated,
+            NULL::INTEGER AS treated_on,
+            CASE WHEN treated THEN comparator ELSE target END AS switched
+        FROM (
+            SELECT person, min(day) FILTER (is_first) AS target, min(day) FILTER (NOT is_first) AS comparator
+            FROM exposures GROUP BY person
+        )"""
+    )
+
+
+def _start_at_entry(engine: Engine, entry: Entry) -> None:
+    engine.run(
+        """CREATE TEMP TABLE starts AS
+        SELECT entries.person, day0, true AS is_one_drug, count(day) > 0 AS treated,
+            min(day - day0) AS treated_on
+        FROM (SELECT person, min(day) AS day0 FROM exposures WHERE is_first GROUP BY person) entries
+        LEFT JOIN (FROM exposures WHERE NOT is_first) given
+            ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
+        GROUP BY entries.person, day0""",
+        landmark=entry.landmark_days,
+    )
+
+
+def _end_treatment(engine: Engine, rule: OnTreatment | None) -> None:
+    """The last day on treatment. An outcome on the day of a switch counts, since it may be the reason."""
+    if rule is None:
+        engine.run("CREATE TEMP TABLE ends (person BIGINT, stopped BIGINT)")
+        return
+    own = """SELECT person, day AS first_day, last_day FROM exposures JOIN starts USING (person)
+        WHERE is_first = treated"""
+    engine.run(
+        f"""CREATE TEMP TABLE ends AS
+        SELECT person, least(last_day + $lag, CASE WHEN $censors THEN switched END) AS stopped
+        FROM ({merged(own, "$gap")}) JOIN starts USING (person) WHERE first_day = day0""",
+        gap=rule.gap_days,
+        lag=rule.lag_days,
+        censors=rule.censor_at_switch,
+    )
+
+
+def _followed(engine: Engine, tables: Tables, design: Design) -> dict[str, NDArray[Any]]:
+    """Repeated rows of a person give the least of each value, so the earliest death ends all observation."""
+    starters = f"person IN ({_STARTERS.query})"
+    periods = merged(f"FROM {tables.read(cdm.PERIOD, _STARTERS)} WHERE {starters}", "0")
+    return engine.arrays(
+        f"""WITH people AS (
+            SELECT person, min(born) AS born, min(sex) FILTER (list_contains($sexes, sex)) AS sex
+            FROM {tables.read(cdm.PERSON, _STARTERS)} WHERE {starters} GROUP BY person
+        ), deaths AS (
+            SELECT person, min(day) AS death
+            FROM {tables.read(cdm.DEATH, _STARTERS)} WHERE {starters} GROUP BY person
+        ), periods AS (
+            SELECT person, first_day, last_day FROM ({periods}) JOIN starts USING (person)
+            WHERE day0 BETWEEN first_day AND last_day
+        )
+        SELECT person, day0, coalesce(first_day - day0, 0) AS observed_from,
+            is_one_drug AS {columns.ONE_DRUG},
+            coalesce(day0 BETWEEN first_day + $prior AND least(last_day, death), false) AS {columns.OBSERVED},
+            treated::FLOAT AS {columns.TREATED},
+            treated_on::FLOAT AS {columns.DAYS_TO_TREATMENT},
+            year(DATE '1970-01-01' + day0) AS {columns.INDEX_YEAR},
+            ({columns.INDEX_YEAR} - born)::FLOAT AS {columns.AGE},
+            coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
+            CASE WHEN {columns.OBSERVED} THEN least(day0 + $horizon, last_day, death, stopped) - day0
+                ELSE 0 END AS {columns.DAYS_AT_RISK},
+            {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + {columns.DAYS_AT_RISK} AS {columns.DIED}
+        FROM starts JOIN people USING (person) LEFT JOIN deaths USING (person)
+            LEFT JOIN periods USING (person) LEFT JOIN ends USING (person)""",
+        sexes=list(cdm.SEX_CONCEPTS),
+        prior=design.index.prior_observation_days,
+        horizon=design.horizon,
+    )

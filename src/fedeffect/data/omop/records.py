@@ -1,0 +1,149 @@
+"""Reads the cohort's records in one pass over each table, and sums them up in sparse columns.
+
+It leaves the table `records (row, concept, day, windows, domain, value, unit)`. Days count from day 0, and
+`windows` has a bit for each of the covariates' windows that holds the record.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
+from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.study.omop import columns
+from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
+
+_BATCH_ROWS = 1 << 18
+_TAKES = ("any", "count", "latest")
+_LATEST = "max((day, value))[2]"
+"""Of several values on the last day, the largest, so that the order of rows never matters."""
+
+
+class Entries(NamedTuple):
+    """Part of a sparse column. A column's parts come one after another, with their rows in rising order."""
+
+    column: str
+    entries: NDArray[np.void]
+
+
+def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access) -> None:
+    """A window keeps to the observation period of day 0. A concept set's records count wherever they are."""
+    engine.run(
+        """CREATE TEMP TABLE records (
+            row INTEGER, concept BIGINT, day INTEGER, windows UTINYINT, domain UTINYINT,
+            value FLOAT, unit BIGINT
+        )"""
+    )
+    bits = [
+        f"CASE WHEN after BETWEEN greatest({first:d}, observed_from) AND {last:d} THEN {1 << at} ELSE 0 END"
+        for at, (first, last) in enumerate(design.index.covariate_days)
+    ]
+    searched = set(HISTORY_DOMAINS).intersection(access.domains).union(*resolved.domains.values())
+    for domain in sorted(searched):
+        table = cdm.EVENTS[domain]
+        windows = " + ".join(bits) if domain in HISTORY_DOMAINS else "0"
+        value = "NULL, NULL"
+        if "value" in table.fields:
+            value = (
+                "CASE WHEN isfinite(try_cast(value AS FLOAT)) THEN value::FLOAT + 0 END, coalesce(unit, 0)"
+            )
+        engine.run(
+            f"""INSERT INTO records
+            SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain, {value}
+            FROM {tables.read(table, Among("person", "SELECT person FROM cohort"))} JOIN cohort USING (person)
+            WHERE day <= day0 + at_risk AND (windows > 0 OR concept IN (SELECT concept FROM members))
+                AND coalesce(concept, 0) NOT IN (FROM barred)""",
+            domain=DOMAINS.index(domain),
+        )
+    engine.run(
+        """CREATE TEMP TABLE named AS SELECT place, row, day, value, unit
+        FROM records JOIN members USING (concept);
+        CREATE TEMP VIEW covariates AS FROM records
+        WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
+    )
+
+
+def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
+    """Every set's flag, every outcome, every lookback, and the latest value of every measurement."""
+    names = list(design.concepts)
+    yield from _entries(
+        engine,
+        "SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named WHERE day < 0",
+        lambda place, _: design.flag(names[place]),
+    )
+    engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
+    yield from _entries(
+        engine,
+        f"""SELECT place AS id, 0 AS unit, row,
+            CASE WHEN min(day) <= {design.landmark:d} THEN {PRIOR} ELSE min(day) END AS value
+        FROM named JOIN outcomes USING (place) GROUP BY place, row""",
+        lambda place, _: names[place],
+    )
+    yield from _lookbacks(engine, design)
+    yield from _entries(
+        engine,
+        f"""SELECT concept AS id, unit, row, {_LATEST} AS value FROM covariates
+        WHERE value IS NOT NULL AND concept > 0 AND unit >= 0 GROUP BY concept, unit, row""",
+        columns.measurement,
+    )
+
+
+def set_patients(engine: Engine, design: Design) -> dict[str, int]:
+    found = dict(engine.rows("SELECT place, count(DISTINCT row) FROM named GROUP BY place"))
+    return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
+
+
+def unmapped_percent(engine: Engine) -> dict[Domain, int]:
+    found = engine.rows(
+        """SELECT domain, sum(percent) // count(*) FROM (
+            SELECT domain, 100 * count(*) FILTER (concept = 0) // count(*) AS percent
+            FROM records WHERE windows > 0 GROUP BY domain, row
+        ) GROUP BY domain ORDER BY domain"""
+    )
+    return {DOMAINS[domain]: percent for domain, percent in found}
+
+
+def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
+    lookbacks = design.lookbacks.values()
+    places = list(design.concepts)
+    engine.put(
+        "lookbacks",
+        {
+            "id": range(len(lookbacks)),
+            "place": [places.index(each.concepts) for each in lookbacks],
+            "first_day": [each.days[0] for each in lookbacks],
+            "last_day": [each.days[1] for each in lookbacks],
+            "take": [_TAKES.index(each.take) for each in lookbacks],
+            "wanted_unit": [each.unit or 0 for each in lookbacks],
+        },
+    )
+    names = list(design.lookbacks)
+    yield from _entries(
+        engine,
+        f"""SELECT id, 0 AS unit, row, CASE take WHEN 0 THEN 1 WHEN 1 THEN count(*) ELSE {_LATEST} END
+            AS value
+        FROM named JOIN lookbacks USING (place)
+        WHERE day BETWEEN first_day AND last_day
+            AND (take < 2 OR (named.unit = wanted_unit AND value IS NOT NULL))
+        GROUP BY id, take, row""",
+        lambda at, _: names[at],
+    )
+
+
+def _entries(engine: Engine, query: str, name: Callable[[int, int], str]) -> Iterator[Entries]:
+    """The query's `id` and `unit` tell its columns apart."""
+    for batch in engine.batches(f"FROM ({query}) ORDER BY id, unit, row", _BATCH_ROWS):
+        ids, units = batch["id"], batch["unit"]
+        entries = np.empty(len(ids), ENTRY)
+        entries["row"] = batch["row"]
+        entries["value"] = batch["value"]
+        changes = np.flatnonzero((ids[1:] != ids[:-1]) | (units[1:] != units[:-1])) + 1
+        for start, stop in pairwise([0, *changes.tolist(), len(ids)]):
+            yield Entries(name(int(ids[start]), int(units[start])), entries[start:stop])

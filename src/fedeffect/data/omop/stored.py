@@ -1,0 +1,130 @@
+"""A compiled cohort on disk. It never changes, and every read is checked against what was written."""
+
+import bisect
+import datetime
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import history
+from fedeffect.data.omop.manifest import ENTRY, FORMAT, PRIOR, CohortManifest
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.exact.random import Keys
+from fedeffect.study.omop import columns
+from fedeffect.study.omop.events import Events
+from fedeffect.study.table import Kind, Labels, Listed, Values, fold
+from fedeffect.support import checked
+
+FILES = ("keys", "dense", "sparse", *history.FILES)
+
+_WHOLE_ENTRIES = 1 << 15  # a column with no more is read whole, which costs less than searching it
+_PIECE_BYTES = 1 << 22
+
+
+class StoredCohort:
+    """An `events.CohortTable`. Its `version` is a hash of the rows, and must never leave the site.
+
+    `kinds` lists no measurement, since a study may name any. One that nobody has is blank.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        """Raises `Damaged`."""
+        self.folder = folder
+        try:
+            manifest = msgspec.json.decode(checked.read(folder / "manifest").data, type=CohortManifest)
+        except msgspec.DecodeError:
+            raise checked.Damaged(folder) from None
+        if manifest.format != FORMAT:
+            raise checked.Damaged(folder)
+        self.manifest = manifest
+        self.rows = manifest.rows
+        self.provenance = manifest.provenance
+        self.extract_date = manifest.extract_date
+        self._sums = {file: checked.Checksums.stored_in(folder / file) for file in FILES}
+        undated = msgspec.structs.replace(manifest, extract_date=datetime.date.min)
+        self.version = sha256(
+            canonical_json([undated, [sha256(each.blocks) for each in self._sums.values()]])
+        )
+        design = manifest.design
+        self.history = history.StoredHistory(folder, self._sums, len(design.index.covariate_days))
+        usable = [name for name in design.concepts if name not in manifest.problems]
+        numbers = [*manifest.dense, *(column for name in usable for column in design.columns_of(name))]
+        self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}
+        self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._read("keys", np.dtype(np.uint64), start, min(stop, self.rows))
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        column = fold(column)
+        stop = max(min(stop, self.rows), start)
+        design = self.manifest.design
+        if column == columns.SEX:
+            return Labels(self._dense(column, start, stop).astype(np.int32), columns.SEXES)
+        if column in self.manifest.dense:
+            return self._dense(column, start, stop)
+        if column == columns.NO_PRIOR_OUTCOME:
+            return (self._sparse(design.outcomes[0], start, stop, 0) != PRIOR).astype(np.float64)
+        if column in design.outcomes:
+            days = self._sparse(column, start, stop, 0)
+            return np.where(days == PRIOR, np.nan, days > 0)
+        if column in self._timed:
+            days = self._sparse(self._timed[column], start, stop, 0)
+            return np.where(days > 0, days, self._dense(columns.DAYS_AT_RISK, start, stop))
+        lookback = design.lookbacks.get(column)
+        is_value = lookback.take == "latest" if lookback else columns.measured(column)
+        return self._sparse(column, start, stop, np.nan if is_value else 0)
+
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return None
+
+    def listed(self, column: str) -> Listed | None:
+        return None
+
+    def events(self, outcome: str, start: int, stop: int) -> Events | None:
+        if outcome not in self.kinds:
+            return None
+        entries = self._entries(outcome, start, stop)
+        rows = entries["row"].astype(np.intp) - start
+        is_prior = entries["value"] == PRIOR
+        return Events(rows[~is_prior], entries["value"][~is_prior].astype(np.float64), rows[is_prior])
+
+    def measurements(self) -> dict[str, int]:
+        spans = self.manifest.sparse.items()
+        return {column: stop - start for column, (start, stop) in spans if columns.measured(column)}
+
+    def verify(self) -> None:
+        """Reads every file. Raises `Damaged`."""
+        for file, sums in self._sums.items():
+            for start in range(0, sums.size, _PIECE_BYTES):
+                sums.read(self.folder / file, start, min(_PIECE_BYTES, sums.size - start))
+
+    def _dense(self, column: str, start: int, stop: int) -> NDArray[np.float64]:
+        first = self.manifest.dense.index(column) * self.rows
+        return self._read("dense", np.dtype(np.float32), first + start, first + stop).astype(np.float64)
+
+    def _sparse(self, column: str, start: int, stop: int, others: float) -> NDArray[np.float64]:
+        entries = self._entries(column, start, stop)
+        values = np.full(stop - start, others, np.float64)
+        values[entries["row"] - start] = entries["value"]
+        return values
+
+    def _entries(self, column: str, start: int, stop: int) -> NDArray[np.void]:
+        first, last = self.manifest.sparse.get(column, (0, 0))
+        if last - first > _WHOLE_ENTRIES:
+
+            def row_at(place: int) -> int:
+                return int(self._read("sparse", ENTRY, place, place + 1)["row"][0])
+
+            first = bisect.bisect_left(range(last), start, first, key=row_at)
+            last = min(last, first + stop - start)
+        entries = self._read("sparse", ENTRY, first, last)
+        return entries[slice(*np.searchsorted(entries["row"], [start, stop]))]
+
+    def _read(self, file: str, kind: np.dtype[Any], start: int, stop: int) -> NDArray[Any]:
+        width = kind.itemsize
+        return self._sums[file].read(self.folder / file, start * width, (stop - start) * width).view(kind)

@@ -1,0 +1,132 @@
+"""A site's OMOP tables as queries see them: the same names and types, however they were saved."""
+
+import csv
+import glob
+import gzip
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+from fedeffect.data.omop import folder
+from fedeffect.data.omop.cdm import CdmTable, Field
+from fedeffect.data.omop.engine import UNREADABLE, Engine, quoted
+from fedeffect.data.sources.source import TableError
+
+_BLANKS = "['', 'NA', 'NULL', 'null', 'NaN', '\\N']"
+_SEPARATORS = ",\t;|"
+_TYPES = {"id": "BIGINT", "day": "INTEGER", "number": "DOUBLE", "text": "VARCHAR"}
+_WANTED = {"id": "a whole number", "day": "a date such as 2024-01-31", "number": "a number"}
+
+
+class Among(NamedTuple):
+    """Only rows whose field is among the ids of this query are needed. A store may give others too."""
+
+    field: str
+    query: str
+
+
+class Store(Protocol):
+    def types(self, table: CdmTable) -> Mapping[str, str] | None:
+        """DuckDB's type of each column, by its name in lower case. None if there is no such table."""
+
+    def relation(self, table: CdmTable, among: Among | None) -> str: ...
+
+
+class Tables:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def has(self, table: CdmTable, field: str | None = None) -> bool:
+        types = self._store.types(table)
+        return types is not None and (field is None or table.fields[field].column in types)
+
+    def read(self, table: CdmTable, among: Among | None = None) -> str:
+        """A subquery with the table's fields. A table that is absent has no rows."""
+        types = self._store.types(table)
+        if types is None:
+            blanks = ", ".join(f"NULL::{_TYPES[each.kind]} AS {name}" for name, each in table.fields.items())
+            return f"(SELECT {blanks} WHERE false)"
+        fields = (
+            f"{_typed(table, each, types.get(each.column))} AS {name}" for name, each in table.fields.items()
+        )
+        return f"(SELECT {', '.join(fields)} FROM {self._store.relation(table, among)})"
+
+
+def _typed(table: CdmTable, field: Field, stored: str | None) -> str:
+    column, wanted = field.column, _TYPES[field.kind]
+    if stored is None:
+        if not field.is_optional:
+            raise TableError(f"The table {table.name} has no column {column}.")
+        return f"NULL::{wanted}"
+    if field.kind == "text":
+        return f"nullif(trim({column}::VARCHAR), '')"
+    if field.kind == "day" and stored.startswith(("DATE", "TIMESTAMP")):
+        return f"date_diff('day', DATE '1970-01-01', {column}::DATE)::INTEGER"
+    if field.kind != "day" and stored != "VARCHAR":
+        return f"try_cast({column} AS {wanted})"
+    text = f"trim({column}::VARCHAR)"
+    value = f"try_cast({column} AS {wanted})"
+    if field.kind == "day":  # a date that does not begin with its year would be misread
+        dashed = f"try_cast({text}[:10] AS DATE)"
+        packed = f"CASE WHEN length({text}) = 8 THEN try_strptime({text}, '%Y%m%d')::DATE END"
+        date = f"CASE WHEN {text}[5] IN ('-', '/') THEN {dashed} ELSE {packed} END"
+        value = f"({date} - DATE '1970-01-01')::INTEGER"
+    complaint = f"{UNREADABLE}{table.name}.{column} holds a value that is not {_WANTED[field.kind]}."
+    return f"coalesce({value}, CASE WHEN {text} <> '' THEN error('{complaint}') END)"
+
+
+class FileStore:
+    """Parquet or CSV files, which are read where they lie."""
+
+    def __init__(self, engine: Engine, files: Mapping[str, Sequence[Path]]) -> None:
+        self._engine = engine
+        self._files = files
+        self._types: dict[str, dict[str, str]] = {}
+
+    def types(self, table: CdmTable) -> Mapping[str, str] | None:
+        if table.name not in self._files:
+            return None
+        if table.name not in self._types:
+            self._engine.run(f"CREATE TEMP VIEW stored_{table.name} AS {self._scan(table)}")
+            described = self._engine.rows(f"DESCRIBE stored_{table.name}")
+            self._types[table.name] = {name.lower(): kind for name, kind, *_ in described}
+        return self._types[table.name]
+
+    def relation(self, table: CdmTable, among: Among | None) -> str:
+        return f"stored_{table.name}"
+
+    def _scan(self, table: CdmTable) -> str:
+        alike: dict[str, list[Path]] = defaultdict(list)
+        for file in self._files[table.name]:
+            reader = _csv_reader(file, table) if folder.is_text(file) else _PARQUET_READER
+            alike[reader].append(file)
+        scans = []
+        for reader, files in alike.items():
+            names = ", ".join(quoted(glob.escape(str(file))) for file in files)
+            scans.append("FROM " + reader.replace("FILES", f"[{names}]", 1))
+        return " UNION ALL BY NAME ".join(scans)
+
+
+_PARQUET_READER = "read_parquet(FILES, union_by_name = true)"
+
+
+def _csv_reader(file: Path, table: CdmTable) -> str:
+    """The header settles the dialect. Athena's vocabulary files have tabs, and quote nothing."""
+    is_packed = file.suffix.lower() == ".gz"
+    with (gzip.open if is_packed else open)(file, "rt", encoding="utf-8-sig", errors="replace") as opened:
+        header = opened.readline(1 << 16)
+    separator = max(_SEPARATORS, key=header.count)
+    names = [name.strip().lower() for name in next(csv.reader([header], delimiter=separator), [])]
+    for field in table.fields.values():
+        if not field.is_optional and field.column not in names:
+            raise TableError(f"The first line of {file} does not name the column {field.column}.")
+    read = {field.column for field in table.fields.values()}
+    columns = (f"{name if name in read else f'unread_{at}'}: 'VARCHAR'" for at, name in enumerate(names))
+    is_bare = table.is_vocabulary and separator == "\t" and '"' not in header
+    quote = "''" if is_bare else "'\"'"
+    return (
+        f"read_csv(FILES, auto_detect = false, header = true, delim = '{separator}', quote = {quote}, "
+        f"escape = {quote}, nullstr = {_BLANKS}, compression = '{'gzip' if is_packed else 'none'}', "
+        f"buffer_size = 4194304, columns = {{{', '.join(columns)}}})"
+    )

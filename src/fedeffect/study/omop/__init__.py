@@ -1,0 +1,1 @@
+"""Studies that define their own cohort over OMOP tables."""

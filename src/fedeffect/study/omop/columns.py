@@ -1,0 +1,45 @@
+"""The names of a compiled cohort's columns."""
+
+import re
+
+AGE = "age"
+SEX = "sex"
+INDEX_YEAR = "index_year"
+DEMOGRAPHICS = (AGE, SEX, INDEX_YEAR)
+SEXES = ("female", "male")
+
+TREATED = "treated"
+DAYS_TO_TREATMENT = "days_to_treatment"
+DAYS_AT_RISK = "days_at_risk"
+"""The follow-up if no outcome ends it."""
+DIED = "died"
+AFTER_DAY_0 = (TREATED, DAYS_TO_TREATMENT, DAYS_AT_RISK, DIED)
+
+ONE_DRUG = "one_drug_on_day_0"
+OBSERVED = "prior_observation"
+IN_PERIOD = "in_study_period"
+NO_PRIOR_OUTCOME = "no_prior_outcome"
+RULES = (ONE_DRUG, OBSERVED, IN_PERIOD, NO_PRIOR_OUTCOME)
+"""The design's rules are flags. They begin the study's `cohort`, so attrition is counted as for any other."""
+
+_MEASUREMENT = re.compile(r"measurement_(\d{1,15})_unit_(\d{1,15})")
+
+
+def prior(outcome: str) -> str:
+    """An outcome's own name is its event, so this is its flag for "recorded before day 0"."""
+    return f"prior_{outcome}"
+
+
+def days_to(outcome: str) -> str:
+    return f"days_to_{outcome}"
+
+
+def measurement(concept: int, unit: int) -> str:
+    """A measurement's latest value in the covariates' windows. Each unit has a column of its own."""
+    return f"measurement_{concept}_unit_{unit}"
+
+
+def measured(column: str) -> tuple[int, int] | None:
+    """The concept and the unit, if the column is a `measurement`."""
+    found = _MEASUREMENT.fullmatch(column)
+    return (int(found[1]), int(found[2])) if found else None

@@ -1,0 +1,78 @@
+"""What a compiled cohort holds beyond a `Table`'s columns: each outcome's events, and patients' history."""
+
+from typing import Literal, NamedTuple, Protocol, get_args
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.exact.sparse import SparseFlags
+from fedeffect.study.table import Table
+
+Domain = Literal["condition", "drug", "procedure", "measurement", "observation", "device", "visit"]
+DOMAINS: tuple[Domain, ...] = get_args(Domain)
+HISTORY_DOMAINS = DOMAINS[:4]
+
+Rows = NDArray[np.intp]
+"""Rows of the table, in rising order."""
+
+
+class Events(NamedTuple):
+    """One outcome in a range of rows. Rows count from the range's start."""
+
+    rows: Rows
+    days: NDArray[np.float64]  # on which those rows first had it, while at risk
+    excluded: Rows  # they had it before they were at risk
+
+
+class Cells(NamedTuple):
+    """Sparse columns as a request fixes them. A concept's cell is the first `bits` bits of its hash.
+
+    Column `place * windows + window` flags any concept of the cell at that place of `listed`, in that window.
+    """
+
+    bits: int
+    listed: NDArray[np.int64]  # in rising order
+
+
+class History(Protocol):
+    """Each row's concepts in the covariates' windows, with their ancestors. Safe for several threads."""
+
+    @property
+    def windows(self) -> int: ...
+
+    def patients(self, rows: Rows, bits: int) -> NDArray[np.int64]:
+        """For each of the `2**bits` cells, how many of these rows have a concept of it in any window."""
+
+    def flags(self, rows: Rows, cells: Cells) -> SparseFlags:
+        """It reads from the first of the rows to the last, so give it a block at a time."""
+
+
+class Provenance(Struct, frozen=True):
+    """What a cohort was compiled from. Its counts are exact, and stay at the site."""
+
+    vocabulary: str
+    release: str
+    """The data's own version: the CDM's, and the date of its release."""
+    set_hashes: dict[str, int]
+    """Of the concepts to which each set resolves. A set that cannot be used here is absent."""
+    set_patients: dict[str, int]
+    """The patients with any record in each set."""
+    unmapped_percent: dict[Domain, int]
+    """Of a patient's records in the covariates' windows, on average."""
+
+
+class CohortTable(Table, Protocol):
+    """One row for each patient who has a day 0. `columns` names what can be read from it."""
+
+    @property
+    def history(self) -> History: ...
+
+    @property
+    def provenance(self) -> Provenance: ...
+
+    def events(self, outcome: str, start: int, stop: int) -> Events | None:
+        """None if the site cannot resolve that outcome's concepts."""
+
+    def measurements(self) -> dict[str, int]:
+        """Each measurement's column, with the number of rows that have a value."""

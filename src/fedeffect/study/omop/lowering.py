@@ -1,0 +1,208 @@
+"""Rewrites a study of OMOP tables as an ordinary survival study of the table that each site compiles for it.
+
+Lowering a lowered study changes nothing, since coordinators and sites parse again what a client has parsed.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any, TypeVar
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from fedeffect.study.grammar import and_terms, as_term, renamed
+from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
+from fedeffect.study.omop import columns
+from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, NewUsers, Window
+from fedeffect.study.spelling import unknown
+from fedeffect.study.table import fold
+
+T = TypeVar("T")
+
+# These limits are judgements: above ordinary use, and low enough to bound a site's work.
+MAX_CONCEPT_SETS = 1200
+MAX_CONCEPT_IDS = 20_000
+MAX_LOOKBACKS = 200
+MAX_WINDOWS = 8
+
+_NAME = re.compile(r"[a-z_][a-z0-9_]{0,99}")
+_WORDS = ("and", "or", "not", "in", "is", "null", "like", "between", "true", "false")
+
+
+def with_implied_keys(document: object) -> object:
+    """The document with the keys that a design implies. It may state them, but cannot change them."""
+    if not isinstance(document, dict):
+        return document
+    designs = [section for section in ("new_users", "entry") if section in document]
+    if not designs:
+        for section in ("concepts", "lookbacks"):
+            if section in document:
+                raise StudyError(f"[{section}] needs a design: a [new_users] or an [entry] section.")
+        return document
+    if len(designs) > 1:
+        raise StudyError("A study has one design: [new_users] or [entry], but not both.")
+    follow_up = document.get("follow_up")
+    if not isinstance(follow_up, dict) or "horizon" not in follow_up:
+        raise StudyError(f"[{designs[0]}] needs a [follow_up] section with a `horizon`, in days.")
+    timing: dict[str, Any] = {
+        "time": columns.days_to(fold(str(document.get("outcome")))),
+        "competing": columns.DIED,
+        "treatment_time": None,
+        "landmark": None,
+    }
+    if isinstance(entry := document.get("entry"), dict):
+        timing |= {"treatment_time": columns.DAYS_TO_TREATMENT, "landmark": entry.get("landmark_days")}
+    implied = {"treatment": columns.TREATED, "outcome_type": "survival"}
+    for prefix, given, wanted in (("", document, implied), ("follow_up.", follow_up, timing)):
+        for key, value in wanted.items():
+            if given.get(key, value) != value:
+                raise StudyError(f"[{designs[0]}] sets `{prefix}{key}`. Remove that key.")
+    return {"covariates": [], **document, **implied, "follow_up": follow_up | timing}
+
+
+def lowered(study: Study) -> Study:
+    """A folded study, with its design's rules in its cohort and its concept sets' columns in place."""
+    if not study.is_omop:
+        return study
+    study = _with_folded_sections(study)
+    assert study.follow_up
+    _check_horizon(study.follow_up)
+    design = design_of(study)
+    _check_concepts(design)
+    _check_index(design)
+    _check_lookbacks(design)
+    _check_names(design)
+    flags = {name: design.flag(name) for name in design.outcomes}
+    modifiers = tuple(flags.get(name, name) for name in study.modifiers)
+    covariates = (*columns.DEMOGRAPHICS, *(flags.get(name, name) for name in study.covariates), *modifiers)
+    return replace(
+        study,
+        cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
+        covariates=tuple(dict.fromkeys(covariates)),
+        modifiers=modifiers,
+        subgroups={name: renamed(text, flags) for name, text in study.subgroups.items()},
+        derived={name: renamed(text, flags) for name, text in (study.derived or {}).items()} or UNSET,
+        fit_cohort=study.fit_cohort
+        if study.fit_cohort is UNSET
+        else _with_rules(design, study.fit_cohort and renamed(study.fit_cohort, flags)),
+    )
+
+
+def _with_rules(design: Design, cohort: str | None) -> str:
+    own = [as_term(term) for term in and_terms(cohort)] if cohort else []
+    return " AND ".join([*design.rules, *(term for term in own if term not in columns.RULES)])
+
+
+def _with_folded_sections(study: Study) -> Study:
+    lookbacks = _by_folded_name("lookbacks", study.lookbacks or {})
+    study = replace(
+        study,
+        concepts=_by_folded_name("concepts", study.concepts or {}),
+        lookbacks={name: replace(each, concepts=fold(each.concepts)) for name, each in lookbacks.items()}
+        or UNSET,
+    )
+    if users := study.new_users:
+        users = replace(users, target=fold(users.target), comparator=fold(users.comparator))
+        return replace(study, new_users=users)
+    entry = study.entry
+    assert entry
+    return replace(study, entry=replace(entry, event=fold(entry.event), treatment=fold(entry.treatment)))
+
+
+def _by_folded_name(section: str, entries: Mapping[str, T]) -> dict[str, T]:
+    found = {}
+    for written, entry in entries.items():
+        name = fold(written)
+        if not _NAME.fullmatch(name) or name in _WORDS:
+            raise StudyError(
+                f"{written[:100]!r} cannot be a name in [{section}]. Use up to 100 letters, digits and "
+                "underscores, begin with a letter, and avoid the words of SQL."
+            )
+        if name in found:
+            raise StudyError(f"[{section}] defines {name!r} twice.")
+        found[name] = entry
+    return found
+
+
+def _check_horizon(follow_up: FollowUp) -> None:
+    if not 1 <= follow_up.horizon <= LONGEST_DAYS or follow_up.horizon % 1:
+        raise StudyError(f"`follow_up.horizon` must be a whole number of days, from 1 to {LONGEST_DAYS:,}.")
+
+
+def _check_concepts(design: Design) -> None:
+    ids = 0
+    for name, concepts in design.concepts.items():
+        included = (*concepts.include, *concepts.include_only)
+        if not included:
+            raise StudyError(f"The concept set {name!r} includes no concept.")
+        if 0 in included:
+            raise StudyError(f"The concept set {name!r} lists 0, which stands for every unmapped record.")
+        ids += len(included) + len(concepts.exclude) + len(concepts.exclude_only)
+    if len(design.concepts) > MAX_CONCEPT_SETS or ids > MAX_CONCEPT_IDS:
+        raise StudyError(
+            f"[concepts] may have {MAX_CONCEPT_SETS:,} sets, with {MAX_CONCEPT_IDS:,} ids in all. It has "
+            f"{len(design.concepts):,}, with {ids:,}."
+        )
+    named = (*design.arms, *design.outcomes, *(each.concepts for each in design.lookbacks.values()))
+    for name in named:
+        if name not in design.concepts:
+            raise StudyError(f"{unknown('concept set', name, design.concepts)} Define it under [concepts].")
+
+
+def _check_index(design: Design) -> None:
+    index: NewUsers | Entry = design.index
+    first, second = (design.concepts[name] for name in design.arms)
+    if _listed(first) == _listed(second):
+        raise StudyError(f"{design.arms[0]!r} and {design.arms[1]!r} must be different concept sets.")
+    for name in {*design.arms} & {*design.outcomes}:
+        raise StudyError(f"The concept set {name!r} defines the arms, so it cannot be an outcome.")
+    if not 1 <= len(index.covariate_days) <= MAX_WINDOWS:
+        raise StudyError(f"`covariate_days` must have 1 to {MAX_WINDOWS} windows.")
+    for window in index.covariate_days:
+        _check_window("`covariate_days`", window)
+    if index.study_period and index.study_period[0] > index.study_period[1]:
+        raise StudyError("`study_period` must give its first date, and then its last.")
+    if design.landmark >= design.horizon:
+        raise StudyError("`entry.landmark_days` must be before the horizon.")
+
+
+def _listed(concepts: ConceptSet) -> list[set[int]]:
+    return [{*concepts.include}, {*concepts.include_only}, {*concepts.exclude}, {*concepts.exclude_only}]
+
+
+def _check_window(where: str, window: Window) -> None:
+    first, last = window
+    if first > last:
+        raise StudyError(f"{where} has the window [{first}, {last}]. Write the earlier day first.")
+    if last > 0:
+        raise StudyError(
+            f"{where} looks at day {last}. Only what is known by day 0 may choose or describe patients, or "
+            "else the treatment and survival would decide who is studied."
+        )
+
+
+def _check_lookbacks(design: Design) -> None:
+    if len(design.lookbacks) > MAX_LOOKBACKS:
+        raise StudyError(f"[lookbacks] may have at most {MAX_LOOKBACKS} entries.")
+    for name, lookback in design.lookbacks.items():
+        _check_window(f"The lookback {name!r}", lookback.days)
+        if (lookback.take == "latest") != (lookback.unit is not None):
+            raise StudyError(
+                f'In the lookback {name!r}, take = "latest" and `unit` need each other. The unit is a '
+                "concept id, or 0 for values that have none."
+            )
+        if not 0 <= (lookback.unit or 0) < 2**53:
+            raise StudyError(f"The `unit` of the lookback {name!r} is not a concept id.")
+
+
+def _check_names(design: Design) -> None:
+    """No two columns of the compiled table may have one name."""
+    names = Counter([*columns.DEMOGRAPHICS, *columns.AFTER_DAY_0, *columns.RULES, IDENTIFIER])
+    names.update([*design.concepts, *design.lookbacks])
+    for outcome in design.outcomes:
+        names.update([columns.prior(outcome), columns.days_to(outcome)])
+    for name, count in names.items():
+        if count > 1 or columns.measured(name):
+            raise StudyError(f"The cohort already has a column {name!r}. Choose another name.")

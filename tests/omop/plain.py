@@ -1,0 +1,120 @@
+"""The manual's rules for a cohort, one patient at a time and with sets of days. It shares no code with the
+compiler."""
+
+from tests.omop.records import FEMALE, MALE, TABLES, date, lineage
+
+
+def members(concepts):
+    concepts = {"include": concepts} if isinstance(concepts, list) else concepts
+
+    def holds(concept, kind):
+        return concept in concepts.get(f"{kind}_only", ()) or {*lineage(concept)} & {*concepts.get(kind, ())}
+
+    return lambda concept: holds(concept, "include") and not holds(concept, "exclude")
+
+
+def patient(database, person, document):
+    """Her columns and her history, or None if she has no day 0."""
+    own = {name: [row[1:] for row in rows if row[0] == person] for name, rows in database.rows.items()}
+    records = [(table, *row, None, None) for table in TABLES.values() for row in own.get(table, ())]
+    sets = {name: members(concepts) for name, concepts in document["concepts"].items()}
+
+    def days(name):
+        return sorted(record[2] for record in records if sets[name](record[1]))
+
+    design = document.get("new_users") or document["entry"]
+    landmark = design.get("landmark_days", 0)
+    if "target" in design:
+        arms = design["target"], design["comparator"]
+        day0 = min(days(arms[0]) + days(arms[1]), default=None)
+        columns = {"one_drug_on_day_0": not (day0 in days(arms[0]) and day0 in days(arms[1]))}
+    else:
+        arms = design["event"], design["treatment"]
+        day0 = min(days(arms[0]), default=None)
+        columns = {}
+    if day0 is None or not own["person"]:
+        return None
+    death = min((day for (day,) in own["death"]), default=None)
+    observed = {day for first, last in own["observation_period"] for day in range(first, last + 1)}
+    observed = {day for day in observed if death is None or day <= death}
+    prior_days = design.get("prior_observation_days", 365)
+    columns["prior_observation"] = observed >= {*range(day0 - prior_days, day0 + 1)}
+    if "study_period" in design:
+        columns["in_study_period"] = design["study_period"][0] <= date(day0) <= design["study_period"][1]
+    if not all(columns.values()):
+        return columns, set()
+
+    sex, born = own["person"][0]
+    columns |= {"index_year": date(day0).year, "age": born and date(day0).year - born}
+    columns["sex"] = {FEMALE: "female", MALE: "male"}.get(sex)
+    if "target" in design:
+        columns["treated"] = day0 in days(arms[0])
+    else:
+        given = [day - day0 for day in days(arms[1]) if day0 <= day <= day0 + landmark]
+        columns |= {"treated": bool(given), "days_to_treatment": min(given, default=None)}
+
+    end = day0
+    while end + 1 in observed and end - day0 < document["follow_up"]["horizon"]:
+        end += 1
+    if (rule := design.get("on_treatment")) is not None:
+        mine, other = arms if columns["treated"] else arms[::-1]
+        end = min(end, era_end([each for each in records if sets[mine](each[1])], day0, rule))
+        end = min([end, *days(other)]) if rule["censor_at_switch"] else end
+    columns |= {"days_at_risk": end - day0, "died": end == death}
+
+    outcomes = [document["outcome"], *document.get("negative_controls", ())]
+    for name in sets:
+        columns[f"prior_{name}" if name in outcomes else name] = any(day < day0 for day in days(name))
+    for name in outcomes:
+        is_prior = any(day <= min(day0 + landmark, end) for day in days(name))
+        events = [day for day in days(name) if day <= end and not is_prior]
+        columns[name] = None if is_prior else bool(events)
+        columns[f"days_to_{name}"] = min([*events, end]) - day0
+    columns["no_prior_outcome"] = columns[outcomes[0]] is not None
+
+    for name, lookback in document.get("lookbacks", {}).items():
+        first, last = lookback["days"]
+        found = [each for each in records if sets[lookback["concepts"]](each[1])]
+        found = [each for each in found if first <= each[2] - day0 <= last]
+        takes = {"any": bool(found), "count": len(found), "latest": latest(found, lookback.get("unit"))}
+        columns[name] = takes[lookback["take"]]
+
+    history, seen = set(), []
+    for record in records:
+        table, concept, day = record[:3]
+        is_covariate = table not in ("visit_occurrence", "observation") and concept != 0
+        is_in_sight = observed >= {*range(day, day0)}
+        for window, (first, last) in enumerate(design.get("covariate_days", [[-365, -1], [-30, -1]])):
+            if (
+                is_covariate
+                and is_in_sight
+                and first <= day - day0 <= last
+                and not in_arms(sets, arms, concept)
+            ):
+                history |= {(each, window) for each in lineage(concept) if not in_arms(sets, arms, each)}
+                seen.append(record)
+    for concept, unit in {(each[1], each[4] or 0) for each in records if each[0] == "measurement"}:
+        found = [each for each in seen if each[1] == concept]
+        columns[f"measurement_{concept}_unit_{unit}"] = latest(found, unit)
+    return columns, history
+
+
+def in_arms(sets, arms, concept):
+    return any(sets[name](concept) for name in arms)
+
+
+def latest(records, unit):
+    measured = [each for each in records if each[0] == "measurement" and each[3] is not None]
+    return max(((each[2], each[3]) for each in measured if (each[4] or 0) == unit), default=(0, None))[1]
+
+
+def era_end(exposures, day0, rule):
+    covered = set()
+    for _, _, start, end, supply, *_ in exposures:
+        if end is None or end < start:
+            end = start + max((supply or 0) - 1, 0)
+        covered |= {*range(start, end + 1)}
+    last = day0
+    while further := covered & {*range(last + 1, last + rule["gap_days"] + 2)}:
+        last = max(further)
+    return last + rule["lag_days"]

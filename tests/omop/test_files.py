@@ -1,0 +1,146 @@
+"""Tables as people save them give one cohort, or a message that names the fault and quotes no value."""
+
+import gzip
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedeffect.data.omop import compiler
+from fedeffect.data.omop.engine import Allowance, engine
+from fedeffect.data.omop.manifest import Access, Unusable
+from fedeffect.data.sources.source import TableError
+from fedeffect.support import checkpoints
+from tests.omop import records as cdm
+from tests.omop.records import Database, compiled
+
+
+@pytest.fixture
+def database():
+    database = Database()
+    for person in range(30):
+        drug = cdm.TARGET_PILL if person % 2 else cdm.COMPARATOR
+        history = (cdm.AIDS, -9), (cdm.CREATININE, -2, person / 10, cdm.MG_DL), (cdm.SCAN, -40)
+        database.patient(person, (drug, 0), (cdm.BLEED, 20 * person), *history)
+    return database
+
+
+def rewrite(path, change):
+    path.write_text(change(path.read_text()))
+
+
+def test_odd_files_give_the_same_cohort(tmp_path, database):
+    clean = compiled(database, tmp_path)
+    folder = database.write(tmp_path / "St Mary's [2024]", as_csv=True)
+    rewrite(
+        folder / "person.csv", lambda text: "\ufeff" + text.upper().replace(",", ";").replace("\n", "\r\n")
+    )
+    (folder / "person.csv").rename(folder / "PERSON.CSV")
+    rewrite(
+        folder / "concept.csv", lambda text: text.replace(",", "\t").replace("Concept 2", '"Big" 5" lump')
+    )
+    rewrite(folder / "procedure_occurrence.csv", lambda text: text.replace("-", "").replace(",40,", ",40.0,"))
+    rewrite(
+        folder / "observation_period.csv", lambda text: text.replace(",2002-09-27", ",2002-09-27 23:59:00")
+    )
+    drugs = (folder / "drug_exposure.csv").read_text().replace(",,", ",NULL,NA")
+    (folder / "drug_exposure.csv").unlink()
+    (folder / "Drug_Exposure.csv.gz").write_bytes(gzip.compress(drugs.encode()))
+
+    (folder / "condition_occurrence.csv").unlink()
+    conditions = database.table("condition_occurrence")
+    stamped = conditions.set_column(2, "CONDITION_START_DATE", conditions[2].cast(pa.timestamp("us", "UTC")))
+    (folder / "condition_occurrence/year=1").mkdir(parents=True)
+    pq.write_table(stamped[:20], folder / "condition_occurrence/year=1/a.snappy.parquet")
+    pq.write_table(stamped[20:], folder / "condition_occurrence/b.parquet")
+    (folder / "condition_occurrence/_SUCCESS").touch()
+    (folder / "measurement.csv").rename(tmp_path / "elsewhere.csv")
+    (folder / "measurement.csv").symlink_to(tmp_path / "elsewhere.csv")
+    (folder / "death.csv").unlink()
+    assert compiled(folder, tmp_path).version == clean.version
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "message"),
+    [
+        (
+            "drug_exposure",
+            "2000-01-01",
+            "01/01/00",
+            "drug_exposure_start_date holds a value that is not a date",
+        ),
+        ("person", "1950", "secret", "person.year_of_birth holds a value that is not a whole number"),
+        ("person", "year_of_birth", "born", "does not name the column year_of_birth"),
+        ("person", "1950", "1950,secret", "Cannot read the OMOP tables"),
+    ],
+)
+def test_a_faulty_table_is_named(tmp_path, database, file, old, new, message):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    rewrite(folder / f"{file}.csv", lambda text: text.replace(old, new))
+    with pytest.raises(TableError, match=message) as raised:
+        compiled(folder, tmp_path)
+    assert "secret" not in str(raised.value)
+
+
+def test_a_table_that_is_there_twice_or_in_another_format_is_not_passed_over(tmp_path, database):
+    folder = database.write(tmp_path / "cdm")
+    (folder / "DEATH.csv").write_text("person_id,death_date\n")
+    with pytest.raises(TableError, match="the table death twice"):
+        compiled(folder, tmp_path)
+    (folder / "death.parquet").unlink()
+    (folder / "DEATH.csv").rename(folder / "death.xlsx")
+    with pytest.raises(TableError, match=r"death\.xlsx cannot be read"):
+        compiled(folder, tmp_path)
+
+
+def test_an_outcome_whose_table_is_missing_is_refused(tmp_path, database):
+    folder = database.write(tmp_path / "cdm")
+    (folder / "condition_occurrence.parquet").unlink()
+    with pytest.raises(Unusable, match="no table condition_occurrence"):
+        compiled(folder, tmp_path)
+
+
+def test_tables_that_change_during_a_compilation_make_no_cohort(tmp_path, database, monkeypatch):
+    write_history = compiler.write_history
+
+    def refreshed(*arguments):
+        write_history(*arguments)
+        database.write(tmp_path / "cdm")
+
+    monkeypatch.setattr(compiler, "write_history", refreshed)
+    with pytest.raises(TableError, match="changed while they were read"):
+        compiled(database, tmp_path)
+
+
+def test_barred_concepts_and_other_domains_leave_no_trace(tmp_path, database):
+    access = Access(domains=("drug", "condition"), barred=(cdm.HIV,))
+    sets = {"ill": [cdm.DISEASE], "aids": [cdm.AIDS], "scan": [cdm.SCAN]}
+    table = compiled(database, tmp_path, cdm.study(concepts=sets), access)
+    assert {name for name, each in table.manifest.problems.items() if each.is_denied} == {*sets}
+    assert table.kinds.keys().isdisjoint(sets)
+    assert (len(table.history.concepts), table.measurements()) == (0, {})
+
+
+def test_the_engine_opens_only_its_own_folders_and_cannot_be_reconfigured(tmp_path):
+    for name in ("own", "other"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "table.csv").write_text("a\n1\n")
+    with engine(Allowance(), tmp_path / "spill", [tmp_path / "own"]) as running:
+        assert running.rows(f"FROM '{tmp_path}/own/table.csv'") == [(1,)]
+        with pytest.raises(duckdb.PermissionException):
+            running.rows(f"FROM '{tmp_path}/other/table.csv'")
+        with pytest.raises(duckdb.Error, match="locked"):
+            running.run("SET threads = 64")
+        settings = "SELECT current_setting('enable_external_access'), current_setting($name)"
+        assert running.rows(settings, name="autoinstall_known_extensions") == [(False, False)]
+
+
+def test_a_query_that_nobody_wants_is_stopped(tmp_path):
+    def give_up():
+        raise TimeoutError
+
+    with engine(Allowance(), tmp_path) as running:
+        with checkpoints.watched(give_up, float), pytest.raises(TimeoutError):
+            running.rows("SELECT sum(hash(range)) FROM range(1000000000000)")
+        assert running.rows("SELECT 1") == [(1,)]
