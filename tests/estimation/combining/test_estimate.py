@@ -129,10 +129,10 @@ def test_nobody_is_replaced_when_the_network_has_families():
 def test_a_site_with_most_of_the_patients_is_never_overruled():
     estimate = run([patients(99, 8000, shift=3.0), *hospitals()[1:]]).estimate
     assert {site.status for site in estimate.sites} == {"included"}
-    assert estimate.effect == estimate.face_value
-    assert any(
-        "Unlike the other sites" in warning and "'site_00'" in warning for warning in estimate.warnings
-    )
+    assert estimate.effect.estimate == estimate.face_value.estimate
+    assert estimate.consensus == estimate.face_value
+    assert holds(estimate.effect, run(hospitals()[1:]).estimate.effect.estimate)
+    assert any("clearly apart" in warning and "'site_00'" in warning for warning in estimate.warnings)
 
 
 def test_absent_sites_are_listed_and_widen_only_the_whole_network():

@@ -20,7 +20,6 @@ def check_harmless(sites, column, recode, **study):
     assert "site_1" in refused(wrong) or covers(wrong.effect, right)
 
 
-@still_open("Covariates that predict weakly cannot show which way round an outcome is.")
 def test_a_reversed_outcome_that_nothing_predicts():
     sites, random = wards(*[1500] * 3), np.random.default_rng(0)
     for own in sites.values():
@@ -33,9 +32,6 @@ def test_an_outcome_in_slightly_other_units():
     check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"])
 
 
-@still_open(
-    "A shift in one arm looks like a true difference in effect, and four sites are too few to outvote it."
-)
 def test_outcomes_that_are_shifted_in_one_arm():
     check_harmless(wards(*[3000] * 4), "days", lambda own: own["days"] + own["treated"])
 
@@ -48,7 +44,6 @@ def test_zeros_for_unknown_among_small_values():
     check_harmless(sites, "nights", lambda own: own["nights"] * (np.arange(3000) % 2), outcome="nights")
 
 
-@still_open("A flag that is recorded for some patients only looks like a rarer condition.")
 def test_a_confounder_that_is_partly_recorded():
     sites = wards(*[6000] * 3)
     for own in sites.values():
@@ -72,7 +67,6 @@ def test_among_four_sites_one_may_treat_the_least_sick():
     assert not refused(run(sites).estimate)
 
 
-@still_open("An outcome of several columns could be aimed at a patient, so a few deaths must look like none.")
 def test_ones_in_an_outcome_of_several_flags():
     sites = wards(*[6000] * 3)
     for own in sites.values():
@@ -82,7 +76,6 @@ def test_ones_in_an_outcome_of_several_flags():
     )
 
 
-@still_open("Among a month's days, -1 may be a value, as in days free of support.")
 def test_minus_one_for_never_among_few_values():
     sites = wards(*[3000] * 3)
     for own in sites.values():

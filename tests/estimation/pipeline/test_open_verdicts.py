@@ -22,9 +22,8 @@ def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
         assert not refused(run(sites, **BINARY, covariates=["age", "transplant"]).estimate)
 
 
-@known("few rows, or a coin, show no prescribing that could run against the others'")
 @pytest.mark.parametrize(("rows", "is_a_trial"), [(150, False), (3000, True)], ids=["small", "a trial"])
-def test_a_site_with_swapped_arms_is_left_out(rows, is_a_trial):
+def test_a_site_with_swapped_arms_is_left_out_or_allowed_for(rows, is_a_trial):
     for seed in range(6):
         sites, random = wards(*[rows] * 3, seed=seed), np.random.default_rng(seed)
         for own in sites.values() if is_a_trial else ():

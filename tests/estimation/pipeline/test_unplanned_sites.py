@@ -86,8 +86,11 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
     found = run(
         sites, {"late": [late]}, covariates=["a", "b"], outcome="died", outcome_type="binary"
     ).estimate
-    assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
+    assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"] * (
+        late == "reversed"
+    )
     if late != "reversed":
+        assert any("'reversed' lies clearly apart" in warning for warning in found.warnings)
         sites["reversed"]["died"] = 1 - sites["reversed"]["died"]
         right = run(sites, covariates=["a", "b"], outcome="died", outcome_type="binary").estimate.effect
         assert found.effect.low < right.estimate < found.effect.high

@@ -19,7 +19,6 @@ from fedeffect.combining.estimate.intervals import interval, spanning
 from fedeffect.combining.estimate.mirrored import allowing_for_mirrors
 from fedeffect.combining.estimate.modifier_curves import along_modifiers
 from fedeffect.combining.estimate.omissions import omissions
-from fedeffect.combining.estimate.outvoted import outvoted
 from fedeffect.combining.estimate.profiles import Profiles, heterogeneity
 from fedeffect.combining.estimate.rates import rates
 from fedeffect.combining.estimate.sensitivity import calibrate, negative_controls, sensitivity
@@ -27,7 +26,7 @@ from fedeffect.combining.estimate.sites import site_entries
 from fedeffect.combining.estimate.subgroups import contrasts, subgroups
 from fedeffect.combining.estimate.table_one import table_one
 from fedeffect.combining.estimate.tables import balance, overlap
-from fedeffect.combining.estimate.types import Estimate, Interval
+from fedeffect.combining.estimate.types import Estimate, Interval, ModifierPoint
 from fedeffect.combining.estimate.uneven_variance import with_measured_variance
 from fedeffect.combining.estimate.unseen import unseen
 from fedeffect.combining.estimate.warnings import warnings
@@ -53,7 +52,7 @@ def combine(
 ) -> Estimate:
     """The estimate from each contributing site's summary. The order of the sites does not matter.
 
-    A site that lacks a confounder, or is `outvoted`, may be listed as not estimable though it sent a summary.
+    A site that lacks a confounder may be listed as not estimable though it sent a summary.
     """
     listed = [*summaries, *(site.site for site in non_contributors)]
     if not summaries or len(set(listed)) < len(listed):
@@ -94,7 +93,7 @@ def combine(
         overlap=overlap(network.sums),
         subgroups=by_subgroup,
         contrasts=contrasts(network, profiles),
-        modifiers={} if profiles is None else along_modifiers(profiles),
+        modifiers=_curves(network, profiles),
         negative_controls=negative_controls(network),
         estimands=others,
         heterogeneity=heterogeneity(network, profiles),
@@ -106,6 +105,25 @@ def combine(
         site_choice=network.request.question.sites,
     )
     return _described(estimate, network)
+
+
+def _curves(network: Contributors, profiles: Profiles | None) -> dict[str, tuple[ModifierPoint, ...]]:
+    if profiles is None:
+        return {}
+    curves = along_modifiers(profiles)
+    other = _profiles_otherwise(network)
+    for name, points in along_modifiers(other).items() if other else ():
+        without = {point.value: point.effect for point in points}
+        curves[name] = tuple(
+            ModifierPoint(point.value, spanning(point.effect, without.get(point.value, point.effect)))
+            for point in curves[name]
+        )
+    return curves
+
+
+def _profiles_otherwise(network: Contributors) -> Profiles | None:
+    other = network.otherwise
+    return Profiles.of(other, _headline(other)[0]) if other else None
 
 
 def _described(estimate: Estimate, network: Contributors) -> Estimate:
@@ -146,7 +164,8 @@ def effects_or_causes(
     if place is not None and (off_scale := network.sums[place].off_scale):
         return [f"Column {off_scale[0]!r} is not on the network's scale at this site."] * len(psi)
     codes, readings = network.request.basis.codes(profiles), []
-    for each in function.readings(place):
+    other = _profiles_otherwise(network) if place is None else None
+    for each in [*function.readings(place), *filter(None, [other])]:
         with threadpool_limits(1):  # on a busy machine, BLAS's threads can wait for one another for minutes
             finer = refined(each, psi, codes, place)
         readings.append([fine or coarse for fine, coarse in zip(finer, each.at(psi, place), strict=True)])
@@ -171,9 +190,6 @@ def _read(
         encoded = summary.encode()
         sums[name], files[name] = read_summary(asked, summary), (sha256(encoded), len(encoded))
     kept, reasons = lacking.screen(asked, sums)
-    if beaten := outvoted(asked, {name: sums[name] for name in kept}):
-        kept, lacks = lacking.screen(asked, {name: sums[name] for name in kept if name not in beaten})
-        reasons |= beaten | lacks
     if not kept:
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
     kept = corrected(asked, kept)

@@ -3,19 +3,21 @@
 A biased site and a truly different one give the same data. So where a few sites are discordant each
 figure is computed twice, with them and without, and its interval spans both. *Face value* pools all sites as
 they report. The *consensus* replaces each discordant site by what the others imply for its patients.
+A site that lies apart but is not discordant stays in every estimate, and intervals span its replacement too.
 
 Constants that name no source are judgements, with no recorded tuning.
 """
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 
 import numpy as np
 
+from fedeffect.combining.estimate.apart import FEWEST_SITES, lying_apart
 from fedeffect.combining.estimate.case_mix import by_odds_ratio, multiples
-from fedeffect.combining.estimate.discordance import Discordance, judge
+from fedeffect.combining.estimate.discordance import MARGIN, Discordance, judge
 from fedeffect.combining.estimate.intervals import (
     UPPER_95,
     around,
@@ -69,9 +71,12 @@ class Contributors:
     sums: tuple[SiteSums, ...]
     borrowing: Borrowing
     discordance: Discordance
-    doubted: Flags
-    """Sites that are not discordant only because their patients may lie beyond a modifier's scale. They may
-    as well have other units and a bias, so intervals also span the estimate without them."""
+    discordant: Flags
+    apart: Flags
+    """Sites that are unlike the rest, but are not discordant: the rest are too few, or their patients may lie
+    beyond a modifier's scale."""
+    otherwise: "Contributors | None" = None
+    """The network as it would be if those were discordant too. Every interval spans its one."""
     mirrored: tuple[str, ...] = ()
     """The sites whose sums allow for their effect having the wrong sign."""
     if_reversed: tuple["Contributors", ...] = ()
@@ -83,35 +88,35 @@ class Contributors:
         ordered = tuple(sums[name] for name in names)
         stacked = stack(request, ordered)
         borrowing = borrow(stacked)
-        discordance = judge(borrowing, effects := floored(request, ordered))
-        usual, is_risk = ~discordance.unlike, request.question.outcome_type != "continuous"
-        doubted = np.zeros(len(names), bool)
+        effects = floored(request, ordered)
+        discordance = judge(borrowing, effects)
+        usual = ~discordance.unlike
+        apart = np.zeros(len(names), bool)
         if usual.any() and not usual.all():
-            rows, by_mix = usual * stacked.rows, np.zeros(len(names))
-            if is_risk:
-                by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
-                by_mix = by_odds_ratio(request, ordered, usual) - by_modifiers
+            by_mix = _by_mix(request, ordered, borrowing, usual)
             discordance = strict = judge(borrowing, effects, by_mix)
             if (off_scale := np.array([bool(site.off_scale) for site in ordered])).any():
                 side = np.sign(stacked.own - borrowing.implied)
                 beyond = off_scale * _beyond_the_scale(borrowing, stacked, effects, usual & ~off_scale)
                 discordance = judge(borrowing, effects, side * np.maximum(side * by_mix, beyond))
                 is_outvoted = strict.has_majority or discordance.discordant.any()
-                doubted = off_scale & strict.unlike & ~discordance.discordant & is_outvoted
-        if (out := discordance.discordant).any():
-            # An influential discordant site would bias its own replacement, so the model is refitted.
-            swaying = out.copy()
-            swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_INFLUENCE
-            borrowing = borrow(stacked, off_support=swaying) if swaying.any() else borrowing
-        return cls(request, names, ordered, borrowing, discordance, doubted)
+                apart = off_scale & strict.unlike & ~discordance.discordant & is_outvoted
+        discordant = discordance.discordant
+        borrowing = _without(stacked, borrowing, discordant)
+        apart |= _apart(request, ordered, borrowing, effects, ~(discordant | apart))
+        network = cls(request, names, ordered, borrowing, discordance, discordant, apart)
+        if not apart.any():
+            return network
+        out = discordant | apart
+        otherwise = replace(network, borrowing=_without(stacked, borrowing, out), discordant=out)
+        return replace(network, otherwise=otherwise)
+
+    def with_sums(self, sums: Sequence[SiteSums]) -> "Contributors":
+        return replace(self, sums=tuple(sums), otherwise=self.otherwise and self.otherwise.with_sums(sums))
 
     @property
     def is_risk(self) -> bool:
         return self.request.question.outcome_type != "continuous"
-
-    @cached_property
-    def discordant(self) -> Flags:
-        return self.discordance.discordant
 
     @cached_property
     def everyone(self) -> Effect:
@@ -166,16 +171,14 @@ class Contributors:
         return SiteEffects(figures, np.array([effect is not None for effect in effects]))
 
     def readings(self, part: SiteEffects) -> list[Effect]:
-        """An estimand pooled over the agreeing sites and, if they differ, over the undoubted and over all.
+        """An estimand pooled over the agreeing sites and, if they differ, over all and without those apart.
 
         It is empty if no site has it.
         """
         with_all = part.pooled if self.discordant.any() else None
-        found = [part.only(~self.discordant).pooled, self._undoubted(part), with_all]
+        without = part.only(~(self.discordant | self.apart)).pooled if self.otherwise else None
+        found = [part.only(~self.discordant).pooled, without, with_all]
         return [effect for effect in found if effect is not None]
-
-    def _undoubted(self, part: SiteEffects) -> Effect | None:
-        return part.only(~(self.discordant | self.doubted)).pooled if self.doubted.any() else None
 
     def state(self, pick: Pick, show: Callable[[Effect], Interval | None] = interval) -> Interval | None:
         """A secondary figure: the agreeing sites' estimate, in an interval that spans face value too."""
@@ -184,6 +187,8 @@ class Contributors:
             shown[0] = self.for_all_patients(shown[0], by_modifiers=False)
         elif shown:  # a difference has an allowance for a reversed outcome, but the arms move further
             shown += filter(None, (other.state(pick, show) for other in self.if_reversed))
+        if shown and self.otherwise:
+            shown += filter(None, [self.otherwise.state(pick, show)])
         return reduce(spanning, shown) if shown else None
 
     def consensus(self, part: SiteEffects, column: int, quantile: float = UPPER_95) -> Interval | None:
@@ -219,10 +224,9 @@ class Contributors:
         face_value, consensus = part.pooled, self.consensus(part, column, quantile)
         if face_value is None or consensus is None:
             return None
-        others = (
-            interval(each, quantile) for each in (face_value, self._undoubted(part)) if each is not None
-        )
-        return self.possible(reduce(spanning, others, consensus))
+        found = spanning(consensus, interval(face_value, quantile))
+        other = self.otherwise and self.otherwise.headline(part, column, quantile)
+        return self.possible(spanning(found, other) if other else found)
 
     def _mix(self, index: int, column: int) -> Floats:
         """The mean of psi over a site's flagged patients, or over the network's if the site withheld it."""
@@ -240,6 +244,54 @@ class Contributors:
             if rows and (summed := total(rows, 0))[0] > 0:
                 return summed / summed[0]
         return np.append(1.0, self.borrowing.evidence.scaling.centre[1:])
+
+
+def _by_mix(request: ScoreRequest, sites: Sequence[SiteSums], borrowing: Borrowing, usual: Flags) -> Floats:
+    """How far each site's patients' risk may move its effect, beyond what their modifiers predict."""
+    if request.question.outcome_type == "continuous":
+        return np.zeros(len(sites))
+    rows = usual * borrowing.evidence.rows
+    by_modifiers = borrowing.implied - dot(rows, borrowing.implied) / total(rows)
+    return by_odds_ratio(request, sites, usual) - by_modifiers
+
+
+def _without(stacked: EvidenceSums, borrowing: Borrowing, out: Flags) -> Borrowing:
+    """An influential site would bias its own replacement, so the model is then refitted."""
+    if not out.any():
+        return borrowing
+    swaying = out.copy()
+    swaying[out] = np.max(np.abs(_between(borrowing, ~out, out)), 0) > _LEAST_INFLUENCE
+    if not swaying.any():
+        return borrowing
+    already = borrowing.evidence.off_support
+    return borrow(stacked, off_support=swaying if already is None else swaying | already)
+
+
+def _apart(
+    request: ScoreRequest,
+    sites: Sequence[SiteSums],
+    borrowing: Borrowing,
+    effects: Sequence[Effect],
+    among: Flags,
+) -> Flags:
+    """The site that is `lying_apart` among these, once their patients are allowed for."""
+    if np.count_nonzero(among) < FEWEST_SITES:
+        return np.zeros(len(sites), bool)
+    unit = borrowing.evidence.scaling.unit
+    level, variance = borrowing.residuals
+    degrees, allowance = np.array([(e.degrees_of_freedom, e.allowance) for e in effects]).T
+
+    def given(explained: Floats) -> Flags:
+        found = among.copy()
+        figures = level, variance, degrees, explained / unit, MARGIN + allowance / unit
+        found[among] = lying_apart(*(each[among] for each in figures))
+        return found
+
+    suspect = given(np.zeros(len(sites)))
+    if not suspect.any():
+        return suspect
+    by_risk = _by_mix(request, sites, borrowing, among & ~suspect)
+    return suspect & given(suspect * by_risk)
 
 
 def _beyond_the_scale(

@@ -18,7 +18,6 @@ from fedeffect.combining.estimate.types import (
     SurvivalPoint,
 )
 from fedeffect.combining.sums.types import SiteSums
-from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile, total
 from fedeffect.messages.protocol import SMALLEST_CELL
@@ -154,11 +153,9 @@ def _equal_hospitals(network: Contributors) -> Interval:
     quantile, count = t_quantile(0.975, satterthwaite), len(effects)
     face_value = around(total(own) / count, (quantile * np.sqrt(total(variance)) + allowance) / count)
 
-    def replacing(out: Flags) -> Interval:
-        moved = dot(out, np.sqrt(borrowing.implied_variance + borrowing.spread * borrowing.spread))
-        margin = quantile * (np.sqrt(dot(~out, variance)) + moved) + allowance
-        found = around(total(np.where(out, borrowing.implied, own)) / count, margin / count)
-        return stretched(found, total(network.beyond_modifiers, 0) / count)
-
-    found = spanning(replacing(network.discordant), face_value)
-    return spanning(found, replacing(network.discordant | network.doubted))
+    out = network.discordant
+    moved = dot(out, np.sqrt(borrowing.implied_variance + borrowing.spread * borrowing.spread))
+    margin = quantile * (np.sqrt(dot(~out, variance)) + moved) + allowance
+    found = around(total(np.where(out, borrowing.implied, own)) / count, margin / count)
+    found = spanning(stretched(found, total(network.beyond_modifiers, 0) / count), face_value)
+    return spanning(found, _equal_hospitals(network.otherwise)) if network.otherwise else found

@@ -1,7 +1,7 @@
-"""Sites whose effect may have the wrong sign, though they are neither refused nor discordant.
+"""Sites whose effect may have the wrong sign, though they are not refused, discordant or apart.
 
 Swapped arms look like a contrary policy. A reversed outcome cannot be refused where the covariates barely
-predict it, or at one of two sites that planned a study, unless it is `outvoted`. Either fault mirrors the
+predict it, or at one of two sites that planned a study. Either fault mirrors the
 site's effect, so intervals allow for that reading, unless the effect, or the way it varies over patients, is
 clearly on the others' side. No estimate moves, and no site leaves.
 
@@ -47,7 +47,7 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     if network.request.question.outcome_type == "binary":
         reversible = _may_be_reversed(sites, header_of(network.request.message).by_two)
         reversible |= in_dispute(network.request, network.names, sites)
-    suspect = (suspect | reversible) & ~network.discordant
+    suspect = (suspect | reversible) & ~network.discordant & ~network.apart
     if not suspect.any():
         return network
     trusted = _curve(network, ~suspect)
@@ -59,9 +59,9 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
         suspect[at] = 2 * own[at] * usual / (variance[at] + doubt) + by_shape < _SURE
     if not suspect.any():
         return network
-    widened = map(_widened, sites, suspect.tolist())
+    widened = network.with_sums([*map(_widened, sites, suspect.tolist())])
     others = _if_reversed(network, suspect & reversible)
-    return replace(network, sums=tuple(widened), mirrored=network.named(suspect), if_reversed=others)
+    return replace(widened, mirrored=network.named(suspect), if_reversed=others)
 
 
 def in_dispute(request: ScoreRequest, names: Sequence[str], sites: Sequence[SiteSums]) -> Flags:
@@ -111,7 +111,7 @@ def _if_reversed(network: Contributors, reversible: Flags) -> tuple[Contributors
     usual = np.array([median(np.delete(risks, at)) if may else 0.0 for at, may in enumerate(reversible)])
     reversible = reversible & (np.abs(1 - risks - usual) < np.abs(risks - usual) + _FURTHER)
     return tuple(
-        replace(network, sums=tuple(map(_reversed, network.sums, side.tolist())))
+        network.with_sums([*map(_reversed, network.sums, side.tolist())])
         for side in (reversible & (risks > 0.5), reversible & (risks <= 0.5))
         if side.any()
     )

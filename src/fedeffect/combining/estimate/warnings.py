@@ -32,7 +32,7 @@ def warnings(
         *_missing(network, sites),
         *_unassigned(network),
         *_disagreement(network, sites),
-        *_doubted(network),
+        *_apart(network),
         *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_rare_flags(network),
@@ -76,7 +76,7 @@ def _unassigned(network: Contributors) -> Iterator[str]:
 
 def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
     discordant = [site.site for site in sites if site.status == "discordant"]
-    unlike = [name for name, odd in zip(network.names, network.discordance.unlike, strict=True) if odd]
+    unlike = network.named(network.discordance.unlike & ~network.apart)
     families = len({site.family for site in sites if site.family is not None})
     if discordant:
         yield (
@@ -95,7 +95,7 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
             f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
             "or hold too few patients, to overrule that, so the headline takes every site at face value."
         )
-    elif _vary_widely(network):
+    elif _vary_widely(network) and not network.apart.any():
         yield (
             f"For like patients, the sites' effects differ with a standard deviation of about "
             f"{network.borrowing.spread:.2g}, which is more than the effect itself. "
@@ -103,12 +103,19 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
         )
 
 
-def _doubted(network: Contributors) -> Iterator[str]:
-    if names := network.named(network.doubted):
+def _apart(network: Contributors) -> Iterator[str]:
+    off_scale = np.array([bool(site.off_scale) for site in network.sums])
+    if names := network.named(network.apart & off_scale):
         yield (
             f"A modifier is not on the network's scale at {_names(names)}, and the effect there is unlike "
             "the other sites'. That may come of other patients, or of other units and a bias, so intervals "
             "also span the other sites' estimate."
+        )
+    if names := network.named(network.apart & ~off_scale):
+        yield (
+            f"The effect at {_names(names)} lies clearly apart from the other sites', for like patients. "
+            "The estimate takes that site as it reports, and intervals also span the estimate without it. "
+            "The data cannot tell a true difference from a fault, so check its coding."
         )
 
 

@@ -101,14 +101,19 @@ class Borrowing:
         return self.shrinkages[0].model
 
     @property
-    def outlier_chance(self) -> Floats:
-        """The probability that each site's level is an outlier, once its patient mix is allowed for."""
+    def residuals(self) -> tuple[Floats, Floats]:
+        """Each site's level less the main family's fit for its patients, and that figure's variance."""
         evidence = self.evidence
         beta, covariance = self.model.families.function(int(self.labels[0]))
         fitted = matvec(evidence.mix, beta)
         unusual = evidence.mix - total(evidence.mix, 0) / evidence.sites
         doubt = dot(matmul(unusual, covariance), unusual) + unknown_mix(evidence, fitted[:, None])[:, 0]
-        return outlier_chances(evidence.own - fitted, evidence.variance + np.abs(doubt), evidence.rows)
+        return evidence.own - fitted, evidence.variance + np.abs(doubt)
+
+    @property
+    def outlier_chance(self) -> Floats:
+        """The probability that each site's level is an outlier, once its patient mix is allowed for."""
+        return outlier_chances(*self.residuals, self.evidence.rows)
 
     def weights(self) -> Floats:
         """W[s, t]: how far site s's effect moves if all of site t's scores move by one.

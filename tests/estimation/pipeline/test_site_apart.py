@@ -1,0 +1,141 @@
+"""From three sites up, intervals span the estimates with and without a site that lies clearly apart."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.combining.bundle import audit, write_bundle
+from fedeffect.combining.estimate.apart import lying_apart
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.test_mirrored_sites import is_warned
+from tests.estimation.pipeline.wards import BINARY, covers, run, ward, wards
+
+ROWS, LATE = 6000, {"late": ["site_2"]}
+
+
+def treating(policies, effect=-0.8):
+    """The sites, and each one's true effect."""
+    sites, random, truths = wards(*[ROWS] * len(policies)), np.random.default_rng(0), []
+    for own, policy in zip(sites.values(), policies, strict=True):
+        own["treated"] = 1.0 * (random.random(ROWS) < expit(policy * own["risk"] - 0.3))
+        own["died"] = 1.0 * (random.random(ROWS) < expit(own["risk"] + 0.2 + effect * own["treated"]))
+        truths.append(np.mean(expit(own["risk"] + 0.2 + effect) - expit(own["risk"] + 0.2)))
+    return sites, np.array(truths)
+
+
+def with_reversed(sites, name="site_1"):
+    return sites | {name: sites[name] | {"died": 1 - sites[name]["died"]}}
+
+
+def apart(estimate):
+    found = [warning for warning in estimate.warnings if "clearly apart" in warning]
+    return [site.site for site in estimate.sites if any(repr(site.site) in each for each in found)]
+
+
+def partly_recorded(count, share):
+    """As in the case confounder_partly_recorded. The drug does nothing."""
+    sites, random = wards(*[12_000] * count), np.random.default_rng(0)
+    for name, own in sites.items():
+        ill = random.random(12_000) < 0.3
+        own["treated"] = 1.0 * (random.random(12_000) < expit(1.6 * ill - 0.7))
+        own["died"] = 1.0 * (random.random(12_000) < 0.1 + 0.35 * ill)
+        own["ill"] = 1.0 * ill * (random.random(12_000) < (share if name == "site_1" else 1))
+    return run(sites, covariates=["age", "ill"], modifiers=["age"], subgroups={"old": "age > 65"}, **BINARY)
+
+
+@pytest.mark.parametrize("count", [3, 4])
+def test_every_figure_spans_the_estimate_without_a_site_that_records_a_confounder_in_part(count):
+    done, clean = partly_recorded(count, 0.25), partly_recorded(count, 1).estimate
+    found = done.estimate
+    assert apart(found) == ["site_1"] and not apart(clean)
+    assert {site.status for site in found.sites} == {"included"}
+    assert found.effect.estimate == found.face_value.estimate and found.consensus == found.face_value
+    assert not covers(found.face_value, 0) and clean.effect == clean.face_value
+    (profile,) = done.predict(MemoryTable.of({"age": [65.0]}))
+    others = found.estimands.treated, found.estimands.equal_hospitals, found.modifiers["age"][4].effect
+    for interval in (found.effect, found.subgroups["old"], found.whole_network, profile, *others):
+        assert covers(interval, 0), interval
+    assert covers(found.estimands.risk_ratio, 1)
+    assert found.effect.high - found.effect.low < 4 * (clean.effect.high - clean.effect.low)
+
+
+def test_patients_who_differ_in_a_modifier_set_no_site_apart():
+    sites = {f"site_{at}": ward(8000, at, age) for at, age in enumerate([60, 60, 60, 80])}
+    found = run(sites, modifiers=["age"]).estimate
+    assert not apart(found) and found.effect == found.face_value
+
+
+def test_one_odds_ratio_among_sicker_patients_sets_no_site_apart():
+    sites = {f"site_{at}": ward(20_000, at, age) for at, age in enumerate([45, 45, 45, 75])}
+    found = run(sites, **BINARY).estimate
+    own = [site.own for site in found.sites]
+    assert own[3].high < min(each.low for each in own[:3]) and not apart(found)
+
+
+@pytest.mark.parametrize(
+    ("level", "expected"),
+    [
+        ([0, 0, 9], [2]),
+        ([0, 9], []),
+        ([-9, 0, 9], []),
+        ([0, 0, 9, 9], []),
+        ([0, 1, 2], []),
+        ([0, 0, 1e90], [2]),
+    ],
+)
+def test_a_site_is_apart_only_from_two_or_more_that_agree(level, expected):
+    ones = np.ones(len(level))
+    assert np.flatnonzero(lying_apart(level * ones, ones, 99 * ones, 0 * ones, 0 * ones)).tolist() == expected
+
+
+@pytest.mark.parametrize(("wrong", "effect"), [(0, -0.8), (1, -0.8), (1, 0.0)])
+def test_a_reversed_site_that_planned_with_one_other_is_allowed_for_once_a_third_answers(
+    wrong, effect, tmp_path
+):
+    sites, truths = treating([0.8] * 3, effect)
+    done = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY)
+    found = done.estimate
+    assert apart(found) == [f"site_{wrong}"] * bool(effect)
+    assert covers(found.effect, truths.mean())
+    for arm in ("treated", "control"):
+        right = getattr(run(sites, **BINARY).estimate.arms, arm).outcome.estimate
+        assert covers(getattr(found.arms, arm).outcome, right)
+    summaries = {site: each.encode() for site, each in done.summaries.items()}
+    write_bundle(tmp_path / "b.zip", found.encode(), done.request.encode(), summaries, study="s", version=2)
+    assert audit(tmp_path / "b.zip").estimate == found
+
+
+@pytest.mark.parametrize("policies", [(0.8, 0.8, -0.35), (0, 0, 0), (0, 0)], ids=["contrary", "trial", "two"])
+def test_where_nothing_shows_which_is_reversed_both_stay_and_the_interval_allows_for_it(policies):
+    sites, truths = treating(policies)
+    found = run(with_reversed(sites), LATE, **BINARY).estimate
+    assert not refused(found) and is_warned(found) and covers(found.effect, truths.mean())
+
+
+@pytest.mark.parametrize("lost", [(0.1, 0.4), (0.5, 0.5), "the sick who are treated"])
+def test_a_third_sites_missing_outcomes_do_not_set_a_sound_site_apart(lost):
+    sites, truths = treating([0.4] * 3)
+    late = sites["site_2"]
+    is_treated = late["treated"] == 1
+    chance = 0.8 * is_treated * (late["risk"] > 0) if isinstance(lost, str) else np.take(lost, is_treated)
+    late["died"] = np.where(np.random.default_rng(1).random(ROWS) < chance, np.nan, late["died"])
+    found = run(with_reversed(sites), LATE, **BINARY).estimate
+    assert "site_0" not in refused(found) and covers(found.effect, truths.mean())
+    assert apart(found) == ["site_1"]
+
+
+def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
+    sites, random = wards(*[ROWS] * 3), np.random.default_rng(0)
+    for own, (usual, slope) in zip(sites.values(), [(65, 1), (30, -1), (65, 1)], strict=True):
+        own["age"] = usual + 12 * (older := random.normal(size=ROWS))
+        own["treated"] = 1.0 * (random.random(ROWS) < expit(0.6 * older))
+        own["died"] = 1.0 * (random.random(ROWS) < expit(slope * older - 0.8 * own["treated"]))
+    found = run(sites, LATE, covariates=["age"], **BINARY).estimate
+    assert not refused(found) and not is_warned(found)
+
+
+def test_a_reversed_site_stays_apart_when_a_fourth_with_a_contrary_policy_answers():
+    sites, truths = treating([0.8, 0.8, 0.4, -0.3])
+    found = run(with_reversed(sites), {"late": ["site_2", "site_3"]}, **BINARY).estimate
+    assert apart(found) == ["site_1"] and covers(found.effect, truths.mean())
