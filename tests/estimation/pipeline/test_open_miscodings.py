@@ -27,9 +27,13 @@ def test_a_reversed_outcome_that_nothing_predicts():
     check_harmless(sites, "died", lambda own: 1 - own["died"], **BINARY)
 
 
-@still_open("A small factor in an outcome looks like other patients.")
 def test_an_outcome_in_slightly_other_units():
-    check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"])
+    check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"], modifiers=["age"])
+
+
+@still_open("The sound sites differ as much, through a modifier that the study does not name.")
+def test_slightly_other_units_among_sites_that_differ_anyway():
+    check_harmless(wards(*[6000] * 3), "days", lambda own: 1.2 * own["days"])
 
 
 def test_outcomes_that_are_shifted_in_one_arm():

@@ -90,9 +90,7 @@ def test_a_site_is_apart_only_from_two_or_more_that_agree(level, expected):
 
 
 @pytest.mark.parametrize(("wrong", "effect"), [(0, -0.8), (1, -0.8), (1, 0.0)])
-def test_a_reversed_site_that_planned_with_one_other_is_allowed_for_once_a_third_answers(
-    wrong, effect, tmp_path
-):
+def test_a_reversed_site_that_planned_with_one_other_is_allowed_for(wrong, effect, tmp_path):
     sites, truths = treating([0.8] * 3, effect)
     done = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY)
     found = done.estimate

@@ -6,13 +6,12 @@ journal/a-site-apart.md has the trials behind the rule, and the cost in sound ne
 
 import numpy as np
 
+from fedeffect.combining.estimate.discordance import FALSE_ALARM
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, t_quantile, total
 
 FEWEST_SITES = 3  # so that two others can agree
-FALSE_ALARM = 0.01
-"""The chance, over all sites, that sampling error alone sets one apart."""
 
 
 def lying_apart(

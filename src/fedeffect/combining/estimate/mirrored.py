@@ -1,4 +1,4 @@
-"""Sites whose effect may have the wrong sign, though they are not refused, discordant or apart.
+"""Sites whose effect may have the wrong sign, though they are neither refused nor discordant.
 
 Swapped arms look like a contrary policy. A reversed outcome cannot be refused where the covariates barely
 predict it, or at one of two sites that planned a study. Either fault mirrors the
@@ -47,7 +47,7 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
     if network.request.question.outcome_type == "binary":
         reversible = _may_be_reversed(sites, header_of(network.request.message).by_two)
         reversible |= in_dispute(network.request, network.names, sites)
-    suspect = (suspect | reversible) & ~network.discordant & ~network.apart
+    suspect = (suspect | reversible) & ~network.discordant
     if not suspect.any():
         return network
     trusted = _curve(network, ~suspect)
@@ -59,8 +59,9 @@ def allowing_for_mirrors(network: Contributors) -> Contributors:
         suspect[at] = 2 * own[at] * usual / (variance[at] + doubt) + by_shape < _SURE
     if not suspect.any():
         return network
-    widened = network.with_sums([*map(_widened, sites, suspect.tolist())])
     others = _if_reversed(network, suspect & reversible)
+    suspect &= ~network.apart  # the estimate without it is spanned already
+    widened = network.with_sums([*map(_widened, sites, suspect.tolist())])
     return replace(widened, mirrored=network.named(suspect), if_reversed=others)
 
 
