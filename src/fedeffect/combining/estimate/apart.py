@@ -53,4 +53,4 @@ def _between_sites(level: Floats, precision: Floats) -> float:
     deviation = level - dot(precision, level) / total(precision)
     excess = dot(precision, deviation * deviation) - (len(level) - 1)
     scale = dot(precision, _of_others(precision)) / total(precision)
-    return float(max(excess, 0.0) / scale)
+    return max(float(excess / scale), 0.0)
