@@ -2,6 +2,7 @@ import tomllib
 
 import pytest
 
+from fedeffect.dictionary.lines import lines_of
 from fedeffect.dictionary.model import NOTHING_DECLARED, DictionaryError, Entry
 from fedeffect.dictionary.parse import parse_dictionary
 
@@ -22,6 +23,22 @@ def test_a_study_keeps_only_the_entries_of_its_own_columns():
     assert dictionary.about(["sex"]) is NOTHING_DECLARED
 
 
+def test_a_dictionary_is_written_as_lines_that_read_back_in_any_order():
+    dictionary = parsed(
+        """
+        row = "episode"
+        [columns."größe (cm)"]
+        range = [0.5, 250]
+        missing = [999, -1]
+        at = {"St Mary's \\"east\\"" = "checked", north = "left out"}
+        [columns.stage]
+        levels = [1, 2, "2B"]
+        checked = true
+        """
+    )
+    assert parsed("\n".join(reversed([*lines_of(dictionary)]))) == dictionary
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
@@ -31,7 +48,7 @@ def test_a_study_keeps_only_the_entries_of_its_own_columns():
         ("columns.age.range = [0, inf]", "finite"),
         ('columns.sex = {type = "flag", range = [0, 1]}', "only a number has `range`"),
         ('columns.age.unit = "y"\ncolumns.AGE.unit = "y"', "declared twice"),
-        ('columns.bnp = {never_measured_at = ["a"], left_out_at = ["a"]}', "both never measured and left"),
+        ('columns.bnp.at.north = "never mesured"', "Did you mean 'never measured'"),
     ],
 )
 def test_a_mistake_is_named(text, message):

@@ -84,10 +84,10 @@ def test_a_misspelt_required_site_is_named():
 
 
 @pytest.mark.parametrize(
-    ("listed", "is_a_slip"), [("'north', 'esat'", True), ("'stage iii', 'stage iv'", False)]
+    ("listed", "is_a_slip"), [("'north', 'esat'", True), ("'stage 3', 'stage 4'", False)]
 )
 def test_swapped_letters_in_a_list_are_a_slip_and_another_stage_is_not(listed, is_a_slip):
-    catalog = CATALOG | {"payer": [Offer("text", ("east", "north", "stage i", "stage iii"), complete=True)]}
+    catalog = CATALOG | {"payer": [Offer("text", ("east", "north", "stage 1", "stage 3"), complete=True)]}
     study = parse_study(STUDY | {"cohort": f"payer IN ({listed})"})
     with pytest.raises(StudyError, match="esat") if is_a_slip else nullcontext():
         check_columns(study.question(), catalog)
@@ -97,7 +97,6 @@ def test_a_lost_space_is_a_slip_and_other_signs_are_not():
     assert misspells("stageiii", "stage iii") and not misspells("er-/pr+", "er+/pr-")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a value too rare to register")
 def test_a_member_of_a_list_that_is_like_no_known_value_is_refused():
     catalog = CATALOG | {"payer": [Offer("text", ("medicare", "private", "self-pay"), complete=True)]}
     with pytest.raises(StudyError):

@@ -12,6 +12,7 @@ from fedeffect.coordinator.scheduling.ages import keep_ages
 from fedeffect.coordinator.scheduling.driver import Driver
 from fedeffect.coordinator.scheduling.retention import keep_tidy
 from fedeffect.coordinator.scheduling.stages import Stages
+from fedeffect.coordinator.services.dictionary import DictionaryService
 from fedeffect.coordinator.services.network import NetworkService
 from fedeffect.coordinator.services.series import SeriesService
 from fedeffect.coordinator.services.sites import SiteService
@@ -59,6 +60,7 @@ class Coordinator:
         self.studies = StudyService(self.components, compute)
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
+        self.dictionary = DictionaryService(self.components)
         self._driver = Driver(self.components, self._tell_sites)
 
     async def run(self) -> None:

@@ -7,12 +7,16 @@ from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 ColumnType = Literal["number", "flag", "category", "code", "date", "time"]
 System = Literal["ICD-9", "ICD-10", "other"]
 Row = Literal["patient", "episode", "interval"]
 """A row is a patient's only one; or one of a patient's visits or stays, each with its own treatment and
 outcome; or a piece of one follow-up, from a start to a stop."""
+SiteNote = Literal["checked", "never measured", "left out"]
+"""A site's values are right, though unlike the others'. Or it lacks the column: because nobody there knows
+it, so that it cannot guide their treatment, or only because the extract leaves it out."""
 
 
 class DictionaryError(ValueError):
@@ -20,24 +24,46 @@ class DictionaryError(ValueError):
 
 
 class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
-    """What one column means at every site."""
+    """What one column means."""
 
     type: ColumnType | None = None
     unit: str | None = None
     range: tuple[float, float] | None = None
     """The least and the greatest true value. Both are finite."""
-    levels: tuple[str, ...] | None = None
-    """Every value of a category."""
+    levels: tuple[str | float, ...] | None = None
+    """Every value that it may have. Parsing makes them all text."""
     systems: tuple[System, ...] | None = None
     """The systems that a column of codes draws on."""
     missing: tuple[float, ...] | None = None
     """The numbers that stand for a blank. An empty list says that every number is a true value."""
-    blank: Literal["unknown", "none"] | None = None
+    blank: Literal["unknown", "zero", "none"] | None = None
     """`none` says that there was nothing to record, as with the date of death of the living."""
-    never_measured_at: tuple[str, ...] = ()
-    """Sites that lack the column because nobody there knows it, so that it cannot guide their treatment."""
-    left_out_at: tuple[str, ...] = ()
-    """Sites that know it, but left it out of their extract."""
+    recorded: Literal["before", "after"] | None = None
+    """Whether its value is settled before treatment begins."""
+    checked: bool = False
+    """Its values are right at every site, though they have the look of a fault."""
+    at: dict[str, SiteNote] = {}
+    """By site. In a request, each site's name is replaced by its `site_mark`."""
+
+    @property
+    def named_levels(self) -> frozenset[str]:
+        return frozenset(map(str, self.levels or ()))
+
+    @property
+    def is_coded(self) -> bool:
+        """Whether its values are names, even where they are held as numbers."""
+        return self.type in ("category", "code")
+
+    def is_lacking_at(self, site: str) -> bool:
+        return self.at.get(site) in ("never measured", "left out")
+
+    def is_checked_at(self, site: str) -> bool:
+        return self.at.get(site) == "checked"
+
+    def changes_values_at(self, site: str, *, holds_numbers: bool) -> bool:
+        """Whether a study reads other values there than the table holds."""
+        is_recoded = holds_numbers and (self.is_coded or self.blank == "zero")
+        return is_recoded or bool(self.missing) or self.is_lacking_at(site)
 
 
 UNDECLARED = Entry()
@@ -53,9 +79,12 @@ class Dictionary(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_u
         return self.columns.get(column, UNDECLARED)
 
     def about(self, columns: Iterable[str]) -> "Dictionary":
-        """What a study of these columns depends on. The identifier only shapes the sites' tables."""
-        kept = {name: self.columns[name] for name in sorted(set(columns)) if name in self.columns}
-        return Dictionary(row=self.row, columns=kept) if kept or self.row else NOTHING_DECLARED
+        """All that a study of these columns depends on."""
+        wanted = sorted(set(columns))
+        entries = {name: self.columns[name] for name in wanted if self.entry(name) != UNDECLARED}
+        kept = replace(self, columns=entries)
+        return NOTHING_DECLARED if kept == NOTHING_DECLARED else kept
 
 
 NOTHING_DECLARED = Dictionary()
+"""Messages leave out a field that has this very object, and not one that merely equals it."""

@@ -5,6 +5,7 @@ import json
 import math
 import os
 import resource
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -12,8 +13,11 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from fedeffect.client import Client, Unreachable
+from fedeffect.client.dictionary import idle_entries, publish
 from fedeffect.client.progress import Steps
 from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.dictionary.model import Dictionary
+from fedeffect.dictionary.parse import dictionary_beside
 from fedeffect.identity.home import Home, write_file
 from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
@@ -74,6 +78,7 @@ def local_network(
     This forks, so call it from the main thread, before any other thread starts.
     """
     sources = find_sources(sites.absolute())
+    dictionary = dictionary_beside(sites)
     home = home.absolute()
     with ExitStack() as stack:
         stack.enter_context(_only_one_in(home))
@@ -94,7 +99,16 @@ def local_network(
         )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         wait_until_ready(home, processes, _cores(), steps)
+        if dictionary is not None:
+            _publish(dictionary, home / "operator")
         yield network
+
+
+def _publish(dictionary: Dictionary, home: Path) -> None:
+    with Client(home) as operator:
+        publish(operator, dictionary)
+        for sentence in idle_entries(operator, dictionary):
+            print(sentence, file=sys.stderr)
 
 
 def _after(ahead: HeadStart, site: NodeProcess) -> NodeProcess:

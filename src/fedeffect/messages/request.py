@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
+from fedeffect.dictionary.studies import entries_for
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
@@ -105,6 +106,7 @@ def core_of(request: Message) -> Message:
             basis=None,
             gaps=(),
             conventions=(),
+            dictionary=entries_for(question, header.dictionary),
             source_columns=(),
             unplanned=(),
             on_behalf_of=None,

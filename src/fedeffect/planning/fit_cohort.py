@@ -13,6 +13,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedeffect.dictionary.studies import entries_for
 from fedeffect.exact.message import Message
 from fedeffect.learner.planning.sizing import make_plan, reach_of, searching_sites
 from fedeffect.messages.cohort.encoding import Category, Encoding, Number
@@ -106,6 +107,7 @@ def _suits(own: _Own, request: Message) -> bool:
             make_plan(problem(question, mine), own.sizes), own.sizes, design.DesignHeader.of(request).plan
         )
         and mine.outcome.unknown <= theirs.outcome.unknown
+        and header_of(request).dictionary == entries_for(wider(question), own.header.dictionary)
         and not theirs.crowded
         and all(map(_is_alike, mine.columns, theirs.columns))
         and all(
@@ -141,6 +143,7 @@ def _scored(step: Step, own: _Own) -> Step:
         header,
         question=question,
         conventions=own.header.conventions,
+        dictionary=own.header.dictionary,
         source_columns=own.header.source_columns,
         encoding=encoding,
         # The bias and the ablations are gauged on the models' own scale, so sites refit for another horizon.

@@ -23,6 +23,7 @@ from fedeffect.messages.request import Header, header_of
 from fedeffect.planning import bridge_pooling
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.consensus import AgreedColumns
+from fedeffect.planning.cohort.declared import as_read, for_requests
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.effect_basis import plan_basis
@@ -46,7 +47,10 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     """The Profile round. Raises StudyError if the sites' codings conflict."""
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
-    conventions, columns = agree_conventions(question, chosen), chosen.columns(question)
+    conventions = agree_conventions(question, chosen.declaring(registered.dictionary))
+    dictionary = for_requests(registered.dictionary, question, chosen.sites)
+    chosen = as_read(chosen, registered.dictionary)
+    columns = chosen.columns(question)
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
@@ -54,7 +58,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
     standing = replace(standing, sites=tuple(sorted(chosen.sites)))
     counts_only = dry_run or standing.columns is not None
-    header = Header("profile", question, standing.conventions, counts_only=counts_only, dry_run=dry_run)
+    header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
 
 

@@ -6,6 +6,7 @@ from fedeffect.cohort.profile import profile_round
 from fedeffect.cohort.profile.dry_run import added_to
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
+from fedeffect.cohort.table.declared import AsDeclared
 from fedeffect.cohort.table.without_codes import WithoutCodes
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.vetting.missing_codes import summed_codes
@@ -27,7 +28,9 @@ from fedeffect.study.table import Table
 def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
-    whole, table = table, WithBlanks(table, header.question, cache := TableCache.of(table, workspace))
+    whole = AsDeclared(table, header.dictionary.columns, site_mark(site), TableCache.of(table, workspace))
+    cache = whole.table_cache
+    table = WithBlanks(whole, header.question, cache)
     try:
         vet(header, table, limits, workspace.memo)
         direction.check_named(header, site, table, limits)

@@ -1,13 +1,14 @@
 """Checks a study against the columns and sites that a network offers, before any site does work."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from msgspec import UNSET, Struct
 
+from fedeffect.study.codes import as_number
 from fedeffect.study.computing import derived_kinds
 from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
-from fedeffect.study.model import Question, Study, StudyError
+from fedeffect.study.model import FollowUp, Question, Study, StudyError
 from fedeffect.study.roles import conditions, every_test, formulas, measures, operands, uses
 from fedeffect.study.spelling import misspells, some_of, unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
@@ -25,6 +26,17 @@ class Offer(Struct, frozen=True):
 
 Catalog = Mapping[str, Collection[Offer]]
 """For each column, what each site that has it offers."""
+
+
+class UnknownValue(StudyError):
+    """A condition looks for values that the column is not known to have."""
+
+    def __init__(self, column: str, values: Sequence[str], levels: Collection[str]) -> None:
+        super().__init__(unknown(f"{column!r} value", values[0], levels))
+        self.column = column
+        self.unknown = set(values)
+        self.levels = set(levels)
+
 
 _HIDDEN = "A site offers only the columns that its policy allows."
 _READ_AS_BLANK = "That value is read as a blank: test for it with IS NULL, or have sites change `missing`."
@@ -44,6 +56,30 @@ def check_columns(question: Question, catalog: Catalog) -> None:
         _check_measure(role, column, _kinds(catalog[column]))
     for _, test in every_test(question):
         _check_test(test, catalog[test.column])
+    if question.follow_up:
+        _check_baseline(question, question.follow_up)
+
+
+def _check_baseline(question: Question, plan: FollowUp) -> None:
+    """Refuses a cohort or a subgroup that is chosen by how long its patients were followed.
+
+    A threshold at the very start, as in `days >= 1`, only asks for some time at risk. Keeping the times below
+    one that lies past the horizon only drops a code for unknown.
+    """
+    start = plan.landmark or 0.0
+    start += min(1.0, (plan.horizon - start) / 20)
+    for role, condition in conditions(question):
+        for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():
+            if test.column != plan.time or test.operator[0] not in "<>":
+                continue
+            threshold = as_number(str(test.constants[0]))
+            keeps_longer = (test.operator[0] == ">") == sign
+            if threshold > start and (keeps_longer or threshold <= plan.horizon):
+                raise StudyError(
+                    f"The {role} depends on {plan.time!r}, the time to the outcome, so it chooses patients "
+                    "by what happened to them later. To compare those who were still followed at some time, "
+                    "set `follow_up.landmark`."
+                )
 
 
 def _advice(question: Question, column: str) -> str:
@@ -111,8 +147,13 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
-def _is_a_slip(value: str, unlisted: Collection[str]) -> bool:
-    return value in map(fold, USUAL_BLANKS) or any(misspells(value, level) for level in unlisted)
+def _may_be_a_slip(value: str, unlisted: Collection[str]) -> bool:
+    """Whether a list's member may stand for a level that the list lacks. A list of codes often has some that
+    nobody has, so a code must also look like that level."""
+    if value in map(fold, USUAL_BLANKS):
+        return True
+    is_a_code = any(map(str.isdigit, value))
+    return any(not is_a_code or misspells(value, level) for level in unlisted)
 
 
 def _check_test(test: Test, offers: Collection[Offer]) -> None:
@@ -128,13 +169,12 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
         )
     if test.operator not in ("=", "in") or not levels or not test.is_of_text:
         return
-    # A value too rare to be named is still a fair member of a list, so there one known value is enough.
     sought = zip(map(str, test.constants), test.sought(tuple(sorted(levels))), strict=True)
     unknown_values = [written for written, value in sought if value not in levels]
     if len(unknown_values) < len(test.constants):
         unlisted = levels.difference(test.sought(tuple(sorted(levels))))
-        unknown_values = [each for each in unknown_values if complete and _is_a_slip(each, unlisted)]
+        unknown_values = [each for each in unknown_values if _may_be_a_slip(each, unlisted)]
     if unknown_values:
         if unknown_values[0] in map(fold, USUAL_BLANKS):
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
-        raise StudyError(unknown(f"{test.column!r} value", unknown_values[0], levels))
+        raise UnknownValue(test.column, unknown_values, levels)

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from fedeffect.identity.addresses import Network
 from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, Stamp, State
+from fedeffect.wire.dictionary_api import Draft, Edition, Proposal
 from fedeffect.wire.network_api import Catalogue, Change, Exports, Health, Revocation, Revoked, Sites, Tidings
 from fedeffect.wire.site_api import (
     Enquiry,
@@ -92,7 +93,14 @@ SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
                     "The comparison of a series' studies, each at its latest version.", None, Series)
 COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
 SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and health.", None, Sites)
+DICTIONARY = Route("dictionary", "GET", "/v1/dictionary", _READERS, "The data dictionary's latest edition.",
+                   None, Edition)
 
+PUBLISH = Route("publish", "PUT", "/v1/dictionary", ("operator",),
+                "Publish the data dictionary. If `after` is not its latest edition, the answer is 409.",
+                Proposal, Edition)
+DRAFT = Route("draft", "GET", "/v1/dictionary/draft", ("operator",),
+              "A dictionary file, drafted from what the sites have registered.", None, Draft)
 REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
                "Refuse certificates, on open connections too.", Revocation)
 REVOKED = Route("revoked", "GET", "/v1/revocations", ("operator",), "What is refused.", None, Revoked)

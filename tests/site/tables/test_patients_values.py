@@ -130,7 +130,6 @@ def test_a_first_patients_rare_word_does_not_make_a_header(tmp_path):
         snapshot_of(saved(tmp_path, f"90+,{flags[0]},pacific islander,a note\n{rest}"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its words could be a true header's")
 def test_a_headerless_table_with_no_identifier_and_few_flags_is_refused(tmp_path):
     rest = "".join(f"Roe {'x' * n},{40 + n},{('negative', 'positive')[n % 2]}\n" for n in range(40))
     with pytest.raises(TableError, match="no header"):

@@ -2,7 +2,9 @@
 
 import pytest
 
+from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.data.sources.source import TableError
+from fedeffect.site.tables.snapshots import Snapshots
 from tests.site.tables.test_patients_values import saved, snapshot_of
 
 
@@ -12,10 +14,17 @@ def test_two_names_above_other_words_outweigh_three_that_are_answers(tmp_path):
     assert snapshot_of(saved(tmp_path, f"age,race,payer,{flags[0]}\n{rest}")).rows == 40
 
 
-@pytest.mark.xfail(strict=True, raises=TableError, reason="journal/bugs/header-of-words-alone-refused.md")
-def test_a_name_above_two_other_words_outweighs_two_that_are_answers(tmp_path):
+def rows_once_declared(tmp_path, text):
+    """The table is refused with the remedy, and any line about one of its columns is enough."""
+    with pytest.raises(TableError, match=r"declare any of its columns in dictionary\.toml"):
+        snapshot_of(saved(tmp_path, text))
+    (tmp_path / "dictionary.toml").write_text('columns.died.recorded = "after"')
+    return Snapshots(tmp_path / "_declared", find_sources(tmp_path)["t"]).current().rows
+
+
+def test_a_header_of_words_that_are_also_answers_needs_a_declared_name(tmp_path):
     rest = "".join(f"{('treated,died', 'control,lived')[n % 2]},{'MF'[n % 3 > 0]}\n" for n in range(40))
-    assert snapshot_of(saved(tmp_path, f"treated,died,sex\n{rest}")).rows == 40
+    assert rows_once_declared(tmp_path, f"treated,died,sex\n{rest}") == 40
 
 
 def beside_figures(names, cell):
@@ -24,9 +33,9 @@ def beside_figures(names, cell):
 
 
 @pytest.mark.parametrize("names", [range(2010, 2024), range(32)])
-def test_columns_may_be_counted_off(tmp_path, names):
+def test_many_numbered_columns_need_a_declared_name(tmp_path, names):
     text = beside_figures(names, lambda n, name: str(n * n * name * 37 % 9000))
-    assert snapshot_of(saved(tmp_path, text)).rows == 40
+    assert rows_once_declared(tmp_path, text) == 40
 
 
 @pytest.mark.parametrize("visits", [2, 3, 12])
@@ -39,7 +48,6 @@ def test_a_patient_whose_values_count_up_is_no_header(tmp_path, visits):
         snapshot_of(saved(tmp_path, "\n".join(rows)))
 
 
-@pytest.mark.xfail(strict=True, raises=TableError, reason="journal/bugs/header-with-figures-refused.md")
 @pytest.mark.parametrize(
     ("names", "cell"),
     [
@@ -48,8 +56,20 @@ def test_a_patient_whose_values_count_up_is_no_header(tmp_path, visits):
         ([2010, 2015, 2020], lambda n, _: str(200 * n)),
     ],
 )
-def test_names_that_could_be_values_may_stand_beside_columns_of_figures(tmp_path, names, cell):
-    assert snapshot_of(saved(tmp_path, beside_figures(names, cell))).rows == 40
+def test_names_that_could_be_a_patients_values_need_a_declared_name(tmp_path, names, cell):
+    assert rows_once_declared(tmp_path, beside_figures(names, cell)) == 40
+
+
+def test_a_year_may_stand_beside_columns_of_figures(tmp_path):
+    text = beside_figures([2010], lambda n, _: str(200 * n))
+    assert snapshot_of(saved(tmp_path, text)).rows == 40
+
+
+def test_a_stated_number_of_rows_shows_a_file_that_is_cut_at_the_end_of_a_row(tmp_path):
+    lines = beside_figures(["score"], lambda n, _: str(n)).splitlines(keepends=True)
+    assert snapshot_of(saved(tmp_path, "".join(lines)), rows=40).rows == 40
+    with pytest.raises(TableError, match="has 39 rows, but its settings say `rows = 40`"):
+        snapshot_of(saved(tmp_path, "".join(lines[:-1])), rows=40)
 
 
 def test_a_patient_who_was_seen_daily_is_no_header_where_nothing_else_shows_one(tmp_path):

@@ -42,7 +42,8 @@ class Bounder:
         numbers = {site: roster.entry(site).number for site in sites}
         try:
             earlier = await roster.superseded(active.participants, components.ledger)
-            work = roster.bounding(active.study.question(), sites, active.participants, earlier)
+            question = active.study.question()
+            work = roster.bounding(question, sites, active.participants, earlier, active.submitted.dictionary)
             active.take_bounds(await components.compute.aside(active.submitted.owner, work), numbers)
             components.gossip.health_monitor.got_through(active.id)
         except Exception as error:

@@ -155,6 +155,7 @@ class Stages:
             for site in earlier.keys() & sites.keys():
                 sites[site] = standing_of(earlier[site])
             registered = RegisteredSites(sites)
+        registered = registered.declaring(active.submitted.dictionary)
         question = active.study.question()
         return await self._compute.first(
             question, registered.without_word_from(unheard), active.submitted.dry_run, active.submitted.owner

@@ -13,16 +13,19 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.delays import awaited, delays
 from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.services.dictionary import latest_edition
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.coordinator.state.ledger_cache import PAGE
 from fedeffect.coordinator.state.records import ParticipantList, Stage, Submitted
 from fedeffect.coordinator.waiting import now
+from fedeffect.dictionary.model import Dictionary
+from fedeffect.dictionary.studies import check_study, entries_for
 from fedeffect.exact.message import canonical_json
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import View
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.study.check import check_columns, check_sites
+from fedeffect.study.check import check_sites
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.parse import folded, parse_study
 from fedeffect.wire import api, network_api, study_api
@@ -211,8 +214,8 @@ class StudyService:
         )
         return tuple(sorted(awaited(self._components, active))), progress
 
-    async def check(self, owner: str, study: Study) -> None:
-        """Raises StudyError or Denied unless the network can take it."""
+    async def check(self, owner: str, study: Study) -> Dictionary:
+        """Raises StudyError or Denied unless the network can take it. Returns the entries that it keeps."""
         roster = self._ledger_cache.roster
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
@@ -220,15 +223,21 @@ class StudyService:
         if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
         columns, question = roster.columns, study.question()
-        await self._compute.aside(owner, lambda: check_columns(question, columns.offered_to(study)))
+        published = latest_edition(self._ledger_cache.view).dictionary
+        entries = await self._compute.aside(owner, partial(entries_for, question, published))
+        if len(canonical_json(entries)) > MAX_VALUE_BYTES // 4:
+            limit = f"the limit of {MAX_VALUE_BYTES >> 12} KiB"
+            raise Denied(413, f"The dictionary's entries for the study's columns are larger than {limit}.")
+        await self._compute.aside(owner, lambda: check_study(question, columns.offered_to(study), entries))
         await self._compute.first(question, analyst=owner)
+        return entries
 
     async def _queue(
         self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
     ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
         participants = self._ledger_cache.roster.participants(study.question())
-        await self.check(owner, study)
+        entries = await self.check(owner, study)
         self._check_room(id, owner)
         place = (len(self._ledger_cache.lines) << 20) + int(id[:5], 16)
         self._submitting[id] = owner
@@ -246,6 +255,7 @@ class StudyService:
                 time=self._components.calendar(),
                 series=series,
                 wider=wider,
+                dictionary=entries,
             )
             await self._components.ledger.create(
                 records.STUDIES + id, records.encode(submitted), [participant_list]

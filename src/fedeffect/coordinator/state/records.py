@@ -3,6 +3,7 @@
     site/NAME/N      a site's Nth registration or withdrawal
     fenced/NAME/N    no version that was begun before that withdrawal can still be written
     revoked/HASH     certificates that are refused
+    dictionary/N     the data dictionary's Nth edition
     study/ID         a submission
     series/ID        the studies that were submitted in one file
     stage/ID/N       the study's Nth stage
@@ -19,6 +20,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.wire.api import PROTOCOL, State
 from fedeffect.wire.site_api import Extract, Refusal, SealedPolicy
@@ -94,6 +96,8 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     series: str | None = None
     wider: str | None = None
     """The study of the same series that asks this question of the `fit_cohort`, and so fits the models."""
+    dictionary: Dictionary = NOTHING_DECLARED
+    """The entries of its columns when it was submitted."""
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

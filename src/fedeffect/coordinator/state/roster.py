@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import Participant, Participants, SiteMembership
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.revocations import marks_of
 from fedeffect.ledger import Ledger
@@ -212,6 +213,7 @@ class Roster:
         sites: Collection[str],
         participants: Participants,
         earlier: Mapping[str, SiteMembership],
+        dictionary: Dictionary = NOTHING_DECLARED,
     ) -> Callable[[], Participants]:
         """Work for any thread. It gives each site an upper bound on the cohort in its latest table, or in
         the `earlier` one that it is pinned to.
@@ -226,9 +228,9 @@ class Roster:
 
         def work() -> Participants:
             selection, bounded = selection_of(question), {}
-            trusted = trusted_columns(selection, registered)
+            trusted = trusted_columns(selection, registered.declaring(dictionary))
             for site, (standing, stored_pairs, known) in latest.items():
-                key = sha256(canonical_json([selection, columns := trusted(standing)]))
+                key = sha256(canonical_json([selection, columns := trusted(site, standing)]))
                 with self._bounds_lock:
                     rows = known.get(key)
                 if rows is None:

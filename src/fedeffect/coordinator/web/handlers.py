@@ -26,7 +26,7 @@ from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.send_window import SendWindow
 from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
-from fedeffect.wire import api, network_api, routes, site_api, study_api
+from fedeffect.wire import api, dictionary_api, network_api, routes, site_api, study_api
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """Limits on the requests that a poll's answer carries. A poll is also a heartbeat, so its answer stays small,
@@ -53,6 +53,7 @@ class Handlers:
         self._record, self._book, self._send_window = record, book, SendWindow()
         self._compressed: AsyncCache[bytes] = AsyncCache(COMPRESSED_BYTES, len)
         self._series = coordinator.series
+        self._dictionary = coordinator.dictionary
         self._components, self._results, self._metrics, self._scratch = (
             coordinator.components,
             results,
@@ -70,6 +71,8 @@ class Handlers:
             routes.ESTIMATE: self._estimate,
             routes.EXPORTS: lambda call: self._studies.exports(call.study),
             routes.COLUMNS: lambda _: self._network.columns(),
+            routes.DICTIONARY: lambda _: self._dictionary.show(),
+            routes.DRAFT: lambda _: self._dictionary.draft(),
             routes.SITES: lambda _: self._network.sites(),
             routes.HEALTH: lambda _: self._network.health(),
             routes.COORDINATORS: self._coordinators,
@@ -93,6 +96,7 @@ class Handlers:
             routes.BUNDLE: self._bundle,
             routes.CANCEL: self._cancel,
             routes.CLOSE: self._close,
+            routes.PUBLISH: self._publish,
             routes.REVOKE: self._revoke,
             routes.CHANGE: self._change,
         }
@@ -209,6 +213,9 @@ class Handlers:
 
     async def _close(self, call: Call) -> web.Response:
         return await self._shown(await self._studies.close(call.caller, call.study))
+
+    async def _publish(self, call: Call) -> dictionary_api.Edition:
+        return await self._dictionary.publish(await call.body(dictionary_api.Proposal), call.caller.name)
 
     async def _revoke(self, call: Call) -> None:
         await self._network.revoke(await call.body(network_api.Revocation), call.caller.name, call.issuer)

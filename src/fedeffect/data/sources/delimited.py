@@ -163,6 +163,6 @@ def _find_header(
                 break
             return start + reader.line_num, row
     raise TableError(
-        f"{path} has no header row of column names. Add one, or set `skip_lines`. If its names do look like "
-        "a patient's values, list one of them under [columns]."
+        f"{path} has no header row of column names. Add one, or set `skip_lines`. Its first row looks "
+        f"like a patient's values. {headers.IF_A_HEADER}"
     )

@@ -43,7 +43,8 @@ class MappedSource:
 
         A text file's first row is its header if it has one of the `expected` names, whatever lies below.
         """
-        self._source, self._coded, self._expected = source, set(coded), expected
+        self._source, self._coded = source, set(coded)
+        self._expected = {*expected, *map(fold, source.header)}
         blanks = ["", *map(fold, source.missing)]
         self._blanks = pa.array(blanks)
         self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
@@ -126,6 +127,9 @@ class MappedSource:
         renamed = {fold(ours): _column_name(theirs) for ours, theirs in self._source.columns.items()}
         for theirs in set(renamed.values()) - set(own):
             raise _unknown("column in [columns]", theirs, own)
+        declared = _column_name(self._source.identifier or "")
+        if declared and IDENTIFIER not in renamed and declared in (*renamed, *own):
+            renamed[IDENTIFIER] = renamed.pop(declared, declared)
         dropped = {*_SAVED_INDEXES, *renamed.values()}
         positions = {name: position for position, name in enumerate(own) if name not in dropped}
         positions |= {ours: own.index(theirs) for ours, theirs in renamed.items()}

@@ -99,14 +99,15 @@ def _holds_codes(source: Source, column: str) -> bool:
 def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
     """Refuses a table whose names are a patient's row, as when it was made from a CSV file with no header."""
     first = next(parts)
-    if not source.columns and any(map(headers.is_figure, first.names)):
+    is_named = source.columns or {*map(fold, source.header)} & {*map(fold, first.names)}
+    if not is_named and any(map(headers.is_figure, first.names)):
         heads = [next(first.column(at), pa.nulls(0))[: headers.SAMPLE_ROWS] for at in range(len(first.names))]
         usable = (pa.nulls(0) if problem_of(head.type) else head for head in heads)
         texts = [as_text(head).fill_null("").to_pylist() for head in usable]
         if headers.is_a_row(first.names, [*itertools.zip_longest(*texts, fillvalue="")]):
             raise TableError(
                 f"The names of the columns of {source.path} look like a patient's values. Save it with its "
-                "header. If they are its names, list one of them under [columns]."
+                f"header. {headers.IF_A_HEADER}"
             )
     return itertools.chain([first], parts)
 

@@ -16,6 +16,8 @@ from fedeffect.data.sources.source import (
     Source,
     TableError,
 )
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
+from fedeffect.dictionary.parse import dictionary_beside
 from fedeffect.study.strict import convert, read_toml
 
 SETTINGS_SUFFIX = ".source.toml"
@@ -80,7 +82,15 @@ def find_sources(folder: Path) -> dict[str, Source]:
         )
     if not sources:
         raise TableError(f"{folder} holds no Parquet, CSV, SAS or Stata table.")
-    return dict(sorted(sources.items()))
+    dictionary = dictionary_beside(folder) or NOTHING_DECLARED
+    return {name: _declared(source, dictionary) for name, source in sorted(sources.items())}
+
+
+def _declared(source: Source, dictionary: Dictionary) -> Source:
+    """With what the dictionary says of how to read a table. The site's own settings come first."""
+    identifier = source.identifier or dictionary.identifier
+    names = filter(None, (dictionary.identifier, *dictionary.columns))
+    return structs.replace(source, identifier=identifier, header=source.header or tuple(names))
 
 
 def _read(settings: Path) -> Source:

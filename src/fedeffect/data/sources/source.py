@@ -44,6 +44,12 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     skip_lines: int | None = None
     missing: tuple[str, ...] = USUAL_BLANKS
     text: tuple[str, ...] = ()
+    identifier: str | None = None
+    """The column that names the patient, where the table has it."""
+    header: tuple[str, ...] = ()
+    """A first row with any of these names is the header, whatever lies below."""
+    rows: int | None = None
+    """The number of rows, without which a file that is cut at the end of a row cannot be told."""
 
     columns: dict[str, str] = field(default_factory=dict)
     """Maps the network's name for a column to the hospital's."""

@@ -115,7 +115,9 @@ def agree_conventions(
     return tuple(found)
 
 
-def trusted_columns(question: Question, registered: RegisteredSites) -> Callable[[RegisteredSite], list[str]]:
+def trusted_columns(
+    question: Question, registered: RegisteredSites
+) -> Callable[[str, RegisteredSite], list[str]]:
     """For any site, the columns of a `selection_of` that it seems to code as the others do.
 
     The tally of any other says nothing of how many of its patients meet a condition.
@@ -123,7 +125,7 @@ def trusted_columns(question: Question, registered: RegisteredSites) -> Callable
     try:
         conventions = agree_conventions(question, registered, events=())
     except StudyError:
-        return lambda site: []
+        return lambda name, site: []
     columns = sorted({column for _, column in uses(question)})
     tested = {test.column for _, test in every_test(question) if test.operator != "blank"}
 
@@ -134,7 +136,12 @@ def trusted_columns(question: Question, registered: RegisteredSites) -> Callable
             and not any(_breaks(each, own) for each in conventions if each.column == column)
         )
 
-    return lambda site: [column for column in columns if is_sound(column, site.description(column))]
+    return lambda name, site: [
+        column
+        for column in columns
+        if is_sound(column, site.description(column))
+        and not registered.dictionary.entry(column).changes_values_at(name, holds_numbers=True)
+    ]
 
 
 def _breaks(convention: Convention, own: Description) -> bool:

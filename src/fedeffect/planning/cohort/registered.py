@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from cachetools import LRUCache
 from msgspec import UNSET
 
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.cohort.fillers import Recorded
@@ -53,6 +54,8 @@ class RegisteredSites:
     sites: Mapping[str, RegisteredSite] = field(default_factory=dict)
     unheard: frozenset[str] = frozenset()
     """Those that did not answer the study's Profile round, but may yet be scored."""
+    dictionary: Dictionary = NOTHING_DECLARED
+    """The entries that the study began with."""
     _agreed: dict[tuple[str, bool], consensus.AgreedColumn | None] = field(default_factory=dict)
     _chosen: "LRUCache[SiteChoice, RegisteredSites]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
     _recorded: dict[str, Recorded | None] = field(default_factory=dict)
@@ -63,6 +66,10 @@ class RegisteredSites:
     def without_word_from(self, unheard: Collection[str]) -> "RegisteredSites":
         """The same sites, with the same caches."""
         return replace(self, unheard=frozenset(unheard))
+
+    def declaring(self, dictionary: Dictionary) -> "RegisteredSites":
+        """The same sites, with the same caches."""
+        return replace(self, dictionary=dictionary)
 
     def chosen_by(self, question: Question) -> "RegisteredSites":
         """The study's own sites. One that it leaves out has no vote on its units, codes or encoding."""

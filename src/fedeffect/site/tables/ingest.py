@@ -41,6 +41,11 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
     finally:
         pa.default_memory_pool().release_unused()
     rows, writers = spilled.rows, spilled.writers
+    if source.rows not in (None, rows):
+        raise TableError(
+            f"The table has {rows:,} rows, but its settings say `rows = {source.rows}`. It may be "
+            "unfinished. If it is a new extract, change that number."
+        )
     if identifier := identifiers.choose(spilled.candidates.values()):
         scratch.rename(identifier.file, KEYS.file)
         writers.pop(identifier.name, None)

@@ -1,0 +1,54 @@
+"""What the dictionary changes in a study's plan."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from fedeffect.dictionary.model import Dictionary
+from fedeffect.dictionary.studies import entries_for
+from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.description import Description, Kind
+from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.study.model import Question
+
+
+def for_requests(dictionary: Dictionary, question: Question, sites: Collection[str]) -> Dictionary:
+    """The entries that travel. A note on a site that is not in the study would only change its digest."""
+    entries = entries_for(question, dictionary).columns
+    marked = {
+        column: replace(entry, at={site_mark(site): entry.at[site] for site in entry.at if site in sites})
+        for column, entry in entries.items()
+    }
+    return replace(dictionary, columns=marked).about(marked)
+
+
+def as_read(registered: RegisteredSites, dictionary: Dictionary) -> RegisteredSites:
+    """The sites, with no profile of any column whose values the dictionary changes.
+
+    A site registers its table as it is stored, so only a study's own Profile can describe such a column.
+    """
+    changed = {name: _changed(name, site, dictionary) for name, site in registered.sites.items()}
+    if not any(changed.values()):
+        return registered
+    return RegisteredSites({name: _without(site, changed[name]) for name, site in registered.sites.items()})
+
+
+def _changed(name: str, site: RegisteredSite, dictionary: Dictionary) -> set[str]:
+    found = set()
+    for column, entry in dictionary.columns.items():
+        if entry.changes_values_at(name, holds_numbers=True):
+            own = site.description(column)
+            if entry.changes_values_at(name, holds_numbers=own is None or own.kind != Kind.TEXT):
+                found.add(column)
+    return found
+
+
+def _without(site: RegisteredSite, columns: Collection[str]) -> RegisteredSite:
+    def description(column: str) -> Description | None:
+        return None if column in columns else site.description(column)
+
+    def profile(column: str) -> ColumnProfile | None:
+        return None if column in columns else site.profile(column)
+
+    return RegisteredSite(site.rows, site.columns, description, profile)
