@@ -38,6 +38,8 @@ CREATE TABLE IF NOT EXISTS spending (
     spent REAL NOT NULL);
 CREATE TABLE IF NOT EXISTS over_budget (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS shown (study TEXT, question TEXT, PRIMARY KEY (study, question));
+CREATE TABLE IF NOT EXISTS pinned_for (
+    study TEXT PRIMARY KEY REFERENCES pins ON DELETE CASCADE, submitted REAL);
 CREATE TABLE IF NOT EXISTS accounted (study TEXT PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS accounted_until AS
     SELECT CASE WHEN EXISTS (SELECT 1 FROM bodies) THEN NULL ELSE 0 END AS at;

@@ -138,6 +138,7 @@ class Task(Wire, frozen=True):
     that has lost its disk can refuse to mix two versions of its table.
     `need` is `blocking` if the study waits for this site alone, and `spare` if no answer can hasten it.
     `rows` is the site's cohort, or the bound on it while the site has not said.
+    `submitted` is the study's time. It tells the study from one of the same id that a restore has lost.
     """
 
     study: str
@@ -152,6 +153,7 @@ class Task(Wire, frozen=True):
     dry_run: bool = False
     need: Need = "usual"
     rows: int = 0
+    submitted: float = 0.0
 
 
 class Work(Wire, frozen=True):

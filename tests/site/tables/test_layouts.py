@@ -62,10 +62,13 @@ def stored_snapshot(tmp_path, layout):
 def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, layout):
     version = stored_snapshot(tmp_path, layout).name
     snapshots, pins = upgraded_site(tmp_path, version)
-    pinned, fresh = pins.snapshot(SimpleNamespace(study="s", pin=token("s", version))), snapshots.current()
+    pinned, fresh = (
+        pins.snapshot(SimpleNamespace(study="s", pin=token("s", version), submitted=0)),
+        snapshots.current(),
+    )
     assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 4)
     assert_same_rows(pinned, fresh)
-    assert pins.snapshot(SimpleNamespace(study="s", pin=None)).version == fresh.version
+    assert pins.snapshot(SimpleNamespace(study="s", pin=None, submitted=0)).version == fresh.version
 
 
 @pytest.mark.parametrize("layout", [1, 2])
@@ -239,16 +242,18 @@ def test_rows_that_release_0_3_misread_serve_only_the_studies_that_began_on_them
     database.change("INSERT INTO pins VALUES (?, ?)", "unanswered", version)
     pins = Pins(database, Snapshots(folder, source), tmp_path / "pins")
     tasks = {"begun": token("begun", version), "unanswered": None, "new": None}
-    tables = [pins.snapshot(SimpleNamespace(study=study, pin=pin)) for study, pin in tasks.items()]
+    tables = [
+        pins.snapshot(SimpleNamespace(study=study, pin=pin, submitted=0)) for study, pin in tasks.items()
+    ]
     assert [np.isnan(table.read("back", 0, 2)).sum() for table in tables] == [1, 0, 0]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a pin is kept by the study's id, which follows from its owner and key"
-)
 def test_a_study_that_takes_the_id_of_one_that_a_restore_lost_reads_the_present_table(tmp_path):
     (path := tmp_path / "t.csv").write_text("age\n80\n")
     pins = Pins(Database(Path(":memory:")), Snapshots(tmp_path / "s", Source(path=str(path))), tmp_path / "p")
-    pins.snapshot(SimpleNamespace(study="id", pin=None, request="the lost study's"))
+    pins.snapshot(SimpleNamespace(study="id", pin=None, submitted=1.5))
     path.write_text("age\n80\n70\n")
-    assert pins.snapshot(SimpleNamespace(study="id", pin=None, request="another's")).rows == 2
+    assert pins.snapshot(SimpleNamespace(study="id", pin=None, submitted=1.5)).rows == 1
+    assert pins.snapshot(SimpleNamespace(study="id", pin=None, submitted=2.5)).rows == 2
+    path.write_text("age\n80\n70\n60\n")
+    assert pins.snapshot(SimpleNamespace(study="id", pin=None, submitted=2.5)).rows == 2

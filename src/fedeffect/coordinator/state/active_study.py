@@ -165,4 +165,5 @@ class ActiveStudy:
             rows=self.participants[site].rows,
             pin=self.participants[site].pin,
             dry_run=self.submitted.dry_run,
+            submitted=self.submitted.time,
         )

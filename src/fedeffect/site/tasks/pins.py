@@ -20,6 +20,12 @@ from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.wire.site_api import Extract, Task
 
+_OWN_PIN = (
+    "SELECT version FROM pins LEFT JOIN pinned_for USING (study) "
+    "WHERE study = ? AND (submitted IS NULL OR submitted = ?)"
+)
+"""An id follows from its owner and key, so after a restore a second study may have it."""
+
 
 class PinLost(Exception):
     """The version of the table that a study began on is gone."""
@@ -47,10 +53,12 @@ class Pins:
                     database.change("INSERT INTO pins VALUES (?, ?)", study, version)
 
     def snapshot(self, task: Task, site_secret: bytes = b"", aside: Aside = nullcontext) -> Snapshot:
-        stored = self._database.value("SELECT version FROM pins WHERE study = ?", task.study)
+        stored = self._database.value(_OWN_PIN, task.study, task.submitted)
         found = self._echoed(task, site_secret, aside) if task.pin else self._begun(stored, aside)
         if found.version != stored:
-            self._database.change("INSERT OR REPLACE INTO pins VALUES (?, ?)", task.study, found.version)
+            with self._database.transaction() as connection:
+                connection.execute("INSERT OR REPLACE INTO pins VALUES (?, ?)", (task.study, found.version))
+                connection.execute("REPLACE INTO pinned_for VALUES (?, ?)", (task.study, task.submitted))
             self._folder.mkdir(exist_ok=True)
             self._file(task.study).write_bytes(msgspec.json.encode([task.study, found.version]))
         return found
