@@ -7,3 +7,4 @@ Found by a model tester of the core. Script: `slow_leader_stops_writes`, which *
 - **Tried, and undone.** Waiting the whole 2 s of a call. The probes still ended the epoch, and writes stopped for 9.1 s.
 - **Not tried.** Asking the leader to hand over. It cannot tell from its own round trips that the others are close to each other.
 - **Test.** `test_a_write_is_decided_while_etcds_leader_has_a_slow_link`, an expected failure with a stand-in for etcd.
+- **Since then.** All members share [one election timeout](../etcd-timing.md), which leaves a slow link out, so that its member should not win again. Nothing yet unseats one that leads.
