@@ -14,7 +14,7 @@ from fedeffect import synth
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.bundle import AuditError, audit
 from fedeffect.data.sources.source import Source
-from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.site import answers
@@ -55,4 +55,4 @@ def _summary(request: Message, site: str, table: Snapshot) -> str:
             draft = answers.answer(request, site, table, limits, Workspace(Path(scratch)))
         except NotEstimable as refusal:
             return f"a refusal: {refusal}"
-        return sha256(protect(request, site, draft.summary, limits).summary.encode())
+        return sha256(outgoing(request, site, draft, limits).summary.encode())

@@ -10,7 +10,7 @@ from fedeffect.disclosure.sealing import envelopes
 from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.batches import Batch, partition, protection_for, repeats
 from fedeffect.disclosure.sealing.dealing import deal, majority
-from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Label, Scope
+from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Scope
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import Refused, Shares, give
@@ -19,7 +19,7 @@ from fedeffect.disclosure.sums import protected, protection_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages import sealed
 from fedeffect.messages.protocol import BadSummary, Limits
-from fedeffect.messages.sealed import SEEDS, Protection
+from fedeffect.messages.sealed import SEEDS, Label, Protection
 from fedeffect.messages.sums import Layout, Part
 
 LAYOUT = Layout((Part("all", (4000,), 2.0**-10, 2.0), Part("few", (3,), 2.0**-10, 1.0, needs=(2,))), counts=3)

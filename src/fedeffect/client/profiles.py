@@ -65,7 +65,9 @@ def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
     given = zip(profiles.column_names, profiles.columns, strict=True)
     columns = {name: _cells(column) for name, column in given if fold(name) in wanted}
     method = bundle.estimate.method
-    return dispatch.answers(method, bundle.request, bundle.summaries, columns, profiles.num_rows, site)
+    return dispatch.answers(
+        method, bundle.request, bundle.summaries, columns, profiles.num_rows, site, bundle.opening
+    )
 
 
 def _cells(column: pa.ChunkedArray) -> np.ndarray:

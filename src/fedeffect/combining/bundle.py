@@ -1,7 +1,7 @@
 """Bundles: an estimate with all that is needed to recompute it, and the offline audit.
 
-A bundle is a zip archive of `manifest.json`, `estimate.json`, `request` and `summaries/<SHA-256>`.
-The manifest names the estimate by its hash, and the estimate names the request and each summary by
+A bundle is a zip archive of `manifest.json`, `estimate.json`, `request`, `summaries/<SHA-256>` and, if any
+summary is sealed, `opening`. The manifest names the estimate by its hash, and the estimate names the rest by
 theirs, so the digest alone pins every number. The archive's comment is the SHA-256 of all bytes before
 it, which catches damage to the parts that no other hash covers. Hashes prove consistency, not origin:
 an auditor compares the digest with the published one.
@@ -25,7 +25,7 @@ from fedeffect.messages.methods import METHOD
 FORMAT = 1
 SEAL_BYTES = 64
 LARGEST_MEMBER_BYTES = 1 << 30  # far above any real member, so that a crafted archive cannot exhaust memory
-_MEMBER = re.compile(r"manifest\.json|estimate\.json|request|summaries/[0-9a-f]{64}")
+_MEMBER = re.compile(r"manifest\.json|estimate\.json|request|opening|summaries/[0-9a-f]{64}")
 _LOCAL_HEADER_BYTES = 30
 
 
@@ -52,10 +52,17 @@ class Bundle:
     summaries: Mapping[str, Message]
     encoded: bytes = b""
     """The estimate as it was stored. An old one may encode otherwise today."""
+    opening: Message | None = None
 
 
 def pack_bundle(
-    estimate: bytes, request: bytes, summaries: Mapping[str, bytes], *, study: str, version: int
+    estimate: bytes,
+    request: bytes,
+    summaries: Mapping[str, bytes],
+    *,
+    study: str,
+    version: int,
+    opening: bytes | None = None,
 ) -> bytes:
     """A bundle's bytes, from the stored bytes of the estimate, its request and each site's summary."""
     manifest = Manifest(FORMAT, sha256(estimate), study, version)
@@ -65,6 +72,8 @@ def pack_bundle(
         "request": request,
         **{f"summaries/{sha256(summary)}": summary for _, summary in sorted(summaries.items())},
     }
+    if opening is not None:
+        members["opening"] = opening
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for name, content in members.items():
@@ -75,9 +84,16 @@ def pack_bundle(
 
 
 def write_bundle(
-    path: Path, estimate: bytes, request: bytes, summaries: Mapping[str, bytes], *, study: str, version: int
+    path: Path,
+    estimate: bytes,
+    request: bytes,
+    summaries: Mapping[str, bytes],
+    *,
+    study: str,
+    version: int,
+    opening: bytes | None = None,
 ) -> None:
-    path.write_bytes(pack_bundle(estimate, request, summaries, study=study, version=version))
+    path.write_bytes(pack_bundle(estimate, request, summaries, study=study, version=version, opening=opening))
 
 
 def read_bundle(path: Path) -> Bundle:
@@ -105,7 +121,7 @@ def audit(path: Path) -> Bundle:
     """Check every hash, recompute the estimate, and raise `AuditError` unless the bytes match."""
     bundle = read_bundle(path)
     try:
-        recomputed = recompute(bundle.encoded, bundle.request, bundle.summaries)
+        recomputed = recompute(bundle.encoded, bundle.request, bundle.summaries, bundle.opening)
     except (ValueError, LookupError, ArithmeticError, msgspec.ValidationError) as error:
         raise AuditError(f"The estimate cannot be recomputed from this bundle: {error}") from error
     if recomputed != bundle.encoded:
@@ -148,7 +164,14 @@ def _unpack(archive: zipfile.ZipFile) -> Bundle:
         for site in estimate.sites
         if site.summary is not None
     }
-    return Bundle(manifest.study, manifest.version, manifest.digest, estimate, request, summaries, text)
+    opening = None
+    if estimate.opening:
+        opening = Message.decode(_member(archive, "opening", "The opening", estimate.opening))
+    elif "opening" in archive.namelist():
+        raise AuditError("The bundle was altered: it holds something that is no part of an estimate.")
+    return Bundle(
+        manifest.study, manifest.version, manifest.digest, estimate, request, summaries, text, opening
+    )
 
 
 def _require(what: str, found: object, newest: int) -> None:

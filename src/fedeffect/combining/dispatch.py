@@ -17,7 +17,9 @@ from fedeffect.messages.protocol import BadSummary, NonContributor
 from fedeffect.messages.summaries import check_summary
 
 
-def recompute(estimate: bytes, request: Message, summaries: Mapping[str, Message]) -> bytes:
+def recompute(
+    estimate: bytes, request: Message, summaries: Mapping[str, Message], opening: Message | None = None
+) -> bytes:
     """The estimate that the summaries give, after the checks that a coordinator made as each arrived."""
     stored = Estimate.decode(estimate)
     asked = request.meta.get("method", 1)
@@ -39,7 +41,7 @@ def recompute(estimate: bytes, request: Message, summaries: Mapping[str, Message
         for site in stored.sites
         if site.status != "included" and site.status != "discordant"
     ]
-    return combine(request, summaries, non_contributors).encode()
+    return combine(request, summaries, non_contributors, opening).encode()
 
 
 def profile_columns(method: int, request: Message, looks_like_a_date: str) -> ProfileColumns:
@@ -57,12 +59,13 @@ def answers(
     profiles: Mapping[str, np.ndarray],
     rows: int,
     site: str | None,
+    opening: Message | None = None,
 ) -> list[Interval | str]:
     """An interval for each of the `rows` profiles, or a sentence that says why there is none."""
     if method > LAST_METHOD:
         from fedeffect.combining import prediction
 
-        return prediction.answers(request, summaries, profiles, rows, site)
+        return prediction.answers(request, summaries, profiles, rows, site, opening)
     from fedeffect.frozen import predict
 
     text = predict.answers(request.encode(), _encoded(summaries), method, _streamed(profiles), rows, site)

@@ -24,13 +24,14 @@ def answers(
     profiles: Mapping[str, np.ndarray],
     rows: int,
     site: str | None,
+    opening: Message | None,
 ) -> list[Interval | str]:
     """An interval for each profile, in their order, or a sentence that says why there is none."""
     question = question_of(request)
     wanted = _used(question, {*map(fold, profiles)})
     columns = {name: cells for name, cells in profiles.items() if fold(name) in wanted}
     table = MemoryTable.of(columns | {_POSITION: np.arange(rows)})
-    found = effects_or_causes(request, summaries, _completed(question, table), site)
+    found = effects_or_causes(request, summaries, _completed(question, table), site, opening)
     return [found[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
 
 

@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike
 
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.sums import Vector
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,8 @@ class Draft:
     """Patients in each group whose sums the summary gives, directly or by subtraction."""
     parts: tuple[PartSize, ...] = ()
     """Every part that is not withheld."""
+    sums: Vector | None = None
+    """The exact vector, in a round that has a sealed layout. `summary` is then the open part."""
 
 
 def fits(parts: Iterable[PartSize], limits: Limits) -> bool:

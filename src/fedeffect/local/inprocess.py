@@ -2,7 +2,7 @@
 
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -11,8 +11,12 @@ from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.assemble import combine, predict
 from fedeffect.combining.estimate.types import Estimate, Interval
-from fedeffect.disclosure.protect import protect
+from fedeffect.coordinator.compute.grouping import groups_of
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.sealing.alone import open_alone
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
+from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import Limits, NonContributor, NotEstimable
 from fedeffect.messages.summaries import check_summary
 from fedeffect.planning.cohort.bound import bounding_columns
@@ -38,13 +42,14 @@ class Run:
     request: Message
     summaries: dict[str, Message]
     non_contributors: tuple[NonContributor, ...]
+    opening: Message | None = None
 
     @cached_property
     def estimate(self) -> Estimate:
-        return combine(self.request, self.summaries, self.non_contributors)
+        return combine(self.request, self.summaries, self.non_contributors, self.opening)
 
     def predict(self, profiles: Table, site: str | None = None) -> list[Interval | None]:
-        return predict(self.request, self.summaries, profiles, site)
+        return predict(self.request, self.summaries, profiles, site, self.opening)
 
 
 def run_study(
@@ -97,9 +102,18 @@ def run_study(
             summaries = {
                 site: Message.decode(reply) for site, reply in replies.items() if isinstance(reply, bytes)
             }
+            request = Message.decode(step.request.encode())
+            opening = _opened(request, summaries, limits)
             if step.final:
-                return Run(Message.decode(step.request.encode()), summaries, tuple(non_contributors.values()))
-            step = next_step(step, summaries)
+                return Run(request, summaries, tuple(non_contributors.values()), opening)
+            step = next_step(replace(step, totals=totals_of(request, summaries, opening)), summaries)
+
+
+def _opened(request: Message, summaries: Mapping[str, Message], limits: Limits) -> Message | None:
+    layout = shapes.sealed_layout(request)
+    if layout is None or not summaries:
+        return None
+    return open_alone(layout, summaries, limits.secret, groups_of(request, summaries))
 
 
 def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:
@@ -133,6 +147,6 @@ def _answer(
         return NonContributor(site=site, status="not_estimable", reason=str(refusal), rows=table.rows)
     if reason := broken_limit(draft, Release(limits.min_cell, limits.rows_per_entry)):
         return NonContributor(site=site, status="declined", reason=reason, rows=table.rows)
-    summary = protect(request, site, draft.summary, limits).summary
+    summary = outgoing(request, site, draft, limits).summary
     check_summary(request, site, summary)
     return summary.encode()

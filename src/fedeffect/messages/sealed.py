@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.layout import MOST_ROWS, Shapes, check_range, require
 from fedeffect.messages.sums import LARGEST, Layout, Vector
 
@@ -23,7 +23,10 @@ FLOOR_MARGIN = 10
 MOST_NOISE = 2**16
 """As a multiple of a layout's. It is far above what a policy and a study can ask for together."""
 
-_VECTOR, _PROTECTION, _NONCE, _COMMITMENTS = "sums", "sums_protection", "sums_nonce", "sums_commitments"
+_VECTOR = "sealed"
+_PROTECTION = "sealed_protection"
+_NONCE = "sealed_nonce"
+_COMMITMENTS = "sealed_commitments"
 
 
 class Protection(Struct, frozen=True, array_like=True):
@@ -36,6 +39,23 @@ class Protection(Struct, frozen=True, array_like=True):
     @property
     def floor(self) -> float:
         return self.min_cell + FLOOR_MARGIN * self.noise_scale
+
+
+class Label(Struct, frozen=True, array_like=True):
+    """All that a holder of seeds needs of a sealed summary. An envelope opens under no other label."""
+
+    site: str
+    summary: str
+    protection: Protection
+    counts: bytes
+    """They are masked."""
+    commitments: bytes
+
+    @classmethod
+    def of(cls, layout: Layout, site: str, summary: Message) -> "Label":
+        counts = vector_of(summary)[: layout.counts].astype("<i8").tobytes()
+        commitments = summary.arrays[_COMMITMENTS].tobytes()
+        return cls(site, sha256(summary.encode()), protection_in(summary), counts, commitments)
 
 
 def shapes(layout: Layout) -> Shapes:
@@ -77,10 +97,6 @@ def protection_in(summary: Message) -> Protection:
 
 def nonce_of(summary: Message) -> bytes:
     return summary.arrays[_NONCE].tobytes()
-
-
-def commitments_of(summary: Message) -> bytes:
-    return summary.arrays[_COMMITMENTS].tobytes()
 
 
 def check(summary: Message) -> None:

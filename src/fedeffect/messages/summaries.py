@@ -3,15 +3,29 @@
 from functools import lru_cache
 
 from fedeffect.exact.message import Message
-from fedeffect.messages import layout
+from fedeffect.messages import layout, sealed
 from fedeffect.messages.cohort import dry_run_summary, profile_summary
 from fedeffect.messages.learner import fit_summary
 from fedeffect.messages.proximal import bridge_summary
 from fedeffect.messages.request import ScoreRequest, header_of
 from fedeffect.messages.score import summary as score_summary
+from fedeffect.messages.sums import Layout
+
+
+def sealed_layout(request: Message) -> Layout | None:
+    """The additive sums that a round asks for beside its open part, if it asks for any.
+
+    Where answers are shared between studies, it must follow from the request's core alone.
+    """
+    return None
 
 
 def _shapes(request: Message, site: str) -> layout.Shapes:
+    sums = sealed_layout(request)
+    return {**_open_shapes(request, site), **(sealed.shapes(sums) if sums else {})}
+
+
+def _open_shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "profile":
         further = dry_run_summary.shapes(header.question) if header.dry_run else {}
@@ -36,6 +50,8 @@ def summary_bytes(request: Message, site: str) -> int:
 def check_summary(request: Message, site: str, summary: Message) -> None:
     """Raises BadSummary unless its shape, size and range are right."""
     layout.check_shapes(_shapes(request, site), summary)
+    if sealed_layout(request):
+        sealed.check(summary)
     step = header_of(request).step
     if step == "profile":
         profile_summary.check(summary)

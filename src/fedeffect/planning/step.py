@@ -1,8 +1,10 @@
 """One round of a study, as the planner hands it to a coordinator."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from fedeffect.exact.message import Message
+from fedeffect.messages.sums import Total
 
 
 @dataclass(frozen=True)
@@ -19,3 +21,5 @@ class Step:
     """The Score round: its request stands alone, and its summaries make the estimate."""
     borrowed: bool = False
     """It is a wider study's Profile, so a site's refusal says nothing of this study's own patients."""
+    totals: Sequence[Total] = ()
+    """Once a round with a sealed layout has closed: its sums, for the planner's next step."""

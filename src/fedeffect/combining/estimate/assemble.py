@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from functools import reduce
 
-from msgspec import structs
+from msgspec import UNSET, structs
 from threadpoolctl import threadpool_limits
 
 from fedeffect.combining.estimate import lacking
@@ -32,6 +32,7 @@ from fedeffect.combining.estimate.unseen import unseen
 from fedeffect.combining.estimate.warnings import warnings
 from fedeffect.combining.estimate.weights import published, weights_of
 from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import NonContributor
@@ -49,6 +50,7 @@ def combine(
     request: Message,
     summaries: Mapping[str, Message],
     non_contributors: Sequence[NonContributor],
+    opening: Message | None = None,
 ) -> Estimate:
     """The estimate from each contributing site's summary. The order of the sites does not matter.
 
@@ -57,7 +59,7 @@ def combine(
     listed = [*summaries, *(site.site for site in non_contributors)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
-    network, files, set_aside = _read(request, summaries)
+    network, files, set_aside = _read(request, summaries, opening)
     non_contributors = [*non_contributors, *set_aside]
     refuse_impossible(network)
     headline, consensus = _headline(network)
@@ -103,6 +105,7 @@ def combine(
         transfer=published(network.names, weights),
         omissions=left_out,
         site_choice=network.request.question.sites,
+        opening=sha256(opening.encode()) if opening else UNSET,
     )
     return _described(estimate, network)
 
@@ -139,20 +142,25 @@ def predict(
     summaries: Mapping[str, Message],
     profiles: Table,
     site: str | None = None,
+    opening: Message | None = None,
 ) -> list[Interval | None]:
     """The effect for each row of modifiers, over all contributing patients or at one site."""
-    return intervals_of(effects_or_causes(request, summaries, profiles, site))
+    return intervals_of(effects_or_causes(request, summaries, profiles, site, opening))
 
 
 def effects_or_causes(
-    request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None
+    request: Message,
+    summaries: Mapping[str, Message],
+    profiles: Table,
+    site: str | None,
+    opening: Message | None = None,
 ) -> list[Interval | str]:
     """As `predict`, but a row for which the study has no effect gets a sentence that says why."""
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:
         raise PredictionError(str(error)) from error
-    network, *_ = _read(request, summaries)
+    network, *_ = _read(request, summaries, opening)
     if site is not None and site not in network.names:
         raise PredictionError(unknown("contributing site", site, network.names))
     function = Profiles.of(network, _headline(network)[0])
@@ -179,12 +187,13 @@ def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
 
 
 def _read(
-    request: Message, summaries: Mapping[str, Message]
+    request: Message, summaries: Mapping[str, Message], opening: Message | None
 ) -> tuple[Contributors, dict[str, tuple[str, int]], list[NonContributor]]:
     """The network, each summary's hash and size, and the sites that are set aside.
 
     Summaries may load lazily, so each is taken once.
     """
+    totals_of(request, summaries, opening)  # it refuses an opening that does not fit them
     asked, sums, files = ScoreRequest.read(request), {}, {}
     for name, summary in summaries.items():
         encoded = summary.encode()

@@ -325,7 +325,7 @@ class Survival(msgspec.Struct, frozen=True):
 
 
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):
-    """A pure function of one Score request, its summaries and the list of sites that sent none.
+    """A pure function of one Score request, its summaries, their opening, and the sites that sent none.
 
     It holds no study id, time or replica count, so equal studies give equal bytes in any network.
     """
@@ -363,6 +363,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     criteria: tuple[Criterion, ...] | UnsetType = UNSET
     rates: Rates | UnsetType | None = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
+    opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""

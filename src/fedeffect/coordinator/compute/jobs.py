@@ -15,6 +15,7 @@ from fedeffect.combining.estimate import dry_run as combining_dry_run
 from fedeffect.combining.estimate.assemble import combine
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
 from fedeffect.coordinator.state.records import Round
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import NonContributor, NotEstimable
 from fedeffect.planning.cohort.registered import RegisteredSites
@@ -73,8 +74,11 @@ def first(
 
 
 def following(round: Round, request: Path, memo: Path, summaries: Paths) -> EncodedStep:
-    step = Step(round.step, _read(request), round.asked, _read(memo), round.final)
-    return _plan(next_step(step, _Summaries(summaries)))
+    asked, answers = _read(request), _Summaries(summaries)
+    step = Step(
+        round.step, asked, round.asked, _read(memo), round.final, totals=totals_of(asked, answers, None)
+    )
+    return _plan(next_step(step, answers))
 
 
 def estimate(request: Path, summaries: Paths, non_contributors: Sequence[NonContributor]) -> bytes:

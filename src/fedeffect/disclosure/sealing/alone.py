@@ -4,12 +4,12 @@ from collections.abc import Hashable, Mapping
 
 from fedeffect.disclosure.sealing import envelopes
 from fedeffect.disclosure.sealing.batches import partition
-from fedeffect.disclosure.sealing.envelopes import Addressee, Label, Scope
+from fedeffect.disclosure.sealing.envelopes import Addressee, Scope
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import give
 from fedeffect.disclosure.sealing.totals import OpenedBatch, packed
 from fedeffect.exact.message import Message
-from fedeffect.messages.sealed import is_sealed, nonce_of
+from fedeffect.messages.sealed import Label, is_sealed, nonce_of
 from fedeffect.messages.sums import Layout
 
 

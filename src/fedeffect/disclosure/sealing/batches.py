@@ -11,9 +11,8 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 import msgspec
 from msgspec import Struct
 
-from fedeffect.disclosure.sealing.envelopes import Label
 from fedeffect.exact.message import sha256
-from fedeffect.messages.sealed import Protection
+from fedeffect.messages.sealed import Label, Protection
 
 FLOOR_SPREAD = 2
 """No site's floor is raised by more than this factor for another's sake. It is a judgement."""

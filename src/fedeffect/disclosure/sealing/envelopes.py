@@ -10,10 +10,7 @@ from msgspec import Struct
 
 from fedeffect.disclosure.sealing.dealing import deal
 from fedeffect.disclosure.sealing.masks import commitment, seeds_of
-from fedeffect.exact.message import Message, sha256
-from fedeffect.messages import sealed
-from fedeffect.messages.sealed import SEED_BYTES, SEEDS, Protection
-from fedeffect.messages.sums import Layout
+from fedeffect.messages.sealed import SEED_BYTES, SEEDS, Label
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _LACKING = bytes(SEED_BYTES)
@@ -29,27 +26,11 @@ class BadEnvelope(ValueError):
 
 
 class Scope(Struct, frozen=True, array_like=True):
-    """What a site's envelopes may be opened for. `request` is a hash."""
+    """What a site's envelopes may be opened for. `request` is a hash, and `era` names the last restore."""
 
     study: str
     request: str
-
-
-class Label(Struct, frozen=True, array_like=True):
-    """All that a holder of seeds needs of a sealed summary. An envelope opens under no other label."""
-
-    site: str
-    summary: str
-    protection: Protection
-    counts: bytes
-    """They are masked."""
-    commitments: bytes
-
-    @classmethod
-    def of(cls, layout: Layout, site: str, summary: Message, digest: str | None = None) -> "Label":
-        counts = sealed.vector_of(summary)[: layout.counts].astype("<i8").tobytes()
-        digest = digest or sha256(summary.encode())
-        return cls(site, digest, sealed.protection_in(summary), counts, sealed.commitments_of(summary))
+    era: str = ""
 
 
 def new_key() -> bytes:

@@ -9,9 +9,9 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from fedeffect.disclosure.sealing.batches import Batch
-from fedeffect.disclosure.sealing.envelopes import Envelopes, Label, Scope
+from fedeffect.disclosure.sealing.envelopes import Envelopes, Scope
 from fedeffect.disclosure.sealing.shares import Hand, Member, Refused, Shares, Wanted, added
-from fedeffect.messages.sealed import SEEDS
+from fedeffect.messages.sealed import SEEDS, Label
 from fedeffect.messages.sums import Vector
 
 State = Literal["counts", "sums", "open", "short"]

@@ -8,10 +8,10 @@ from msgspec import Struct
 
 from fedeffect.disclosure.noise import Noise
 from fedeffect.disclosure.sealing.batches import Batch, protection_for, repeats
-from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Label, Scope
+from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Scope
 from fedeffect.disclosure.sealing.masks import noise_key, summed_masks
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.sealed import SEEDS
+from fedeffect.messages.sealed import SEEDS, Label
 from fedeffect.messages.sums import LARGEST, Layout, Vector
 
 Hand = tuple[int, ...]

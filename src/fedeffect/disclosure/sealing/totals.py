@@ -13,6 +13,7 @@ import numpy as np
 from fedeffect.disclosure.sealing.batches import protection_for
 from fedeffect.exact.message import Message
 from fedeffect.messages import sealed
+from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.messages.sums import Layout, Total, Vector
 from fedeffect.study.spelling import some_of
@@ -38,6 +39,12 @@ def unpacked(opening: Message | None) -> list[OpenedBatch]:
         return []
     listed = msgspec.convert(opening.meta["batches"], list[tuple[tuple[str, ...], int]])
     return [OpenedBatch(*each, share) for each, share in zip(listed, opening.arrays["shares"], strict=True)]
+
+
+def totals_of(request: Message, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:
+    """What the planner and the combiner read of a round's additive sums, if it has any."""
+    layout = shapes.sealed_layout(request)
+    return totals(layout, summaries, opening) if layout else []
 
 
 def totals(layout: Layout, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:

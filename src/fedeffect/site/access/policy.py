@@ -48,7 +48,9 @@ class Release(_Section, frozen=True):
         """The limits, with the noise key for one version of the table. Without `site_secret`, the same rows
         get the same noise anywhere."""
         secret = secret_key(version, site_secret) if self.site_secret else version
-        return Limits(min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret)
+        return Limits(
+            min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret, seals=False
+        )
 
     def within(self, other: "Release") -> "Release":
         return replace(

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
-from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.outgoing import outgoing as protected_for_release
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of, question_of
@@ -157,7 +157,7 @@ class Gate:
         if answer.draft is None:
             return self._objection(answer, policy) or answer
         try:
-            sent = protect(answer.request, self._site, answer.draft.summary, answer.limits)
+            sent = protected_for_release(answer.request, self._site, answer.draft, answer.limits)
         except (LookupError, ValueError, ArithmeticError):  # its text may quote the sums
             return ProposedRefusal(answer.task, answer.pin, "declined", _MISSHAPEN)
         answer = dataclasses.replace(answer, draft=dataclasses.replace(answer.draft, summary=sent.summary))
