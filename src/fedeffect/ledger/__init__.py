@@ -2,18 +2,10 @@
 
 from fedeffect.ledger.backup import back_up, restore
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
+from fedeffect.ledger.errors import DiskFull, HistoryChanged, LedgerError, MissingFile, Unavailable
 from fedeffect.ledger.etcd_process import checked_etcd, find_etcd
 from fedeffect.ledger.folder import initialise
-from fedeffect.ledger.interface import (
-    DiskFull,
-    HistoryChanged,
-    Ledger,
-    LedgerError,
-    MissingFile,
-    ReplicaStatus,
-    Unavailable,
-    View,
-)
+from fedeffect.ledger.interface import Ledger, ReplicaStatus, View
 from fedeffect.ledger.node import LedgerNode, open_ledger
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.store import Origin

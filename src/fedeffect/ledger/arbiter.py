@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from fedeffect.ledger.epoch import Epoch
-from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Term

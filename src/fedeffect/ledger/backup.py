@@ -13,9 +13,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from fedeffect.ledger import reached
+from fedeffect.ledger.errors import LedgerError, Unavailable
 from fedeffect.ledger.files import digest_of, kept_whole, make_shelves, path_of
 from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked
-from fedeffect.ledger.interface import LedgerError, Unavailable, View
+from fedeffect.ledger.interface import View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.rows import StoreDamaged, StoreView
 from fedeffect.ledger.seams import SHELVES

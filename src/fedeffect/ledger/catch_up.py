@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from fedeffect.ledger.copies import BATCH, Copies
 from fedeffect.ledger.epoch import Epoch
-from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import BUCKETS, RELEASE, Record
 from fedeffect.ledger.seams import Disk, Request

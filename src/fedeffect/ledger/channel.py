@@ -17,7 +17,7 @@ from msgspec import DecodeError, Raw, msgpack
 
 from fedeffect.identity.holders import holder_of
 from fedeffect.identity.pki import Credential
-from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.tasks import Tasks

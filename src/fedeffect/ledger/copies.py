@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import AsyncIterable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 
-from fedeffect.ledger.interface import MissingFile, Unavailable
+from fedeffect.ledger.errors import MissingFile, Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import RELEASE, Record
 from fedeffect.ledger.rows import Queries, StoreDamaged

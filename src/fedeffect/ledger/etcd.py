@@ -12,8 +12,8 @@ from urllib.parse import urlsplit
 
 from fedeffect.ledger.config import LedgerConfig
 from fedeffect.ledger.epoch import Epoch
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.etcd_process import EtcdMember, Launcher
-from fedeffect.ledger.interface import Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.network import address
 from fedeffect.ledger.record import Record

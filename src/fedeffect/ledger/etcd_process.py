@@ -19,7 +19,7 @@ from msgspec import msgpack
 
 from fedeffect.ledger import elections
 from fedeffect.ledger.config import LedgerConfig
-from fedeffect.ledger.interface import LedgerError, Unavailable
+from fedeffect.ledger.errors import LedgerError, Unavailable
 from fedeffect.ledger.network import address, tls_context
 from fedeffect.ledger.record import Record
 

@@ -26,7 +26,7 @@ from typing import TypeVar
 from cachetools import LRUCache
 
 from fedeffect.ledger.doubts import Doubts
-from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, log, pages

@@ -9,8 +9,8 @@ from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 from fedeffect.ledger import reached
+from fedeffect.ledger.errors import LedgerError
 from fedeffect.ledger.inspection import Inspector, inspect, is_damage, sum_records
-from fedeffect.ledger.interface import LedgerError
 from fedeffect.ledger.record import BUCKETS
 from fedeffect.ledger.rows import FORMAT, FROM_FORMAT_1, SCHEMA, StoreDamaged
 from fedeffect.ledger.store import Store, save_sums

@@ -14,30 +14,6 @@ MAX_VALUE_BYTES = 512 * 1024
 MAX_FILES = 8192
 
 
-class LedgerError(Exception):
-    """The ledger cannot start or be maintained as asked. The message names the remedy."""
-
-
-class Unavailable(Exception):
-    """A temporary failure. A write that raises this may still take effect, and repeating it is safe."""
-
-
-class DiskFull(Unavailable):
-    """There is no room for the write. Writes resume when space returns."""
-
-
-class HistoryChanged(Exception):
-    """Records that this replica has shown were another history's. All that was made from them must go."""
-
-
-class MissingFile(Exception):
-    """No replica that answers holds a sound copy of these files."""
-
-    def __init__(self, digests: Collection[str]) -> None:
-        self.digests = sorted(digests)
-        super().__init__(f"no replica that answers holds {len(digests)} file(s), such as {self.digests[0]}")
-
-
 @dataclass(frozen=True)
 class ReplicaStatus:
     """One replica's view of the network, for health checks and for sharing out work. It may be stale, so

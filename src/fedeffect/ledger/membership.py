@@ -12,7 +12,7 @@ from functools import partial
 from fedeffect.ledger import elections
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
-from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.shortages import despite_shortages

@@ -7,7 +7,7 @@ from random import Random
 from typing import Any, TypeVar
 
 from fedeffect.ledger.epoch import majority
-from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.seams import Request, Transport
 from fedeffect.ledger.tasks import Tasks
 

@@ -21,8 +21,8 @@ from fedeffect.identity.holders import holder_of, trust_only
 from fedeffect.identity.pki import Credential
 from fedeffect.ledger.channel import Channel, answer_calls
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
+from fedeffect.ledger.errors import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.files import FileFolder
-from fedeffect.ledger.interface import DiskFull, LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request

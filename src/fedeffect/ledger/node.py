@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from fedeffect.ledger.arbiter import Arbiter, SoleArbiter, SoleOr
 from fedeffect.ledger.config import LedgerConfig, Peer
+from fedeffect.ledger.errors import LedgerError, Unavailable
 from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
-from fedeffect.ledger.interface import LedgerError, Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import HttpTransport, dial, listen
 from fedeffect.ledger.paxos import PaxosArbiter

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fedeffect.ledger.epoch import Epoch
-from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Request

@@ -15,7 +15,8 @@ from fedeffect.ledger.arbiter import Arbiter, Supervisor
 from fedeffect.ledger.catch_up import BucketHashes, CatchUp, Index
 from fedeffect.ledger.copies import Copies, Hold
 from fedeffect.ledger.epoch import Epoch, Heartbeat
-from fedeffect.ledger.interface import DiskFull, ReplicaStatus, Unavailable, View
+from fedeffect.ledger.errors import DiskFull, Unavailable
+from fedeffect.ledger.interface import ReplicaStatus, View
 from fedeffect.ledger.membership import BEAT_S, STEP_S, Membership
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record

@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 
 from msgspec import DecodeError, msgpack
 
-from fedeffect.ledger.interface import Unavailable
+from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.record import Record, fingerprint_of
 from fedeffect.ledger.tasks import log
 

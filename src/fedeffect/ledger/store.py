@@ -10,8 +10,8 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from fedeffect.ledger.epoch import Standing
+from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.inspection import stored_sums
-from fedeffect.ledger.interface import DiskFull, Unavailable
 from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
 from fedeffect.ledger.rows import Queries, StoreDamaged
 from fedeffect.ledger.timeline import Timeline, name_of

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, 
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from fedeffect.ledger.interface import MissingFile, Unavailable
+from fedeffect.ledger.errors import MissingFile, Unavailable
 
 T = TypeVar("T")
 log = logging.getLogger("fedeffect.ledger")

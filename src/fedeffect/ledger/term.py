@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from fedeffect.ledger.epoch import Epoch
-from fedeffect.ledger.interface import DiskFull, Unavailable
+from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Disk, Request

@@ -10,8 +10,8 @@ from typing import Any, TypeVar
 
 from fedeffect.ledger import reached
 from fedeffect.ledger.backup import set_aside
+from fedeffect.ledger.errors import DiskFull
 from fedeffect.ledger.folder import REACHED, RECORDS
-from fedeffect.ledger.interface import DiskFull
 from fedeffect.ledger.store import Store
 from fedeffect.support.threads import Threads
 
