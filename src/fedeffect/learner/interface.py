@@ -16,12 +16,18 @@ class Fitted:
     weights: Floats
     """(n,): each row's weight in its own arm. It is h(e) / P(that arm), corrected to balance the features.
 
-    The tilt h is the estimand's: 1, e or e (1 - e). The weight does not allow for missing outcomes.
+    The tilt h is the estimand's: 1, e or e (1 - e). The weights match each arm to a population in which a
+    row counts h(e) + h'(e) (treated - e): 1, `treated`, or (treated - e) squared. They are never negative,
+    and do not allow for missing outcomes.
     """
     means: Mapping[str, Floats]
     """By model: (2, n) for control and treated if it is by arm, and otherwise (n,)."""
     evidence: Floats
-    """(k, n): terms whose means over a population are the evidence of the bias that is left in its effect."""
+    """(k, n): terms whose means over a population are the evidence of the bias that is left in its effect.
+
+    Like the scores they carry the tilt, so a mean is their sum over the population's size. `bias_rule.py`
+    names them, and turns the means into a bound.
+    """
 
 
 class SiteFit(Protocol):

@@ -28,7 +28,7 @@ from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.fixed_terms import ladder_terms
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.plan import LEAST_SEARCH_ROWS, fit_rows, search_rows
-from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate, NuisanceProblem
 from fedeffect.messages.learner.terms import LONGEST_RULE, DesignColumns, MapCapacity, Term, column, is_cut
 from fedeffect.messages.score.bias_evidence import outweighed_below
 
@@ -79,6 +79,17 @@ def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) 
         return ()
     if not had_say and len(design.candidates):
         predictors = _shared(design)
+    found = terms_beyond(predictors, problem, cohort, must_remove_bias=had_say)
+    return tuple(term for term in found if term not in design.terms)
+
+
+def terms_beyond(
+    predictors: Callable[[ModelRows], Floats],
+    problem: NuisanceProblem,
+    cohort: Cohort,
+    must_remove_bias: bool,
+) -> tuple[Term, ...]:
+    """The terms that the site's rows show, once the guiding models' predictors are allowed for."""
     guides = problem.guides
     leading = predictors(cohort.read(0, BLOCK_ROWS))
     extended = Recoded(cohort, partial(_extended, predictors, total(leading) / leading.shape[1]))
@@ -95,14 +106,13 @@ def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) 
         return ()
     scope = Scope.of(start, relevant, int(trial.known.max()), LONGEST_RULE)
     found = renew(*scope.offers(start, [], mixed=False), _ROOM.terms)
-    if not found.worth or (had_say and abs(_removed(start, found.state)) < _LEAST_REMOVED):
+    if not found.worth or (must_remove_bias and abs(_removed(start, found.state)) < _LEAST_REMOVED):
         return ()
     found = stages(found.state, sample, scope, _ROOM, Stream(problem.seed), guesses=0)
     original = {column(index): column(index - len(added)) for index in scope.flags}
-    terms = (
+    return tuple(
         tuple(a._replace(source=original.get(a.source, a.source)) for a in t) for t in found.state.learned
     )
-    return tuple(term for term in terms if term not in design.terms)
 
 
 def with_own_cuts(terms: Sequence[Term], design: Design, cohort: Cohort) -> tuple[Term, ...]:

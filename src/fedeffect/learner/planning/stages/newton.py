@@ -1,0 +1,167 @@
+"""One Newton step on the groups' totals, which also chooses among the terms on offer."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.exact import linalg
+from fedeffect.exact.features import Shape
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.learner.planning.stages.stepwise import Stepwise
+from fedeffect.learner.planning.stages.trust import Groups, agreement
+from fedeffect.messages.learner.quadratic import factorise
+from fedeffect.messages.learner.stages.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.stages.request import square
+from fedeffect.messages.learner.terms import Term
+
+KEEP = 16.0
+"""The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
+WEAK = 4.0
+"""A term that earns under so many times that is one that a study of a quarter the size would have missed."""
+_LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
+
+
+@dataclass(frozen=True)
+class Quadratic:
+    """One model's log likelihood near its coefficients, counting for less where noise has blurred it."""
+
+    at: Floats
+    gradient: Floats
+    curvature: Floats
+    precisions: Floats  # of the prior
+    is_logistic: bool
+
+    @classmethod
+    def of(cls, models: SharedModels, m: int, groups: Groups) -> "Quadratic":
+        """A gradient with variance H + S, where H is the curvature, is worth H (H + S)^-1 H."""
+        used = _used(models, m)
+        curvature = square(groups.sum("curvature")[m]) * np.outer(used, used)
+        noise = groups.noise("gradient")[m] + noise_ridge(groups.noise("curvature")[m, 0], len(used))
+        sides = np.column_stack([curvature, groups.sum("gradient")[m] * used])
+        half = linalg.solve_lower(positive_factor(curvature, noise), sides)
+        worth = linalg.matmul(half[:, :-1].T, half)
+        precisions = _precisions(models)
+        return cls(models.coefficients[m] * used, worth[:, -1], worth[:, :-1], precisions, models.logistic[m])
+
+    @property
+    def matrix(self) -> Floats:
+        return self.curvature + np.diag(self.precisions + 1e-9 * linalg.diagonal(self.curvature))
+
+    @property
+    def target(self) -> Floats:
+        return self.gradient + linalg.matvec(self.curvature, self.at)
+
+    def best(self, kept: NDArray[np.bool_]) -> Floats:
+        """The coefficients if only these terms are kept. A step that is too long is held back."""
+        matrix = self.matrix[np.ix_(kept, kept)]
+        target = self.target[kept]
+        start = self.at[kept]
+        found = linalg.solve(matrix, target)
+        excess = np.maximum(np.abs(found - start) / _LONGEST_STEP - 1, 0.0) * self.is_logistic
+        if excess.any():
+            damping = excess / linalg.diagonal(linalg.inverse(matrix))
+            found = linalg.solve(matrix + np.diag(damping), target + damping * start)
+        coefficients = np.zeros(len(kept))
+        coefficients[kept] = found
+        return coefficients
+
+    def freedom(self, kept: NDArray[np.bool_]) -> float:
+        variances = linalg.diagonal(linalg.inverse(self.matrix[np.ix_(kept, kept)]))
+        return float(total(1 - variances * self.precisions[kept]))
+
+
+def noise_ridge(variance: float, size: int) -> float:
+    """Noise of this variance on each entry of a symmetric matrix moves no eigenvalue by more than this."""
+    return 2.5 * float(np.sqrt(variance * size)) + 1e-3
+
+
+def positive_factor(matrix: Floats, ridge: Floats) -> Floats:
+    """The Cholesky factor of the matrix plus the ridge, which is enlarged if need be."""
+    while True:
+        try:
+            return factorise(matrix, ridge)
+        except linalg.NotPositiveDefinite:
+            ridge = 4 * ridge
+
+
+def vetted(models: SharedModels, groups: Groups) -> Groups:
+    """The groups, each trusted as far as it agrees with the others on both guides."""
+    for m in range(len(models.problem.guides)):
+        used = _used(models, m)
+        curvatures = [square(group.sums["curvature"][m]) * np.outer(used, used) for group in groups.totals]
+        ridges = [
+            group.variances["gradient"][m] + 2 * noise_ridge(group.variances["curvature"][m, 0], len(used))
+            for group in groups.totals
+        ]
+        gradients = groups.each("gradient")[:, m] * used
+        groups = groups.doubting(agreement(groups, gradients, curvatures, ridges + _precisions(models)))
+    return groups
+
+
+def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> SharedModels:
+    """The models after the step, with at most `room` learned terms. The last `offered` are new."""
+    quadratics = [Quadratic.of(models, m, groups) for m in range(len(models.coefficients))]
+    kept, strong = _chosen(models, quadratics[GUIDES], offered, room)
+    weights = groups.sum("means")
+    information = np.maximum(weights[:, INTERCEPT], 2 * np.sqrt(groups.noise("means")[:, INTERCEPT]) + 1e-3)
+    means = weights / information[:, None] * models.shared
+    means[:, INTERCEPT] = 1.0
+    moved = linalg.dot(models.coefficients, means) + groups.sum("level") / information
+    centres = np.where(models.logistic, moved.clip(-12, 12), moved)
+
+    def centred(m: int, terms: NDArray[np.bool_]) -> Floats:
+        coefficients = quadratics[m].best(terms)
+        coefficients[INTERCEPT] = centres[m] - linalg.dot(coefficients, means[m])
+        return coefficients[kept]
+
+    is_kept = kept[len(models.fixed) :].tolist()
+    return replace(
+        models,
+        rows=max(round(groups.trusted_rows), 1),
+        learned=tuple(term for term, stays in zip(models.learned, is_kept, strict=True) if stays),
+        coefficients=np.array([centred(m, kept) for m in range(len(quadratics))]),
+        coarse=np.array([centred(m, strong) for m in range(len(quadratics[GUIDES]))]),
+        mean_squares=(groups.sum("squares") / information[OUTCOME]).clip(1e-4, 4.0)[kept],
+        centres=centres,
+        information=information / max(groups.trusted_rows, 1.0),
+        freedom=quadratics[OUTCOME].freedom(kept),
+    )
+
+
+def _chosen(
+    models: SharedModels, guides: list[Quadratic], offered: int, room: int
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """The terms to keep, and those of them that are not weak."""
+    fixed = np.ones(len(models.fixed), bool)
+    if not models.learned:
+        return fixed, fixed
+    matrices = np.array([guide.matrix for guide in guides])
+    search = Stepwise(matrices, np.array([guide.target for guide in guides]), len(fixed))
+    for term in range(len(models.learned) - offered):
+        search.toggle(term)
+    costs = KEEP * floats([0.6 if _is_simple(term) else 1.0 for term in models.learned])
+    kept = search.select(costs, room)
+    strong = search.select(np.where(kept, WEAK * costs, np.inf), room)
+    return np.append(fixed, kept), np.append(fixed, strong)
+
+
+def _is_simple(term: Term) -> bool:
+    return len(term) == 1 and len(term[0].source) == 1 and term[0].shape != Shape.SINUSOID
+
+
+def _used(models: SharedModels, m: int) -> NDArray[np.bool_]:
+    """The coefficients that the quadratic is in. The intercept follows from the sites' levels."""
+    used = models.shared[m].copy()
+    used[INTERCEPT] = False
+    return used
+
+
+def _precisions(models: SharedModels) -> Floats:
+    """A number's line has a prior deviation of 0.35, an indicator 0.7, and any other term 1."""
+    precisions = np.ones(len(models.terms))
+    precisions[ARM] = 0.25
+    precisions[FIRST_LINE : len(models.fixed)] = 2.0
+    precisions[FIRST_LINE : FIRST_LINE + models.columns.numbers] = 8.0
+    return precisions

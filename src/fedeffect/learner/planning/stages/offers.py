@@ -1,0 +1,120 @@
+"""The terms that a survey of the residuals suggests. The next fit decides which to keep."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from fedeffect.exact import linalg
+from fedeffect.exact.features import Shape
+from fedeffect.exact.maths import Floats, cos, exp, floats, sin, total
+from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.messages.learner.problem import CODE_UNIT
+from fedeffect.messages.learner.stages import fourier
+from fedeffect.messages.learner.stages.problem import GUIDES
+from fedeffect.messages.learner.stages.survey import Histograms, Survey, step
+from fedeffect.messages.learner.terms import REACH, Atom, Term, column, is_cut, opposite, product
+
+_OFFER = 8.0  # the least chi-squared, added over both guides
+_MOST_WAVES = 12
+_PHASES = np.arange(32) / 64  # in turns
+
+Suggestion = tuple[float, Term, Atom]
+"""A chi-squared, a parent, and the atom that would join it."""
+
+
+def offers_of(survey: Survey, groups: Groups) -> list[Term]:
+    """Best first. Each product comes with its parent and its new atom."""
+    sums = np.array(
+        [
+            groups.sum("cell residuals"),
+            np.maximum(groups.sum("cell information"), 0.0),
+            groups.noise("cell residuals"),
+        ]
+    )
+    suggestions = list(_best_waves(survey, groups))
+    start = 0
+    for histograms in survey.histograms:
+        shape = len(histograms.parents), histograms.cells
+        stop = start + math.prod(shape)
+        suggestions += _best_atoms(survey, histograms, *sums[..., start:stop].reshape(3, 2, *shape))
+        start = stop
+    offers: list[Term] = []
+    for _, parent, atom in sorted(suggestions, reverse=True):
+        offers += [product(*parent, atom), parent, (atom,)]
+    return offers
+
+
+def _best_atoms(
+    survey: Survey, histograms: Histograms, residuals: Floats, information: Floats, noise: Floats
+) -> Iterator[Suggestion]:
+    """Each parent's best step, and best line or hinge, by score tests that allow for the atoms that it has."""
+    columns = survey.models.columns
+    index = histograms.column
+    edges = histograms.edges.tolist()
+    atoms = [columns.linear(index)]
+    if index < columns.numbers:
+        atoms += [Atom(column(index), Shape.RAMP, edge, way) for way in (REACH, -REACH) for edge in edges]
+        atoms += [step(index, edge) for edge in edges]
+    bounds = floats([edges[0] - CODE_UNIT, *edges, edges[-1] + CODE_UNIT])
+    middles = (bounds[:-1] + bounds[1:] + 1) / 2
+    new = np.array([_values(atom, middles) for atom in atoms])
+    old = np.array([np.ones(len(middles)), *(_values(atom, middles) for atom in histograms.had)])
+    chi_squares = _score_tests(new, old, residuals, information, noise)
+    chi_squares[:, 0] += 3 * (index < columns.numbers)  # a line has no cut to tune
+    is_step = np.array([is_cut(atom) for atom in atoms])
+    kinds = [is_step, ~is_step] if histograms.had else [np.ones(len(atoms), bool)]
+    for place, row, mass in zip(histograms.parents, chi_squares, information[0], strict=True):
+        parent = survey.parents[place]
+        for best in {int((row * kind).argmax()) for kind in kinds}:
+            if row[best] > _OFFER:
+                atom = atoms[best]
+                if is_step[best] and index < columns.numbers:
+                    atom = _facing(atom, histograms.had, float(linalg.dot(mass, new[best] - 0.5)))
+                yield float(row[best]) * (1 if parent else 2), parent, atom
+
+
+def _score_tests(new: Floats, old: Floats, residuals: Floats, information: Floats, noise: Floats) -> Floats:
+    """(parents, new atoms), from each atom's value in each cell, and sums (guides, parents, cells)."""
+    weighted = old * information[..., None, :]
+    curvature = linalg.matmul(weighted, old.T)
+    ridge = 1e-3 + 1e-9 * information.max() * len(old[0])
+    slopes = linalg.solve(curvature + ridge * np.eye(len(old)), linalg.matmul(weighted, new.T))
+    left = new - linalg.matmul(linalg.transpose(slopes), old)
+    scores = total(left * residuals[..., None, :])
+    variances = total(left * left * (information + noise)[..., None, :])
+    return total(scores * scores / (variances + 1), axis=0)
+
+
+def _values(atom: Atom, codes: Floats) -> Floats:
+    """A line, hinge or step at these codes, in standard units."""
+    if is_cut(atom):
+        return floats((codes - atom.start) * atom.width > 0)
+    distances = (codes - atom.start) / CODE_UNIT * np.sign(atom.width)
+    return distances if atom.shape == Shape.LINE else np.maximum(distances, 0.0)
+
+
+def _facing(above: Atom, had: tuple[Atom, ...], excess: float) -> Atom:
+    """The step, turned like one that it may replace, or else to hold for the fewer patients."""
+    widths = [atom.width for atom in had if is_cut(atom)]
+    is_below = widths[0] < 0 if widths else excess > 0
+    return opposite(above) if is_below else above
+
+
+def _best_waves(survey: Survey, groups: Groups) -> Iterator[Suggestion]:
+    """Unlike frequencies with large scores, each at its best phase."""
+    information = survey.models.information[GUIDES, None] * groups.trusted_rows
+    standard = groups.sum("waves") / np.sqrt(information / 2 + groups.noise("waves"))
+    sines, later = np.split(standard, 2, axis=1)
+    chi_squares = total(sines * sines + later * later, axis=0)
+    angles = 2 * math.pi * _PHASES[:, None]
+    for _ in range(_MOST_WAVES):
+        best = int(chi_squares.argmax())
+        if chi_squares[best] < _OFFER:
+            return
+        by_phase = total(np.square(cos(angles) * sines[:, best] + sin(angles) * later[:, best]))
+        atom = fourier.delayed(survey.sines[best], float(_PHASES[by_phase.argmax()]))
+        yield float(chi_squares[best]), (), atom
+        chosen = survey.frequencies[best]
+        apart = [total(np.square(survey.frequencies - sign * chosen)) for sign in (1, -1)]
+        chi_squares = chi_squares * (1 - exp(-np.minimum(*apart)))

@@ -1,0 +1,257 @@
+"""The order of the learner's rounds. `begin` and `advance` are pure.
+
+    fit         a Newton step for every model. In the first, large sites also propose terms
+    train       where terms cannot follow the models, large sites take turns at a neural network
+    survey      histograms and a Fourier transform of the pooled residuals, which give the next fit its offers
+    imbalance   how far the weights are from balancing the terms and the Fourier features
+    multiply    a step of the solver that corrects them
+
+Any site may be missing from any round. If all are, the models stay as they were.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.exact.maths import floats
+from fedeffect.exact.message import Message
+from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.learner.planning import neural_averaging
+from fedeffect.learner.planning.proposals import merge
+from fedeffect.learner.planning.sizing import searching_sites
+from fedeffect.learner.planning.stages import newton, variation
+from fedeffect.learner.planning.stages.balancing import Solver
+from fedeffect.learner.planning.stages.offers import offers_of
+from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.messages.learner.neural_features import DeepColumns
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, Stage
+from fedeffect.messages.learner.terms import DesignColumns, Term, unpack
+from fedeffect.messages.sums import ARMS, Total
+
+_ROWS_TO_PROPOSE = 10_000  # at one site
+_SEARCHED_ROWS = 2_000_000
+"""Over all sites, until the terms are settled. The last fit and the balancing read more."""
+
+_SEARCH: tuple[Stage, ...] = ("survey", "fit", "survey", "fit", "survey", "fit")
+_BALANCING: tuple[Stage, ...] = ("imbalance", "multiply", "multiply")
+_NO_DIRECTIONS = np.zeros((0, 0))
+
+
+@dataclass(frozen=True, eq=False)
+class State:
+    """A round that is open, and all that the coordinator remembers."""
+
+    request: Request
+    plan: tuple[Stage, ...]  # the rounds still to come
+    sizes: dict[str, int]
+    is_fitted: bool = False
+    offered: int = 0  # how many of the request's learned terms, at their end, are only on offer
+    waiting: tuple[Term, ...] = ()  # offers for the next fit
+    trust: tuple[tuple[str, float], ...] = ()  # of the sites that their last fit left in doubt
+    solver: Solver | None = None
+
+    def message(self) -> Message:
+        return to_message(self, "state")
+
+    @classmethod
+    def of(cls, message: Message) -> "State":
+        return from_message(message, "state", cls)
+
+
+def begin(problem: Problem, sizes: Mapping[str, int]) -> State:
+    """`sizes` has the cohorts' rows, as far as they are known."""
+    sizes = {site: int(sizes[site]) for site in sorted(sizes) if sizes[site] > 0}
+    models = _unfitted(problem, max(sum(sizes.values()), 1))
+    large = {site: rows for site, rows in sizes.items() if rows >= _ROWS_TO_PROPOSE}
+    speakers = searching_sites(problem, large) if len(models.leading) else ()
+    search = _SEARCH if len(models.leading) else ()
+    settling: tuple[Stage, ...] = ("fit",) * (1 + bool(speakers))
+    request = Request("fit", 0, models, _searched_rows(sizes), speakers, _NO_DIRECTIONS)
+    return State(request, (*settling, *search, "fit", *_BALANCING), sizes)
+
+
+def advance(state: State, totals: Sequence[Total], open_parts: Mapping[str, Message]) -> State | SharedModels:
+    """The next round, or the final models. `totals` has one for each group that answered, in any order."""
+    request = state.request
+    spoken = {site: open_parts[site] for site in sorted(request.speakers) if site in open_parts}
+    if request.stage == "train":
+        return _next(*_after_training(state, spoken))
+    groups = _groups(state, totals)
+    models = request.models
+    if request.stage == "fit":
+        state, models = _after_fit(state, groups)
+        if spoken:
+            state, models = _with_proposals(state, models, spoken)
+    elif request.stage == "survey" and groups.trusted_rows:
+        state = replace(state, waiting=(*state.waiting, *offers_of(request.survey, groups)))
+        models = variation.tuned(models, models, groups)
+    elif request.stage == "imbalance" and groups.trusted_rows:
+        state = replace(state, solver=Solver.of(models, groups.agreeing_on("imbalance")))
+    elif request.stage == "multiply" and groups.trusted_rows and state.solver:
+        state = replace(state, solver=state.solver.given(request.directions, groups.agreeing_on("products")))
+    return _next(state, models)
+
+
+def _next(state: State, models: SharedModels) -> State | SharedModels:
+    if not state.plan or (state.plan[0] == "multiply" and not state.solver):
+        return _final(state, models)
+    stage, *plan = state.plan
+    offers: list[Term] = []
+    if stage == "fit":
+        offers = [term for term in dict.fromkeys(state.waiting) if term not in models.terms]
+        offers = offers[: _room(state) * 3 // 2 - len(models.learned)]
+        state = replace(state, waiting=())
+    speakers: tuple[str, ...] = ()
+    if stage == "train" and models.deep:
+        speakers = neural_averaging.trainers(models.problem, state.sizes, models.deep.schedule.done)
+    directions = state.solver.directions(models) if state.solver else _NO_DIRECTIONS
+    is_searching = stage == "survey" or "survey" in plan
+    rows = _searched_rows(state.sizes) if is_searching else SITE_ROWS
+    request = Request(stage, state.request.number + 1, _offering(models, offers), rows, speakers, directions)
+    return replace(state, request=request, plan=tuple(plan), offered=len(offers))
+
+
+def _final(state: State, models: SharedModels) -> SharedModels:
+    """If no round was answered, each site is left free to fit its own slopes."""
+    if not state.is_fitted:
+        return replace(models, own_variances=variation.own_variances(models, 25.0, 0.1))
+    if state.solver and len(state.solver.basis):
+        return replace(models, balance=state.solver.solution())
+    return models
+
+
+def _groups(state: State, totals: Sequence[Total]) -> Groups:
+    """A fit judges each group afresh. In another round, a group has the trust of its least trusted site."""
+    request = state.request
+    opened = [each for each in totals if len(each.sums) == len(request.layout.parts)]
+    opened.sort(key=lambda each: sorted(each.sites))
+    doubts = {} if request.stage == "fit" else dict(state.trust)
+    trust = [min(doubts.get(site, 1.0) for site in each.sites) for each in opened]
+    return Groups(opened, floats([_rows_of(state, each) for each in opened]), floats(trust))
+
+
+def _rows_of(state: State, group: Total) -> float:
+    """The group's own count is used only if Profile missed one of its sites."""
+    most = state.request.rows
+    if all(site in state.sizes for site in group.sites):
+        return sum(min(state.sizes[site], most) for site in group.sites)
+    return min(float(group.patients[ARMS[0]] + group.patients[ARMS[1]]), most * len(group.sites))
+
+
+def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
+    asked = state.request.models
+    if groups.totals:
+        groups = newton.vetted(asked, groups)
+    if not groups.trusted_rows:
+        return state, _withdrawing(asked, state.offered)
+    models = newton.stepped(asked, groups, state.offered, _room(state))
+    models = replace(models, treated_share=groups.treated_share)
+    if state.is_fitted:
+        models = variation.tuned(asked, models, groups)
+    else:
+        models = replace(models, own_variances=variation.own_variances(models))
+    judged = zip(groups.totals, groups.trust.tolist(), strict=True)
+    trust = dict(state.trust) | {site: trust for group, trust in judged for site in group.sites}
+    plan = state.plan
+    offers = asked.learned[len(asked.learned) - state.offered :]
+    if state.is_fitted and _follows_survey(state) and not set(offers) & set(models.learned):
+        plan = (
+            _BALANCING
+            if state.request.rows >= min(max(state.sizes.values(), default=0), SITE_ROWS)
+            else ("fit", *_BALANCING)
+        )
+    doubted = tuple(sorted(pair for pair in trust.items() if pair[1] < 1))
+    return replace(state, plan=plan, is_fitted=True, trust=doubted), models
+
+
+def _follows_survey(state: State) -> bool:
+    return state.plan.count("survey") < _SEARCH.count("survey") and state.plan[:1] != _BALANCING[:1]
+
+
+def _with_proposals(
+    state: State, models: SharedModels, spoken: Mapping[str, Message]
+) -> tuple[State, SharedModels]:
+    """The sites' terms wait for the next fit. They may also show the need for a neural network."""
+    proposals = []
+    for part in spoken.values():
+        pairs = zip(unpack(part.arrays, models.columns), part.arrays["worth"].tolist(), strict=True)
+        proposals.append([(term, worth) for term, worth in pairs if term])
+    deep = neural_averaging.start(models.problem, state.sizes, proposals)
+    training: list[Stage] = ["train" for _ in range(deep.schedule.turns if deep else 0)]
+    waiting = (*models.ladders, *merge(proposals))
+    return replace(state, waiting=waiting, plan=(*training, *state.plan)), replace(models, deep=deep)
+
+
+def _after_training(state: State, spoken: Mapping[str, Message]) -> tuple[State, SharedModels]:
+    """After the last turn, the network's outputs go on offer like any other term."""
+    models = state.request.models
+    results = [part.arrays["weights"] for part in spoken.values() if part.arrays["weights"].any()]
+    if models.deep and results:
+        models = replace(models, deep=neural_averaging.averaged(models.deep, results))
+    if "train" in state.plan or not isinstance(models.columns, DeepColumns):
+        return state, models
+    return replace(state, waiting=(*models.columns.terms, *state.waiting)), models
+
+
+def _unfitted(problem: Problem, rows: int) -> SharedModels:
+    count = len(problem.models)
+    terms = 2 + DesignColumns(problem.covariates).treatment
+    models = SharedModels(
+        problem=problem,
+        rows=rows,
+        treated_share=0.5,
+        learned=(),
+        deep=None,
+        coefficients=np.zeros((count, terms)),
+        coarse=np.zeros((2, terms)),
+        mean_squares=np.full(terms, 0.25),
+        own_variances=np.zeros((count, terms + 1)),
+        centres=np.zeros(count),
+        dispersions=np.ones(count),
+        information=floats([0.25 if model.link == "logistic" else 1.0 for model in problem.models]),
+        freedom=0.0,
+        balance=np.zeros(0),
+    )
+    return replace(models, own_variances=variation.own_variances(models, intercepts=25.0))
+
+
+def _offering(models: SharedModels, offers: Sequence[Term]) -> SharedModels:
+    padding = (0, 0), (0, len(offers))
+    return replace(
+        models,
+        learned=(*models.learned, *offers),
+        coefficients=np.pad(models.coefficients, padding),
+        coarse=np.pad(models.coarse, padding),
+        mean_squares=np.append(models.mean_squares, np.full(len(offers), 0.25)),
+    )
+
+
+def _withdrawing(models: SharedModels, offered: int) -> SharedModels:
+    terms = len(models.terms) - offered
+    return replace(
+        models,
+        learned=models.learned[: len(models.learned) - offered],
+        coefficients=models.coefficients[:, :terms],
+        coarse=models.coarse[:, :terms],
+        mean_squares=models.mean_squares[:terms],
+    )
+
+
+def _room(state: State) -> int:
+    """The most learned terms. A fit has room for half as many again, so there is always some for offers."""
+    return min(70 + sum(state.sizes.values()) // 2000, 280)
+
+
+def _searched_rows(sizes: Mapping[str, int]) -> int:
+    """The most rows at a site, such that all the sites' come to about _SEARCHED_ROWS."""
+    left = _SEARCHED_ROWS
+    ranked = sorted(sizes.values())
+    for at, rows in enumerate(ranked):
+        share = left // (len(ranked) - at)
+        if rows > share:
+            return min(share, SITE_ROWS)
+        left -= rows
+    return SITE_ROWS

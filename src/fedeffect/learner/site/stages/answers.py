@@ -1,0 +1,148 @@
+"""A site's answer to one of the learner's rounds: a pure function of the request and the cohort."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.model_rows import Cohort
+from fedeffect.exact import features as exact
+from fedeffect.exact import linalg
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats, total
+from fedeffect.learner.site.stages.balancing import Balancing
+from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, OwnFit, fit_own
+from fedeffect.learner.site.stages.passes import Sample, rounded
+from fedeffect.learner.site.stages.predictions import Predictions
+from fedeffect.messages.learner.quadratic import factorise
+from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, triangle
+from fedeffect.messages.learner.stages.survey import Survey
+from fedeffect.messages.sums import Vector
+
+Sums = dict[str, Floats]
+
+
+def answer(request: Request, cohort: Cohort) -> Vector:
+    """Exact sums in the request's layout. They still need the floor and the noise."""
+    models = request.models
+    sample = Sample.of(cohort, models.problem, min(request.rows, SITE_ROWS))
+    return request.layout.pack(sample.patients, _sums(request, sample))
+
+
+def _sums(request: Request, sample: Sample) -> Sums:
+    if request.stage == "train":
+        return {}
+    models = request.models
+    design = OwnDesign(models)
+    if request.stage == "fit":
+        fits = fit_own(sample, design, models.coefficients)
+        return _expansion(sample, models, fits) | _variation(sample, models, fits)
+    if request.stage == "survey":
+        fits = fit_own(sample, design, models.coefficients)
+        return _surveyed(sample, request.survey, fits[GUIDES]) | _variation(sample, models, fits)
+    guides = models.coefficients[GUIDES]
+    effects = np.array([fit.effects for fit in fit_own(sample, design, guides)])
+    balancing = Balancing(sample, design, Predictions.of(sample, design, guides, effects))
+    if request.stage == "imbalance":
+        return _imbalance(balancing)
+    return {"products": balancing.multiply(request.directions) * _balanced(models)}
+
+
+def _joint_gram(sample: Sample, models: SharedModels, own: OwnColumns, weights: Floats) -> Floats:
+    """Of the terms, and then the site's own columns."""
+    return sample.gram(
+        lambda rows: np.vstack([models.basis.fmap.features(sample.codes[:, rows]), own.features[:, rows]]),
+        np.append(models.basis.scales, own.scales),
+        weights,
+    )
+
+
+def _profiled(joint: Floats, precisions: Floats) -> tuple[Floats, Floats]:
+    """The terms' curvature once the own columns adjust to them, and their slopes (own, terms) on those."""
+    terms = len(joint) - len(precisions)
+    cross = joint[terms:, :terms]
+    slopes = linalg.solve_factored(factorise(joint[terms:, terms:], precisions), cross)
+    return joint[:terms, :terms] - linalg.matmul(cross.T, slopes), slopes
+
+
+def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
+    """Each model's gradient and curvature, with the site's own effects profiled out.
+
+    The intercept is left free, and its `level` is sent apart. The slope on the shared predictor is held
+    still, or it could stand in for every term at once.
+    """
+    terms = len(models.terms)
+    scores = sample.sums(models.basis, np.array([fit.residuals for fit in fits]))
+    sums: dict[str, list[Floats]] = {"gradient": [], "curvature": [], "means": [], "level": []}
+    diagonals = []
+    for fit, score, shared in zip(fits, scores, models.shared, strict=True):
+        joint = _joint_gram(sample, models, fit.columns, fit.weights)[:-1, :-1]
+        precisions = fit.precisions[:-1].copy()
+        precisions[INTERCEPT] = 1e-6
+        curvature, slopes = _profiled(joint, precisions)
+        own_gradient = score[models.varied] - precisions * fit.effects[:-1]
+        used = shared * fit.heed
+        sums["gradient"].append(used * (score - linalg.matvec(slopes.T, own_gradient)))
+        sums["curvature"].append(triangle(curvature * np.outer(used, used)))
+        sums["means"].append(joint[INTERCEPT, :terms] * shared)
+        sums["level"].append(score[INTERCEPT] + linalg.dot(joint[INTERCEPT, terms:], fit.effects[:-1]))
+        diagonals.append(linalg.diagonal(joint)[:terms] * shared)
+    return {name: np.array(rows) for name, rows in sums.items()} | {"squares": diagonals[OUTCOME]}
+
+
+def _variation(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
+    freedom = np.array([fit.freedom for fit in fits])
+    residuals = np.array([fit.residuals for fit in fits]) * models.dispersions[:, None]
+    is_tuned = ~np.isin(np.append(models.varied, -1), models.tails)
+    return {
+        "own squares": np.array([fit.effects * fit.effects * fit.precisions for fit in fits]) * is_tuned,
+        "own freedom": freedom * is_tuned,
+        "known": total(sample.worth),
+        "errors": total(residuals * residuals / np.maximum(sample.worth, 1e-12)),
+    }
+
+
+def _surveyed(sample: Sample, survey: Survey, fits: Sequence[OwnFit]) -> Sums:
+    residuals = np.array([fit.residuals * fit.heed for fit in fits])
+    weights = np.array([fit.weights * fit.heed * fit.heed for fit in fits])
+    whole, unit = rounded(np.vstack([residuals, weights]))
+    steps, (parent, lower, upper) = survey.cells
+
+    def above_steps(rows: slice) -> NDArray[np.int64]:
+        codes = sample.codes[:, rows]
+        parents = survey.parent_basis.fmap.features(codes).astype(np.int32)
+        first = whole[:2, None, rows] * parents + (1 << 6) >> 7
+        second = whole[2:, None, rows] * (parents * parents) + (1 << 13) >> 14
+        values = np.concatenate([first, second], dtype=np.int16, casting="unsafe")
+        return exact.accumulate(steps.fmap.features(codes), values.reshape(-1, codes.shape[1]))
+
+    above = sample.add_up(above_steps).reshape(4, len(survey.parents), len(steps))
+    above = np.pad(above, ((0, 0), (0, 0), (0, 1)))
+    cells = (above[:, parent, lower] - above[:, parent, upper]) * (unit / FULL_SCALE)
+    scales = survey.parent_basis.scales[parent] * ((1 << 7) / FULL_SCALE)
+    return {
+        "cell residuals": cells[:2] * scales,
+        "cell information": cells[2:] * scales * scales,
+        "waves": sample.sums(survey.wave_basis, residuals),
+    }
+
+
+def _balanced(models: SharedModels) -> NDArray[np.bool_]:
+    return np.append(models.shared[OUTCOME], np.ones(models.features, bool))
+
+
+def _imbalance(balancing: Balancing) -> Sums:
+    """The imbalance and the terms' curvature, with the moments from which the solver invents patients."""
+    models = balancing.design.models
+    joint = _joint_gram(balancing.sample, models, balancing.predictions.own_observed, balancing.costs)
+    curvature, _ = _profiled(joint, balancing.precisions)
+    shared = models.shared[OUTCOME]
+    numbers = FIRST_LINE + models.leading[models.leading < models.columns.numbers]
+    return {
+        "imbalance": balancing.imbalance() * _balanced(models),
+        "curvature": triangle(curvature * np.outer(shared, shared)),
+        "means": (joint[INTERCEPT, : len(shared)] * shared)[: len(models.fixed)],
+        "products": triangle(joint[np.ix_(numbers, numbers)]),
+    }

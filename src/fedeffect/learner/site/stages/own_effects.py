@@ -1,0 +1,157 @@
+"""A site's own effects, fitted to convergence with the shared coefficients held still."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.exact import features as exact
+from fedeffect.exact import linalg
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats, expit, log, total
+from fedeffect.learner.site.stages.passes import Sample, rounded
+from fedeffect.messages.learner.linear import Features, Linear
+from fedeffect.messages.learner.quadratic import factorise
+from fedeffect.messages.learner.stages.models import Basis, SharedModels
+from fedeffect.messages.learner.terms import Term
+from fedeffect.support.caching import cached_property
+
+_LARGEST_RESIDUAL = 6.0
+"""Huber's threshold, in the outcome's standard deviations, so that no extreme cost steers a model."""
+_PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
+_MOST_STEPS = 50
+
+
+@dataclass(frozen=True)
+class OwnColumns:
+    """The features of one model's own effects, for some rows. The last is the shared predictor."""
+
+    features: Features
+    scales: Floats
+
+    @classmethod
+    def of(cls, features: Features, basis: Basis, centred: Floats) -> "OwnColumns":
+        predictor = np.rint((centred / _PREDICTOR_RANGE).clip(-1, 1) * FULL_SCALE).astype(np.int8)
+        return cls(np.vstack([features, predictor]), np.append(basis.scales, _PREDICTOR_RANGE))
+
+    def predict(self, coefficients: Floats) -> Floats:
+        """(functions, rows), from coefficients (functions, columns)."""
+        return Linear(coefficients * self.scales)(self.features)
+
+    def sums(self, values: Floats) -> Floats:
+        whole, unit = rounded(values)
+        return exact.accumulate(self.features, whole) * unit * (self.scales / FULL_SCALE)
+
+    def gram(self, sample: Sample, weights: Floats) -> Floats:
+        return sample.gram(lambda rows: self.features[:, rows], self.scales, weights)
+
+
+@dataclass(frozen=True)
+class OwnDesign:
+    """The terms in which a site has effects: the shared models' `varied`, and any that it found itself."""
+
+    models: SharedModels
+    found: Sequence[Term] = ()
+
+    @cached_property
+    def basis(self) -> Basis:
+        if not self.found:
+            return self.models.own_basis
+        return Basis.of(self.models.columns, self._terms)
+
+    @cached_property
+    def precisions(self) -> Floats:
+        """(models, terms + 1): of the effects' prior. An effect that a model may not have is pinned at 0."""
+        models = self.models
+        variances = models.own_variances
+        found = np.ones((len(variances), len(self.found)))
+        chosen = np.hstack([variances[:, models.varied], found]) * models.allowed(self._terms)
+        return 1 / np.maximum(np.hstack([chosen, variances[:, -1:]]), 1e-12)
+
+    @property
+    def _terms(self) -> list[Term]:
+        return [*(self.models.terms[place] for place in self.models.varied), *self.found]
+
+
+@dataclass(frozen=True)
+class OwnFit:
+    """One model at one site. Residuals and weights are over the dispersion, and 0 for an unknown label."""
+
+    columns: OwnColumns
+    effects: Floats
+    precisions: Floats
+    residuals: Floats
+    weights: Floats
+    factor: Floats  # of the effects' curvature, with their prior's
+
+    @cached_property
+    def freedom(self) -> Floats:
+        """How far the rows determine each effect, from 0 to 1."""
+        half = linalg.solve_lower(self.factor, np.eye(len(self.effects)))
+        return 1 - total(half * half, axis=0) * self.precisions
+
+    @property
+    def heed(self) -> float:
+        """The site's multiple of the shared predictor."""
+        return min(max(1 + float(self.effects[-1]), 0.0), 2.0)
+
+
+def mean_of(predictor: Floats, logistic: bool) -> Floats:
+    return expit(predictor) if logistic else predictor
+
+
+def variance_of(mean: Floats, logistic: bool) -> Floats:
+    return mean * (1 - mean) if logistic else np.ones_like(mean)
+
+
+def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[OwnFit]:
+    """A fit for each row of shared coefficients, which are those of the leading models."""
+    models = design.models
+    shared = sample.predict(models.basis, coefficients)
+    features = sample.features(design.basis)
+    fits = []
+    for m, offset in enumerate(shared):
+        columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
+        fits.append(_newton(sample, design, m, columns, offset))
+    return fits
+
+
+def _newton(sample: Sample, design: OwnDesign, m: int, columns: OwnColumns, offset: Floats) -> OwnFit:
+    """Newton's method, which halves any step that raises the loss."""
+    logistic = bool(design.models.logistic[m])
+    worth = sample.worth[m] / design.models.dispersions[m]
+    precisions = design.precisions[m]
+    effects = np.zeros(len(precisions))
+    step = np.zeros(len(precisions))
+    least = np.inf
+    for _ in range(_MOST_STEPS):
+        tried = effects + step
+        predictor = offset + columns.predict(tried[None])[0]
+        losses, residuals, variances = _errors(predictor, sample.labels[m], logistic)
+        loss = float(linalg.dot(worth, losses) + linalg.dot(precisions, tried * tried) / 2)
+        if loss > least:
+            step = step / 2
+            if float(np.abs(step).max()) < 1e-3:
+                break
+            continue
+        effects = tried
+        least = loss
+        weights = worth * variances
+        factor = factorise(columns.gram(sample, weights), precisions)
+        fit = OwnFit(columns, effects, precisions, worth * residuals, weights, factor)
+        gradient = columns.sums(fit.residuals[None])[0] - precisions * effects
+        step = linalg.solve_factored(factor, gradient)
+        if linalg.dot(gradient, step) < 0.01:
+            break
+    return fit
+
+
+def _errors(predictor: Floats, labels: Floats, logistic: bool) -> tuple[Floats, Floats, Floats]:
+    """Each row's loss, residual and variance function."""
+    mean = mean_of(predictor, logistic)
+    residuals = labels - mean
+    if logistic:
+        losses = np.maximum(predictor, 0) - log(np.maximum(mean, 1 - mean)) - labels * predictor
+        return losses, residuals, variance_of(mean, logistic)
+    held = residuals.clip(-_LARGEST_RESIDUAL, _LARGEST_RESIDUAL)
+    return held * (residuals - held / 2), held, variance_of(mean, logistic)

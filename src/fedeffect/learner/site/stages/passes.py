@@ -1,0 +1,144 @@
+"""A site's rows for fitting, and exact sums over them.
+
+Values are rounded to whole numbers on a scale that all the rows share, so no sum depends on the blocks or
+the threads. Sums and coefficients are in the standard units of a `Basis`.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.blocks import block_rows, each_block
+from fedeffect.cohort.model_rows import Cohort, ModelRows, Recoded
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.exact import features as exact
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.random import Stream
+from fedeffect.exact.rows import Shorts
+from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.messages.learner.linear import Features, Linear
+from fedeffect.messages.learner.stages.models import Basis
+from fedeffect.messages.learner.stages.problem import Problem
+
+Result = TypeVar("Result")
+
+BLOCK_ROWS = 4096
+_MOST_CODES = 1 << 26  # in memory at once
+_DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
+
+
+def in_order(cohort: Cohort, problem: Problem) -> Cohort:
+    """The cohort, with its covariates in the problem's order."""
+    return Recoded(cohort, lambda rows: rows.codes[list(problem.order)])
+
+
+def codes_of(rows: ModelRows, problem: Problem) -> Shorts:
+    """The covariates in the problem's order, and then the arm."""
+    return np.vstack([rows.codes[list(problem.order)], rows.treated.astype(np.int16)])
+
+
+def in_arm(codes: Shorts, arm: int, problem: Problem) -> Shorts:
+    changed = codes.copy()
+    changed[len(problem.covariates)] = arm
+    return changed
+
+
+@dataclass(frozen=True)
+class Sample:
+    """A cohort's leading rows, which are a uniform sample of it."""
+
+    codes: Shorts
+    labels: Floats  # (models, rows)
+    worth: Floats
+    """(models, rows): 0 where the label is not known, and under 1 where patients have several rows."""
+    patients: NDArray[np.int64]  # in each arm
+    workspace: Workspace
+
+    @classmethod
+    def of(cls, cohort: Cohort, problem: Problem, most: int) -> "Sample":
+        width = len(problem.covariates) + 1
+        count = min(cohort.rows, most, _MOST_CODES // width)
+        codes = np.empty((width, count), np.int16)
+        labels = np.empty((len(problem.models), count))
+        worth = np.empty_like(labels)
+
+        def read(start: int, stop: int) -> NDArray[np.int64]:
+            rows = cohort.read(start, stop)
+            codes[:, start:stop] = codes_of(rows, problem)
+            labels[:, start:stop] = rows.labels * rows.known
+            worth[:, start:stop] = rows.known
+            return _patients(rows)
+
+        patients = np.sum(list(each_block(read, _spans(count, block_rows(width)), cohort.workspace)), axis=0)
+        if patients.sum() < count:
+            worth *= FitSample(cohort, tuple(range(len(labels))), count).shares[:, None]
+        return cls(codes, labels, worth, patients, cohort.workspace)
+
+    @classmethod
+    def of_block(cls, rows: ModelRows, problem: Problem) -> "Sample":
+        """One block, which is worked through on the caller's thread."""
+        worth = rows.known.astype(np.float64)
+        return cls(codes_of(rows, problem), rows.labels * worth, worth, _patients(rows), Workspace(Path()))
+
+    @property
+    def rows(self) -> int:
+        return self.codes.shape[1]
+
+    def with_codes(self, codes: Shorts) -> "Sample":
+        return replace(self, codes=codes)
+
+    def each(self, work: Callable[[slice], Result]) -> Iterator[Result]:
+        spans = _spans(self.rows, BLOCK_ROWS)
+        workspace = replace(self.workspace, threads=min(self.workspace.threads, len(spans)))
+        return each_block(lambda start, stop: work(slice(start, stop)), spans, workspace)
+
+    def add_up(self, work: Callable[[slice], NDArray[np.int64]]) -> NDArray[np.int64]:
+        results = self.each(work)
+        return sum(results, next(results))
+
+    def features(self, basis: Basis) -> Features:
+        return np.hstack(list(self.each(lambda rows: basis.fmap.features(self.codes[:, rows]))))
+
+    def predict(self, basis: Basis, coefficients: Floats) -> Floats:
+        """(functions, rows), from coefficients (functions, terms)."""
+        linear = Linear(coefficients * basis.scales)
+        return np.hstack(list(self.each(lambda rows: linear.of_codes(basis.fmap, self.codes[:, rows]))))
+
+    def sums(self, basis: Basis, values: Floats) -> Floats:
+        """(functions, terms): each term times the values (functions, rows)."""
+        whole, unit = rounded(values)
+        sums = self.add_up(lambda rows: basis.fmap.accumulate(self.codes[:, rows], whole[:, rows]))
+        return sums * unit * (basis.scales / FULL_SCALE)
+
+    def gram(self, features: Callable[[slice], Features], scales: Floats, weights: Floats) -> Floats:
+        """The weighted products of features. Each is rounded with the weight's root, so none is negative."""
+        largest = max(float(weights.max()), 1e-12)
+        roots = np.rint(256 * np.sqrt(weights / largest)).astype(np.int16)
+
+        def products(rows: slice) -> NDArray[np.int64]:
+            dither = _DITHER.take(np.arange(rows.start, rows.stop), mode="wrap")
+            weighed = exact.weigh(features(rows), roots[rows], dither)
+            sums = np.zeros((len(scales), len(scales)), np.int64)
+            exact.curvature(weighed, weighed, sums)
+            return sums
+
+        return self.add_up(products) * np.outer(scales, scales) * (largest / FULL_SCALE**2)
+
+
+def rounded(values: Floats) -> tuple[Shorts, Floats]:
+    """Each row of values in 16 bits, and the column of their units."""
+    unit = np.maximum(np.abs(values).max(axis=1, keepdims=True), 1e-12) / 32767
+    return np.rint(values / unit).astype(np.int16), unit
+
+
+def _patients(rows: ModelRows) -> NDArray[np.int64]:
+    return np.bincount(rows.treated[rows.first], minlength=2)
+
+
+def _spans(rows: int, length: int) -> list[tuple[int, int]]:
+    return [(start, min(start + length, rows)) for start in range(0, rows, length)]

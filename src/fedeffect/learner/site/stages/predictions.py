@@ -1,0 +1,110 @@
+"""The models with a site's own effects, and what they say of some rows in each arm."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.rows import Shorts
+from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, mean_of, variance_of
+from fedeffect.learner.site.stages.passes import Sample, in_arm
+from fedeffect.messages.learner.stages import fourier
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT, Estimand
+from fedeffect.support.caching import cached_property
+
+_LEAST_CHANCE = 0.02
+"""In a weight, an arm's chance is at least this times that arm's share of the patients."""
+
+
+@dataclass(frozen=True)
+class Predictions:
+    models: SharedModels
+    codes: Shorts
+    shared: Floats  # (arms, models, rows): the shared predictors
+    means: Floats  # (arms, models, rows)
+    own: tuple[OwnColumns, ...]  # the outcome's, in each arm
+
+    @classmethod
+    def of(cls, sample: Sample, design: OwnDesign, coefficients: Floats, effects: Floats) -> "Predictions":
+        models = design.models
+        shared = np.empty((2, len(coefficients), sample.rows))
+        means = np.empty_like(shared)
+        own = []
+        for arm in (0, 1):
+            moved = sample.with_codes(in_arm(sample.codes, arm, models.problem))
+            shared[arm] = moved.predict(models.basis, coefficients)
+            features = moved.features(design.basis)
+            for m, offset in enumerate(shared[arm]):
+                columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
+                predictor = offset + columns.predict(effects[m, None])[0]
+                means[arm, m] = mean_of(predictor, models.logistic[m])
+                if m == OUTCOME:
+                    own.append(columns)
+        return cls(models, sample.codes, shared, means, tuple(own))
+
+    @cached_property
+    def treated(self) -> Floats:
+        return self.codes[-1].astype(np.float64)
+
+    @property
+    def propensity(self) -> Floats:
+        return self.means[0, TREATMENT]
+
+    def observed(self, by_arm: Floats) -> Floats:
+        """Each row's value in its own arm."""
+        return np.where(self.codes[-1], by_arm[1], by_arm[0])
+
+    @cached_property
+    def own_observed(self) -> OwnColumns:
+        control, treated = self.own
+        return OwnColumns(np.where(self.codes[-1], treated.features, control.features), control.scales)
+
+    @cached_property
+    def slopes(self) -> Floats:
+        """(arms, rows): how the outcome's mean follows its predictor."""
+        return variance_of(self.means[:, OUTCOME], self.models.logistic[OUTCOME])
+
+    @cached_property
+    def held_propensity(self) -> Floats:
+        share = self.models.treated_share
+        return self.propensity.clip(_LEAST_CHANCE * share, 1 - _LEAST_CHANCE * (1 - share))
+
+    @cached_property
+    def weights(self) -> Floats:
+        """The tilt over the chance of the row's own arm."""
+        held = self.held_propensity
+        return tilt(held, self.models.problem.estimand) / self.observed(np.array([1 - held, held]))
+
+    @cached_property
+    def population(self) -> Floats:
+        """How far each row counts in the estimand's population: h(e) + h'(e) (treated - e)."""
+        match self.models.problem.estimand:
+            case "ate":
+                return np.ones_like(self.treated)
+            case "att":
+                return self.treated
+            case "overlap":
+                return np.square(self.treated - self.propensity)
+
+    @cached_property
+    def leeway(self) -> Floats:
+        """How freely balancing may move each row's weight. The treated define the ATT, so theirs stay 1."""
+        estimand = self.models.problem.estimand
+        leeway = tilt(self.propensity, estimand) / tilt(np.array(self.models.treated_share), estimand)
+        return leeway * (1 - self.treated) if estimand == "att" else leeway
+
+    @cached_property
+    def fourier_codes(self) -> Shorts:
+        midway = (self.shared[0, GUIDES] + self.shared[1, GUIDES]) / 2
+        return fourier.with_predictors(self.codes, midway - self.models.centres[GUIDES, None])
+
+
+def tilt(propensity: Floats, estimand: Estimand) -> Floats:
+    match estimand:
+        case "ate":
+            return np.ones_like(propensity)
+        case "att":
+            return propensity
+        case "overlap":
+            return propensity * (1 - propensity)

@@ -1,0 +1,102 @@
+"""The final models at one site: its own effects and terms, its balanced weights, and the evidence of bias."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from fedeffect.cohort.model_rows import Cohort, ModelRows
+from fedeffect.exact.maths import Floats, total
+from fedeffect.learner.interface import Fitted
+from fedeffect.learner.search.local import terms_beyond
+from fedeffect.learner.site.newton import NotConverged
+from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
+from fedeffect.learner.site.stages.own_effects import OwnDesign, fit_own
+from fedeffect.learner.site.stages.passes import Sample, in_order
+from fedeffect.learner.site.stages.predictions import Predictions, tilt
+from fedeffect.messages.learner.linear import Linear
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.stages.request import SITE_ROWS
+from fedeffect.messages.learner.terms import Term
+
+_ROWS_TO_SEARCH = 1000
+"""A site with so many looks for terms of its own, such as its protocols. They never leave it."""
+
+
+@dataclass(frozen=True)
+class SiteModels:
+    """A `SiteFit`. It keeps the coarse fit too, which lacks the weakest shared terms and the site's own."""
+
+    design: OwnDesign
+    effects: Floats  # (models, own columns)
+    coarse_effects: Floats
+    own_balance: Floats
+    known_share: float  # of the outcomes
+    freedom: float
+
+    def predict(self, rows: ModelRows) -> Fitted:
+        models = self.design.models
+        sample = Sample.of_block(rows, models.problem)
+        fine = Predictions.of(sample, self.design, models.coefficients, self.effects)
+        coarse = Predictions.of(sample, OwnDesign(models), models.coarse, self.coarse_effects)
+        weights = np.maximum(corrected(fine, _shared_correction(sample, fine), self.own_balance), 0.0)
+        means = {
+            model.name: fine.means[:, m] if model.by_arm else fine.means[0, m]
+            for m, model in enumerate(models.problem.models)
+        }
+        residuals = (sample.labels[OUTCOME] - fine.observed(fine.means[:, OUTCOME])) * sample.worth[OUTCOME]
+        balanced = (2 * fine.treated - 1) * (weights - fine.weights) * residuals / self.known_share
+        return Fitted(fine.propensity, weights, means, np.array([_removed(coarse, fine), balanced]))
+
+
+def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:
+    """It needs nothing from the earlier rounds."""
+    return fit_with(models, cohort, own_terms(models, cohort))
+
+
+def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> SiteModels:
+    sample = Sample.of(cohort, models.problem, SITE_ROWS)
+    design = OwnDesign(models, found)
+    fits = fit_own(sample, design, models.coefficients)
+    effects = np.array([fit.effects for fit in fits])
+    coarse_effects = np.array([fit.effects for fit in fit_own(sample, OwnDesign(models), models.coarse)])
+    guides = Predictions.of(sample, design, models.coefficients[GUIDES], effects)
+    own_balance = Balancing(sample, design, guides).own_coefficients(_shared_correction(sample, guides))
+    known_share = max(int(np.count_nonzero(sample.worth[OUTCOME])), 1) / sample.rows
+    freedom = float(total(fits[OUTCOME].freedom)) + models.freedom * min(sample.rows / models.rows, 1.0)
+    return SiteModels(design, effects, coarse_effects, own_balance, known_share, freedom)
+
+
+def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
+    if cohort.rows < _ROWS_TO_SEARCH:
+        return ()
+    ordered = in_order(cohort, models.problem)
+    try:
+        found = terms_beyond(partial(_guiding, models), models.problem, ordered, must_remove_bias=False)
+    except NotConverged:
+        return ()
+    return tuple(term for term in found if term not in models.terms)
+
+
+def _guiding(models: SharedModels, rows: ModelRows) -> Floats:
+    """The guides' shared predictors, midway between the arms."""
+    common = models.coefficients[GUIDES] * models.allowed(models.terms)[0]
+    codes = np.vstack([rows.codes, rows.treated.astype(np.int16)])
+    return Linear(common * models.basis.scales).of_codes(models.basis.fmap, codes)
+
+
+def _shared_correction(sample: Sample, predictions: Predictions) -> Floats:
+    balance = predictions.models.balance
+    if not len(balance):
+        return np.zeros(sample.rows)
+    return shared_functions(sample, predictions, balance[None])[0]
+
+
+def _removed(coarse: Predictions, fine: Predictions) -> Floats:
+    """Each row's part of the bias that the coarse models would have, were the fine ones true."""
+    chances = np.array([1 - fine.held_propensity, fine.held_propensity])
+    coarse_chances = np.array([1 - coarse.held_propensity, coarse.held_propensity])
+    errors = (chances / coarse_chances - 1) * (fine.means[:, OUTCOME] - coarse.means[:, OUTCOME])
+    return tilt(coarse.held_propensity, fine.models.problem.estimand) * (errors[0] - errors[1])

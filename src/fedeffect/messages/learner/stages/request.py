@@ -1,0 +1,185 @@
+"""A round's request, and the sums that answer it, each with the noise that hides a patient.
+
+Noise is counted in patients: the multiple of what one usual patient adds to an entry. See
+journal/noise-in-fitting.md.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.message import Message
+from fedeffect.exact.random import Stream
+from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.stages.survey import Survey, survey_of
+from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
+from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
+from fedeffect.support.caching import cached_property
+
+Stage = Literal["fit", "train", "survey", "imbalance", "multiply"]
+
+PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
+"""The room for a large site's proposed terms."""
+
+SITE_ROWS = 400_000
+"""The most rows that a site fits on, which bounds its memory. Every row is scored."""
+
+_GRADIENT = 0.5
+_CURVATURE = COUNT_NOISE
+_SURVEY = COUNT_NOISE
+_BALANCE = 0.5
+
+
+@dataclass(frozen=True, eq=False)
+class Request:
+    stage: Stage
+    number: int
+    models: SharedModels
+    rows: int  # the most that a site reads
+    speakers: tuple[str, ...]
+    """The large sites that add an open part: proposed terms in a fit, or a neural network's weights."""
+    directions: Floats
+    """(directions, terms + Fourier features): what a site multiplies by its curvature."""
+
+    def message(self) -> Message:
+        return to_message(self, "learner")
+
+    @classmethod
+    def of(cls, message: Message) -> "Request":
+        return from_message(message, "learner", cls)
+
+    def asks(self, site: str) -> bool:
+        return self.stage != "train" or site in self.speakers
+
+    @cached_property
+    def survey(self) -> Survey:
+        return survey_of(self.models, Stream(self.models.problem.seed, "survey", self.number))
+
+    @cached_property
+    def layout(self) -> Layout:
+        match self.stage:
+            case "fit":
+                parts = _fit(self.models) + _variation(self.models)
+            case "survey":
+                parts = _survey(self.survey) + _variation(self.models)
+            case "imbalance":
+                parts = _imbalance(self.models)
+            case "multiply":
+                parts = _multiply(self.models, len(self.directions))
+            case "train":
+                parts = []
+        return Layout(tuple(parts))
+
+    @property
+    def open_shapes(self) -> dict[str, tuple[str, tuple[int, ...]]]:
+        """The type and shape of each array in a speaker's open part."""
+        if self.stage == "train" and self.models.deep:
+            return {"weights": ("int16", self.models.deep.weights.shape)}
+        shapes = {name: ("int16", shape) for name, shape in PROPOSAL.shapes(self.models.columns).items()}
+        return shapes | {"worth": ("uint8", (PROPOSAL.terms,))}
+
+
+def triangle(square: Floats) -> Floats:
+    """The entries of symmetric matrices that are sent."""
+    return square[..., *np.triu_indices(square.shape[-1])]
+
+
+def square(entries: Floats) -> Floats:
+    """The inverse of `triangle`, for one matrix."""
+    size = math.isqrt(2 * len(entries))
+    rows, columns = np.triu_indices(size)
+    whole = np.empty((size, size))
+    whole[rows, columns] = entries
+    whole[columns, rows] = entries
+    return whole
+
+
+def usual_weight(models: SharedModels) -> float:
+    """The root mean square of a patient's weight, were everyone as likely to be treated."""
+    share = models.treated_share
+    odds = share / (1 - share)
+    squares = {"ate": 1 / (share * (1 - share)), "att": odds, "overlap": share * (1 - share)}
+    return math.sqrt(squares[models.problem.estimand])
+
+
+def _part(name: str, shape: tuple[int, ...], noise: ArrayLike) -> Part:
+    return Part(name, shape, np.ldexp(1.0, np.frexp(floats(noise))[1] - 10), noise)
+
+
+def _pairs(count: int) -> int:
+    return count * (count + 1) // 2
+
+
+def _residuals(models: SharedModels) -> Floats:
+    """(models, 1): an event, or a standard deviation of the residuals, over the dispersion."""
+    return 1 / np.sqrt(models.dispersions)[:, None]
+
+
+def _graded(mean_squares: Floats, share: float) -> Floats:
+    """In patients, for a vector of sums. Common terms get more, since each patient is in many of them."""
+    return np.maximum(share * np.sqrt(len(mean_squares) * mean_squares), 1.0)
+
+
+def _fit(models: SharedModels) -> list[Part]:
+    count, terms = models.coefficients.shape
+    information = models.information[:, None]
+    return [
+        _part("gradient", (count, terms), _residuals(models) * _graded(models.mean_squares, _GRADIENT)),
+        _part("curvature", (count, _pairs(terms)), _CURVATURE * information),
+        _part("means", (count, terms), COUNT_NOISE * information),
+        _part("squares", (terms,), COUNT_NOISE * information[OUTCOME]),
+        _part("level", (count,), COUNT_NOISE * _residuals(models)[:, 0]),
+    ]
+
+
+def _variation(models: SharedModels) -> list[Part]:
+    """What tunes the variances of the sites' own effects, and the dispersions."""
+    deviations = np.sqrt(models.own_variances[:, np.append(models.varied, -1)])
+    influence = np.minimum(deviations * _residuals(models), 1.0)
+    return [
+        _part("own squares", deviations.shape, influence),
+        _part("own freedom", deviations.shape, influence),
+        _part("known", models.dispersions.shape, COUNT_NOISE),
+        _part("errors", models.dispersions.shape, COUNT_NOISE * models.dispersions),
+    ]
+
+
+def _survey(survey: Survey) -> list[Part]:
+    residuals = _residuals(survey.models)[GUIDES]
+    information = survey.models.information[GUIDES, None]
+    cells = sum(each.cells * len(each.parents) for each in survey.histograms)
+    return [
+        _part("cell residuals", (2, cells), _SURVEY * np.sqrt(information)),
+        _part("cell information", (2, cells), _SURVEY * information),
+        _part("waves", (2, 2 * len(survey.frequencies)), _SURVEY * residuals),
+    ]
+
+
+def _balanced(models: SharedModels) -> Floats:
+    """The noise on a sum of each term and Fourier feature, times a usual row's information."""
+    mean_squares = np.append(models.mean_squares, np.full(models.features, 0.5))
+    noise = [_graded(part, _BALANCE) for part in np.split(mean_squares, [len(models.terms)])]
+    return np.concatenate(noise) * models.information[OUTCOME]
+
+
+def _imbalance(models: SharedModels) -> list[Part]:
+    terms = len(models.terms)
+    numbers = int(np.count_nonzero(models.leading < models.columns.numbers))
+    information = models.information[OUTCOME]
+    return [
+        _part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),
+        _part("curvature", (_pairs(terms),), _CURVATURE * information),
+        _part("means", (len(models.fixed),), COUNT_NOISE * information),
+        _part("products", (_pairs(numbers),), COUNT_NOISE * information),
+    ]
+
+
+def _multiply(models: SharedModels, directions: int) -> list[Part]:
+    noise = _balanced(models)
+    return [_part("products", (directions, len(noise)), noise)]

@@ -1,0 +1,149 @@
+"""What a round of the search looks at: histograms of the residuals, and their Fourier transform.
+
+A *parent* is a product of atoms that a new atom might join. Each histogram is of the residuals times a
+parent, along one column. Both ends work the survey out from the shared models.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fedeffect.exact.features import Shape
+from fedeffect.exact.maths import Floats, log
+from fedeffect.exact.random import Stream
+from fedeffect.messages.learner.linear import Index
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.messages.learner.stages import fourier
+from fedeffect.messages.learner.stages.models import Basis, SharedModels
+from fedeffect.messages.learner.terms import MOST_ATOMS, Atom, Term, column, opposite
+from fedeffect.support.caching import cached_property
+
+_MOST_CELLS, _MOST_PARENTS, _FREQUENCIES = 6000, 60, 1024
+_NEAR = np.array([-90, -50, -28, -14, -5, 0, 5, 14, 28, 50, 90])
+"""Further edges around a cut, in codes, so that it can move."""
+
+
+@dataclass(frozen=True)
+class Histograms:
+    """Those along one column with the same edges. A cell holds the codes above one edge, up to the next."""
+
+    column: int
+    edges: Index
+    had: tuple[Atom, ...] = ()
+    """The atoms of this column that the parent already has in the models."""
+    parents: list[int] = field(default_factory=list)
+
+    @property
+    def cells(self) -> int:
+        return len(self.edges) + 1
+
+
+def step(index: int, edge: int) -> Atom:
+    return Atom(column(index), Shape.RAMP, edge, 1)
+
+
+@dataclass(frozen=True)
+class Survey:
+    models: SharedModels
+    parents: list[Term]
+    histograms: list[Histograms]
+    frequencies: Floats
+
+    @cached_property
+    def parent_basis(self) -> Basis:
+        return Basis.of(self.models.columns, self.parents)
+
+    @cached_property
+    def sines(self) -> list[Atom]:
+        inputs = self.models.leading.tolist()
+        return [fourier.sine(inputs, frequency) for frequency in self.frequencies]
+
+    @cached_property
+    def wave_basis(self) -> Basis:
+        """The sines, and then each a quarter of a turn later."""
+        later = [fourier.delayed(atom, 0.25) for atom in self.sines]
+        return Basis.of(self.models.columns, [(atom,) for atom in self.sines + later])
+
+    @cached_property
+    def cells(self) -> tuple[Basis, Index]:
+        """Steps, and (3, cells): each cell's parent, and two steps whose difference it is. -1 is no step."""
+        places: dict[Term, int] = {(): 0}
+        cells = []
+        for each in self.histograms:
+            steps = [(step(each.column, edge),) for edge in each.edges.tolist()]
+            inner = [places.setdefault(term, len(places)) for term in steps]
+            bounds = list(zip([0, *inner], [*inner, -1], strict=True))
+            cells += [(parent, *pair) for parent in each.parents for pair in bounds]
+        return Basis.of(self.models.columns, list(places)), np.array(cells, np.intp).T
+
+
+def survey_of(models: SharedModels, stream: Stream) -> Survey:
+    priorities, families = _parents(models, stream)
+    ranked = sorted(priorities, key=lambda parent: -priorities[parent])[:_MOST_PARENTS]
+    usual = {
+        index: Histograms(index, _edges(models, index, 7, (), stream)) for index in models.leading.tolist()
+    }
+    special: list[Histograms] = []
+    parents: list[Term] = []
+    cells = 0
+    for parent in ranked:
+        if cells > _MOST_CELLS:
+            break
+        for index, histograms in usual.items():
+            if any(atom.source == column(index) for atom in parent):
+                continue
+            if had := tuple(families[parent, index]):
+                histograms = Histograms(index, _edges(models, index, 7 if parent else 40, had, stream), had)
+                special.append(histograms)
+            histograms.parents.append(len(parents))
+            cells += histograms.cells
+        parents.append(parent)
+    wanted = [each for each in [*usual.values(), *special] if each.parents]
+    return Survey(models, parents, wanted, _frequencies(models, stream))
+
+
+def _parents(
+    models: SharedModels, stream: Stream
+) -> tuple[dict[Term, float], dict[tuple[Term, int], list[Atom]]]:
+    """Each parent's priority, and the atoms that each already has in each column.
+
+    The parents are the terms, their opposites, and the terms less one atom. Chance varies their order.
+    """
+    priorities: dict[Term, float] = {(): np.inf, (models.columns.arm,): np.inf}
+    families: dict[tuple[Term, int], list[Atom]] = defaultdict(list)
+    chances = models.strengths * -log(stream.uniform(len(models.terms)))
+    for term, chance in zip(models.terms, chances.tolist(), strict=True):
+        if any(len(atom.source) > 1 or atom.shape > Shape.RAMP for atom in term):
+            continue
+        wanted = [term] if len(term) < MOST_ATOMS else []
+        if len(term) == 1 and term in models.learned:
+            wanted.append((opposite(term[0]),))
+        for atom in term:
+            rest = tuple(other for other in term if other != atom)
+            families[rest, atom.source[0][0]].append(atom)
+            wanted.append(rest)
+        for parent in wanted:
+            priorities[parent] = max(chance, priorities.get(parent, 0.0))
+    return priorities, families
+
+
+def _edges(models: SharedModels, index: int, count: int, had: tuple[Atom, ...], stream: Stream) -> Index:
+    """A grid at a random offset, and finer edges around the cuts so far."""
+    if index >= models.columns.numbers:
+        return np.zeros(1, np.intp)
+    reach = (2.5 if had else 1.8) * CODE_UNIT
+    grid = np.rint(reach * (2 * (np.arange(count) + stream.uniform()) / count - 1))
+    near = [atom.start - (atom.width == -1) + _NEAR for atom in had if atom.shape == Shape.RAMP]
+    return np.unique(np.concatenate([grid, *near]).clip(-CODE_LIMIT, CODE_LIMIT - 1).astype(np.intp))
+
+
+def _frequencies(models: SharedModels, stream: Stream) -> Floats:
+    """Random frequencies. Once some have been kept, two in three lie near those."""
+    drawn = models.frequencies(_FREQUENCIES, stream)
+    found = models.found_frequencies
+    if len(found):
+        near = 2 * len(drawn) // 3
+        distances = 0.05 + 0.45 * stream.uniform((near, 1))
+        drawn[:near] = found[stream.integers(len(found), near)] + distances * drawn[:near]
+    return drawn
