@@ -2,11 +2,12 @@
 
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.cohort import model_rows, rows
 from fedeffect.cohort.flat.encoded import encoded_cohort
@@ -22,7 +23,7 @@ from fedeffect.local.inprocess import standing_of
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.learner.stages.problem import Estimand, Problem, problem_of
 from fedeffect.messages.learner.stages.request import Request
-from fedeffect.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.messages.sums import Total, Vector
 from fedeffect.planning import planner
@@ -77,7 +78,10 @@ def fitted_network(
 def encoded_network(
     question: Question, tables: Mapping[str, Table], limits: Limits, threads: int = 1
 ) -> Iterator[tuple[Header, dict[str, rows.Cohort]]]:
-    """Runs the Profile round, and encodes each site's cohort."""
+    """Runs the Profile round, and encodes each site's cohort.
+
+    A site too small to send a profile is encoded all the same, since the floor applies to its batch.
+    """
     with tempfile.TemporaryDirectory(prefix="fedeffect-") as folder, ExitStack() as stack:
         spaces = {site: Workspace(Path(folder, str(at)), threads) for at, site in enumerate(tables)}
         standing = {
@@ -86,13 +90,16 @@ def encoded_network(
         step = planner.first_step(question, RegisteredSites(standing))
         profiles = {}
         for site, table in tables.items():
-            draft = answers.answer(step.request, site, table, limits, spaces[site])
-            profiles[site] = protect(step.request, site, draft.summary, limits).summary
+            with suppress(NotEstimable):
+                draft = answers.answer(step.request, site, table, limits, spaces[site])
+                profiles[site] = protect(step.request, site, draft.summary, limits).summary
         header, _ = planner.profiled(step, profiles)
         cohorts: dict[str, rows.Cohort] = {}
         for site, table in tables.items():
-            vetted = answers.vetted(header.request(), site, table, limits, spaces[site])
-            cohorts[site] = stack.enter_context(encoded_cohort(header, vetted, limits, spaces[site]))
+            own = limits if site in profiles else replace(limits, min_cell=1)
+            with suppress(NotEstimable):
+                vetted = answers.vetted(header.request(), site, table, own, spaces[site])
+                cohorts[site] = stack.enter_context(encoded_cohort(header, vetted, own, spaces[site]))
         yield header, cohorts
 
 

@@ -48,7 +48,7 @@ def offers_of(survey: Survey, groups: Groups) -> list[Term]:
 def _best_atoms(
     survey: Survey, histograms: Histograms, residuals: Floats, information: Floats, noise: Floats
 ) -> Iterator[Suggestion]:
-    """Each parent's best step, and best line or hinge, by score tests that allow for the atoms that it has."""
+    """Each parent's best step, and best line or hinge, by score tests that allow for its own atoms."""
     columns = survey.models.columns
     index = histograms.column
     edges = histograms.edges.tolist()

@@ -11,7 +11,7 @@ class Stepwise:
     """Holds each model's matrix, bordered by its target and swept on the terms that are kept."""
 
     def __init__(self, matrices: Floats, targets: Floats, fixed: int) -> None:
-        """The loss is x' matrix x / 2 - target' x. The first `fixed` terms always stay, and are not listed."""
+        """The loss is x' matrix x / 2 - target' x. The first `fixed` terms stay, and have no index."""
         size = targets.shape[1]
         bordered = np.zeros((len(targets), size + 1, size + 1))
         bordered[:, :size, :size] = matrices

@@ -83,7 +83,7 @@ class Balancing:
         return factorise(self.predictions.own_observed.gram(self.sample, self.costs), self.precisions)
 
     def _shortfalls(self, weights: Floats) -> Floats:
-        """(arms, rows): by how much each row's weight in an arm falls short of its place in the population."""
+        """(arms, rows): how far each row's weight in an arm falls short of its place in the population."""
         treated = self.predictions.treated
         return self._slopes * (self.predictions.population - weights * np.array([1 - treated, treated]))
 
