@@ -68,7 +68,7 @@ def begin(problem: Problem, sizes: Mapping[str, int]) -> State:
     large = {site: rows for site, rows in sizes.items() if rows >= _ROWS_TO_PROPOSE}
     speakers = searching_sites(problem, large) if len(models.leading) else ()
     search = _SEARCH if len(models.leading) else ()
-    settling: tuple[Stage, ...] = ("fit",) * (1 + bool(speakers))
+    settling: tuple[Stage, ...] = ("fit", "fit") if speakers else ("fit",)
     request = Request("fit", 0, models, _searched_rows(sizes), speakers, _NO_DIRECTIONS)
     return State(request, (*settling, *search, "fit", *_BALANCING), sizes)
 
