@@ -1,8 +1,7 @@
 """Lets a site stop or pause a task in code that knows nothing of sites. Elsewhere these calls do nothing."""
 
 import math
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from contextvars import ContextVar
 
 _LEAST_CLAIM_BYTES = 4 << 20  # the next checkpoint is soon enough for less; a judgement
@@ -14,15 +13,6 @@ _watch: ContextVar[tuple[Callable[[], None], Callable[[], float]]] = ContextVar(
 
 class OverLimit(MemoryError):
     """The work needs more memory than the site allows. Any other MemoryError belongs to the machine."""
-
-
-@contextmanager
-def watched(checkpoint: Callable[[], None], room_bytes: Callable[[], float]) -> Iterator[None]:
-    token = _watch.set((checkpoint, room_bytes))
-    try:
-        yield
-    finally:
-        _watch.reset(token)
 
 
 def check() -> None:

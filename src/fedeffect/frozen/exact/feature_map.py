@@ -8,13 +8,19 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import lru_cache
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.frozen.exact import native
-from fedeffect.frozen.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_UNIT, Shape, accumulate, predict
+from fedeffect.frozen.exact.features import (
+    FULL_SCALE,
+    INDICATOR,
+    NUMBER,
+    WEIGHT_UNIT,
+    Shape,
+    accumulate,
+    predict,
+)
 from fedeffect.frozen.exact.lines import BLANK
 from fedeffect.frozen.exact.rows import Shorts
 
@@ -87,9 +93,6 @@ def _wrapped(value: int) -> int:
 def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
     """(features, rows): the curves' product, times the gain, held within FULL_SCALE, and then gated."""
     block = np.empty((len(fmap), codes.shape[1]), np.int8)
-    if native.kernels:
-        native.kernels.features(*kernel_arguments(fmap, codes), block)
-        return block
     atoms, sources = fmap.atoms.tolist(), _sources(fmap, codes)[fmap.source]
     curves = {at: _curve(sources[at], *each) for at, each in enumerate(atoms) if each[0] < BinaryGate.ABOVE}
     for row, factors, gain in zip(block, fmap.factors.tolist(), fmap.gain, strict=True):
@@ -107,34 +110,12 @@ def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
 
 def predict_codes(fmap: FeatureMap, codes: Shorts, coefficients: Shorts) -> NDArray[np.int64]:
     """`predict` of `features`. The kernels do it with no block in memory."""
-    if native.kernels:
-        sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
-        native.kernels.predict_codes(*kernel_arguments(fmap, codes), *native.dense(coefficients), sums)
-        return sums
     return np.hstack([predict(features(fmap, codes[:, rows]), coefficients) for rows in _spans(codes)])
-
-
-def predict_shorts(
-    fmap: FeatureMap, codes: Shorts, coefficients: Shorts, scales: NDArray[np.float64]
-) -> Shorts:
-    """`predict_codes` times each model's scale, rounded and held within 16 bits."""
-    if native.kernels:
-        found = np.empty((len(coefficients), codes.shape[1]), np.int16)
-        native.kernels.predict_shorts(
-            *kernel_arguments(fmap, codes), *native.dense(coefficients, scales), found
-        )
-        return found
-    return np.rint((predict_codes(fmap, codes, coefficients) * scales[:, None]).clip(-_ONE, _ONE)).astype(
-        np.int16
-    )
 
 
 def accumulate_codes(fmap: FeatureMap, codes: Shorts, residuals: Shorts) -> NDArray[np.int64]:
     """`accumulate` of `features`. The kernels do it with no block in memory."""
     sums = np.zeros((len(residuals), len(fmap)), np.int64)
-    if native.kernels:
-        native.kernels.accumulate_codes(*kernel_arguments(fmap, codes), *native.dense(residuals), sums)
-        return sums
     for rows in _spans(codes):
         sums += accumulate(features(fmap, codes[:, rows]), residuals[:, rows])
     return sums
@@ -142,11 +123,6 @@ def accumulate_codes(fmap: FeatureMap, codes: Shorts, residuals: Shorts) -> NDAr
 
 def _spans(codes: Shorts) -> Iterator[slice]:
     return (slice(at, at + _MOST_ROWS) for at in range(0, codes.shape[1] or 1, _MOST_ROWS))
-
-
-def kernel_arguments(fmap: FeatureMap, codes: Shorts) -> list[NDArray[Any]]:
-    """The map's arrays and the codes. A range of rows is passed without a copy."""
-    return [*vars(fmap).values(), codes if codes.strides[1] == 2 and codes.flags.aligned else codes.copy()]
 
 
 def _sources(fmap: FeatureMap, codes: Shorts) -> Shorts:

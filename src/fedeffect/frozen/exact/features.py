@@ -8,15 +8,9 @@ that nothing rounds.
 """
 
 from enum import IntEnum
-from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
-
-from fedeffect.frozen.exact import native
-from fedeffect.frozen.exact.lines import BLANK
-
-Code = TypeVar("Code", np.int16, np.uint8)
 
 FULL_SCALE = 127
 """Features lie within plus or minus this."""
@@ -33,8 +27,6 @@ WEIGHT_UNIT = 256
 WEIGHT_BUDGET = 8192
 """The most that a direction's absolute weights may add up to."""
 
-BINS = 4096
-"""One for each code of a number."""
 
 _EXACT_TERMS = 1024  # 1024 x 128 x 127 < 2**24
 _TILE = 48  # features at a time, so that the temporaries stay in cache
@@ -50,22 +42,8 @@ class Shape(IntEnum):
     BUMP = 4  # nearly exp(-16.5 t t)
 
 
-def take(codes: NDArray[Code], rows: NDArray[np.intp], out: NDArray[Code] | None = None) -> NDArray[Code]:
-    """The codes of the given rows."""
-    taken = np.empty((len(codes), len(rows)), codes.dtype) if out is None else out
-    if native.kernels:
-        kernel = native.kernels.take if codes.itemsize == 2 else native.kernels.take_bytes
-        kernel(*native.dense(codes, rows.astype(np.int64, copy=False)), taken)
-        return taken
-    return codes.take(rows, axis=1, out=taken, mode="clip")  # the other modes copy twice
-
-
 def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
     """(models, rows): coefficients (models, features) times the block."""
-    if native.kernels:
-        sums = np.zeros((len(coefficients), block.shape[1]), np.int64)
-        native.kernels.predict(*native.dense(block, coefficients), sums)
-        return sums
     planes = _planes(coefficients)
     total = np.zeros((len(planes), block.shape[1]))
     for at in range(0, len(block), 2 * _TILE):
@@ -75,10 +53,6 @@ def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray
 
 def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
     """(models, features): residuals (models, rows) times the block's transpose."""
-    if native.kernels:
-        sums = np.zeros((len(residuals), len(block)), np.int64)
-        native.kernels.accumulate(*native.dense(block, residuals), sums)
-        return sums
     planes = _planes(residuals)
     total = np.zeros((len(block), len(planes)))
     for row in range(0, block.shape[1], _EXACT_TERMS):
@@ -87,59 +61,6 @@ def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray
             tile = slice(at, at + 4 * _TILE)
             total[tile] += block[tile, rows].astype(np.float32) @ planes[:, rows].T
     return _joined(total.T)
-
-
-def curvature(left: NDArray[np.int8], right: NDArray[np.int8], total: NDArray[np.int64]) -> None:
-    """Add left times right's transpose to `total`. Passing one block twice takes half the work."""
-    if native.kernels:
-        native.kernels.curvature(
-            *(native.dense(left) * 2 if right is left else native.dense(left, right)), total
-        )
-        return
-    for row in range(0, left.shape[1], _EXACT_TERMS):
-        first = left[:, row : row + _EXACT_TERMS].astype(np.float32)
-        second = first if right is left else right[:, row : row + _EXACT_TERMS].astype(np.float32)
-        total += (first @ second.T).astype(np.int32)
-
-
-def weigh(block: NDArray[np.int8], weights: NDArray[np.int16], dither: NDArray[np.int16]) -> NDArray[np.int8]:
-    """(block x weights + dither) >> 8, row by row, for |weights| <= 256 and 0 <= dither < 256.
-
-    A dither that is uniform and unrelated to the rows makes the rounding unbiased, however small the weights.
-    """
-    if native.kernels:
-        weighed = np.empty(block.shape, np.int8)
-        native.kernels.weigh(*native.dense(block, weights, dither), weighed)
-        return weighed
-    product = block * weights
-    product += dither
-    product >>= 8
-    return product.astype(np.int8)
-
-
-def histogram(
-    codes: NDArray[np.int16],
-    covariate: NDArray[np.int32],
-    block: NDArray[np.int8],
-    residuals: NDArray[np.int16],
-    weights: NDArray[np.int16],
-    total: NDArray[np.int64],
-) -> None:
-    """Add to `total`, (features, BINS, 2, models), each feature's sums by the code of its own covariate.
-
-    The two sums are of residual x feature and of weight x feature x feature. A row's bin is its code plus
-    BINS / 2, and a blank counts as zero.
-    """
-    if native.kernels:
-        native.kernels.histogram(*native.dense(codes, covariate, block, residuals, weights), total)
-        return
-    bins = (codes * (codes != BLANK)).astype(np.intp) + BINS // 2
-    for sums, feature, source in zip(total, block, covariate, strict=True):
-        rows = np.flatnonzero(feature)
-        at, value = bins[source, rows], feature[rows].astype(np.int64)
-        for model, (residual, weight) in enumerate(zip(residuals, weights, strict=True)):
-            np.add.at(sums[:, 0, model], at, value * residual[rows])
-            np.add.at(sums[:, 1, model], at, value * value * weight[rows])
 
 
 def _planes(values: NDArray[np.int16]) -> NDArray[np.float32]:

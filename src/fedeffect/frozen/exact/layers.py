@@ -9,8 +9,6 @@ A layer's curve is mix[0] |z| + mix[1] t, where t is nearly tanh z. The slope of
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.frozen.exact import native
-
 Singles = NDArray[np.float32]
 
 ROWS, LANES, SHAPES = 64, 16, 2
@@ -25,51 +23,14 @@ def block(units: int, rows: int) -> Singles:
 
 def inputs(features: NDArray[np.int8], gains: Singles, scaled: Singles) -> None:
     """Fill `scaled` with the features times a column of gains. They may be any range of a block's rows."""
-    if native.kernels:
-        native.kernels.layer_inputs(features, gains, scaled)
-    else:
-        scaled[:] = features * gains
+    scaled[:] = features * gains
 
 
 def forward(weights: Singles, values: Singles, mix: Singles, sums: Singles, curved: Singles) -> None:
     """Fill `sums` with weights @ values, and `curved` with the curve of those."""
-    if native.kernels:
-        native.kernels.layer_forward(weights, values, mix, sums, curved)
-        return
     sums[:] = _weighted(weights, values)
     crease, sigmoid = _shapes(sums)
     curved[:] = mix[0] * crease + mix[1] * sigmoid
-
-
-def backward(weights: Singles, errors: Singles, mix: Singles, sums: Singles, pushes: Singles) -> None:
-    """Backpropagates: replaces `sums` by weights @ errors, times the curve's slope at `sums`.
-
-    Adds to `pushes`, which is (SHAPES, units, LANES), the sums over rows of weights @ errors times each of
-    the curve's two shapes. They give the gradient in `mix`.
-    """
-    if native.kernels:
-        native.kernels.layer_backward(weights, errors, mix, sums, pushes)
-        return
-    pulls, shapes = _weighted(weights, errors), _shapes(sums)
-    slopes = mix[0] * np.copysign(np.float32(1), sums) + mix[1] * (1 - shapes[1] * shapes[1])
-    sums[:] = pulls * slopes
-    terms = pulls * shapes
-    for row in range(0, sums.shape[1], LANES):
-        pushes += terms[:, :, row : row + LANES]
-
-
-def products(left: Singles, right: Singles) -> NDArray[np.float64]:
-    """left @ right'. The lanes are joined by adding the upper half to the lower, until one is left."""
-    if native.kernels:
-        joined = np.empty((len(left), len(right)))
-        native.kernels.layer_products(left, right, joined)
-        return joined
-    sums = np.zeros((len(left), len(right), LANES), np.float32)
-    for row in range(0, left.shape[1], LANES):
-        sums += left[:, None, row : row + LANES] * right[:, row : row + LANES]
-    while (half := sums.shape[2] // 2) > 0:
-        sums = sums[:, :, :half] + sums[:, :, half:]
-    return sums[:, :, 0].astype(np.float64)
 
 
 def _weighted(weights: Singles, values: Singles) -> Singles:

@@ -5,17 +5,13 @@ BLAS and LAPACK choose their order by CPU and thread count, so they cannot be us
 depend on every bit here. The NumPy code is the definition, and the compiled kernels are its twins.
 """
 
-import math
-
 import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.frozen import checkpoints
-from fedeffect.frozen.exact import native
 from fedeffect.frozen.exact.maths import Floats, floats, log, total
 
 _PANEL = 32
-_MOST_SWEEPS = 30
 
 
 class NotPositiveDefinite(ArithmeticError):
@@ -30,30 +26,14 @@ def diagonal(a: Floats) -> Floats:
     return np.diagonal(a, axis1=-2, axis2=-1)
 
 
-def _layers(a: Floats, stack: tuple[int, ...]) -> Floats:
-    """The matrices of `a`, broadcast to `stack`, along one axis. A dense stack is not copied."""
-    if a.shape[:-2] != stack or not a.flags.aligned:
-        a = np.broadcast_to(np.require(a, requirements="A"), stack + a.shape[-2:])
-    return a.reshape(math.prod(stack), *a.shape[-2:])
-
-
 def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
     """(..., m, k) times (..., k, n)."""
     left, right = floats(a), floats(b)
     if left.shape[-1] != right.shape[-2]:
         raise ValueError(f"cannot multiply shapes {left.shape} and {right.shape}")
-    if native.kernels and left.ndim == right.ndim == 2 and left.flags.aligned:  # many are tiny
-        product = np.zeros((1, len(left), right.shape[1]))
-        native.kernels.matmul(left[None], *native.dense(right[None]), product)
-        return product[0]
     alike = left.shape[:-2] == right.shape[:-2]  # asking NumPy takes longer than a small product
     stack = left.shape[:-2] if alike else np.broadcast_shapes(left.shape[:-2], right.shape[:-2])
     product = np.zeros((*stack, left.shape[-2], right.shape[-1]))
-    if native.kernels:
-        native.kernels.matmul(
-            _layers(left, stack), *native.dense(_layers(right, stack)), _layers(product, stack)
-        )
-        return product
     for k in range(left.shape[-1]):
         product += left[..., :, k, None] * right[..., k, None, :]
     return product
@@ -62,10 +42,6 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Floats:
 def matvec(a: ArrayLike, v: ArrayLike) -> Floats:
     """(..., m, k) times (..., k)."""
     matrix, vector = floats(a), floats(v)
-    if native.kernels and matrix.ndim == 2 and vector.shape == matrix.shape[1:]:
-        product = np.empty(len(matrix))
-        native.kernels.matvec(*native.dense(matrix, vector), product)
-        return product
     return total(matrix * vector[..., None, :])
 
 
@@ -73,30 +49,11 @@ def dot(u: ArrayLike, v: ArrayLike) -> Floats:
     return total(floats(u) * floats(v))
 
 
-def two_sided(left: Floats, middle: Floats, right: Floats, product: Floats) -> float:
-    """Fill `product` with (left @ middle) @ right. Gives its inner product with left @ middle.
-
-    All are dense, and `left` and `right` are square.
-    """
-    if native.kernels:
-        size = np.empty(1)
-        native.kernels.two_sided(left, middle, right, product, size)
-        return size.item()
-    half = matmul(left, middle)
-    product[:] = matmul(half, right)
-    return float(dot(product.ravel(), half.ravel()))
-
-
 def cholesky(a: ArrayLike) -> Floats:
     """The lower-triangular L with L L' = a. Only the lower triangle of `a` counts."""
     square = floats(a)
-    size, stack = square.shape[-1], square.shape[:-2]
+    size = square.shape[-1]
     checkpoints.claim(square.nbytes)
-    if native.kernels:
-        upper = np.empty(square.shape)
-        if (sound := native.kernels.cholesky(_layers(square, stack), _layers(upper, stack))) < size:
-            raise NotPositiveDefinite(f"pivot {sound} of {size} is not positive")
-        return transpose(upper)
     upper = transpose(square).copy()
     for start in range(0, size, _PANEL):  # a panel of rows stays in cache while earlier rows update it
         stop = min(start + _PANEL, size)
@@ -118,9 +75,6 @@ def solve_lower(lower: ArrayLike, b: ArrayLike) -> Floats:
     factor, right = floats(lower), floats(b)
     stack = np.broadcast_shapes(factor.shape[:-2], right.shape[:-2])
     x = np.broadcast_to(right, (*stack, *right.shape[-2:])).copy()
-    if native.kernels:
-        native.kernels.solve_lower(_layers(factor, stack), _layers(x, stack))
-        return x
     for k in range(factor.shape[-1]):
         x[..., k, :] /= factor[..., k, k, None]
         x[..., k + 1 :, :] -= factor[..., k + 1 :, k, None] * x[..., k, None, :]
@@ -153,44 +107,3 @@ def inverse(a: ArrayLike) -> Floats:
 def log_determinant(lower: Floats) -> Floats:
     """log det(L L'), from the Cholesky factor."""
     return 2 * total(log(diagonal(lower)))
-
-
-def eigh(a: ArrayLike) -> tuple[Floats, Floats]:
-    """Ascending eigenvalues and the eigenvectors (as columns) of symmetric matrices, by Jacobi rotations.
-
-    Each matrix's result is the same whatever else is in the stack.
-    """
-    shape = np.shape(a)
-    size = shape[-1]
-    work = floats(a).reshape(-1, size, size).copy()
-    rows = np.broadcast_to(np.eye(size), work.shape).copy()
-    negligible = 1e-15 * np.abs(work).max(axis=(1, 2), initial=0.0)[:, None]
-    for _ in range(_MOST_SWEEPS):
-        off_diagonal = np.abs(np.triu(work, 1)).max(axis=(1, 2), initial=0.0)
-        live = np.flatnonzero(off_diagonal > negligible[:, 0])
-        if len(live) == 0:
-            break
-        work[live], rows[live] = _sweep(work[live], rows[live], negligible[live])
-    order = np.argsort(diagonal(work), axis=-1, kind="stable")
-    values = np.take_along_axis(diagonal(work), order, -1)
-    vectors = transpose(np.take_along_axis(rows, order[:, :, None], 1))
-    return values.reshape(shape[:-1]), vectors.reshape(shape)
-
-
-def _sweep(work: Floats, rows: Floats, negligible: Floats) -> tuple[Floats, Floats]:
-    """Rotate every pair once, in round-robin order so that disjoint pairs go together."""
-    size = work.shape[-1]
-    index = np.arange(size)
-    for shift in range(size):
-        partner = (shift - index) % size
-        p, q = index[index < partner], partner[index < partner]
-        coupling = work[:, p, q]
-        active = np.abs(coupling) > negligible
-        cotangent = (work[:, q, q] - work[:, p, p]) / (2 * np.where(active, coupling, np.inf))
-        tangent = active / (cotangent + np.copysign(np.sqrt(1 + cotangent * cotangent), cotangent))
-        cosine = (1 / np.sqrt(1 + tangent * tangent))[:, :, None]
-        sine = tangent[:, :, None] * cosine
-        for target in (work, transpose(work), rows):
-            first, second = target[:, p], target[:, q]
-            target[:, p], target[:, q] = cosine * first - sine * second, sine * first + cosine * second
-    return work, rows

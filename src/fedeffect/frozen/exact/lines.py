@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.frozen.exact import native
 from fedeffect.frozen.exact.maths import Floats, floats
 
 CODE_LIMIT = 2047
@@ -23,10 +22,6 @@ def through(x: Floats, knots: ArrayLike, heights: ArrayLike) -> Floats:
 
 def encode(x: Floats, knots: ArrayLike, heights: ArrayLike) -> NDArray[np.int16]:
     """The heights, rounded to even and held within CODE_LIMIT. NaN becomes BLANK."""
-    if native.kernels:
-        codes = np.empty(len(x), np.int16)
-        native.kernels.encode(*native.dense(_pieces(knots, heights).T, floats(x)), codes)
-        return codes
     with np.errstate(over="ignore", invalid="ignore"):
         whole = np.rint(np.clip(through(x, knots, heights), -CODE_LIMIT, CODE_LIMIT))
     whole[np.isnan(whole)] = BLANK

@@ -9,10 +9,7 @@ import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import ArrayLike, NDArray
-
-from fedeffect.frozen.exact import native
 
 Floats = NDArray[np.float64]
 
@@ -33,14 +30,6 @@ def floats(x: ArrayLike) -> Floats:
 def total(x: ArrayLike, axis: int = -1) -> Floats:
     """The sum along one axis, by adding the second half to the first until one term is left."""
     terms = floats(x)
-    if native.kernels:
-        at = normalize_axis_index(axis, terms.ndim)
-        before, after = terms.shape[:at], terms.shape[at + 1 :]
-        outer, inner, sums = math.prod(before), math.prod(after), np.empty(before + after)
-        native.kernels.total(
-            *native.dense(terms.reshape(outer, terms.shape[at], inner)), sums.reshape(outer, inner)
-        )
-        return sums[()]
     terms = np.moveaxis(terms, axis, 0)
     if len(terms) == 0:
         return np.zeros(terms.shape[1:])
@@ -54,10 +43,6 @@ def total(x: ArrayLike, axis: int = -1) -> Floats:
 
 
 def _polynomial(coefficients: Sequence[float], x: Floats) -> Floats:
-    if native.kernels:
-        value = np.empty(x.shape)
-        native.kernels.polynomial(*native.dense(floats(coefficients), x.ravel()), value.ravel())
-        return value
     value = np.full_like(x, coefficients[-1])
     for coefficient in reversed(coefficients[:-1]):
         value *= x
@@ -65,16 +50,8 @@ def _polynomial(coefficients: Sequence[float], x: Floats) -> Floats:
     return value
 
 
-def _by_series(kernel: Callable[..., None], series: Sequence[float], x: ArrayLike) -> Floats:
-    value = np.empty(np.shape(x))
-    kernel(floats(series), floats([_LN2_HIGH, _LN2_LOW]), *native.dense(floats(x).ravel()), value.ravel())
-    return value
-
-
 def exp(x: ArrayLike) -> Floats:
     """Saturates outside -700..700, so that it is never zero or infinite."""
-    if native.kernels and np.ndim(x):
-        return _by_series(native.kernels.exponential, _EXP_SERIES, x)
     clipped = np.clip(floats(x), -700.0, 700.0)
     twos = np.rint(clipped / (_LN2_HIGH + _LN2_LOW))
     rest = clipped - twos * _LN2_HIGH - twos * _LN2_LOW
@@ -83,8 +60,6 @@ def exp(x: ArrayLike) -> Floats:
 
 def log(x: ArrayLike) -> Floats:
     """Saturates below 1e-300, so that it is never infinite."""
-    if native.kernels and np.ndim(x):
-        return _by_series(native.kernels.logarithm, _ATANH_SERIES, x)
     fraction, twos = np.frexp(np.maximum(floats(x), 1e-300))
     low = fraction < math.sqrt(0.5)
     fraction, twos = fraction + fraction * low, (twos - low).astype(np.float64)

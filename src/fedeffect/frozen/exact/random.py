@@ -6,7 +6,6 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.frozen.exact import native
 from fedeffect.frozen.exact.maths import Floats, cos, floats, log
 from fedeffect.frozen.exact.message import canonical_json
 
@@ -32,15 +31,6 @@ def mix(keys: Keys, salt: int = 0) -> Keys:
     return mixed
 
 
-def drawn_below(places: NDArray[np.intp], salt: int, bar: int) -> NDArray[np.bool_]:
-    """Whether the 64-bit draws at these places of the salt's sequence are below the bar."""
-    if native.kernels:
-        below, numbers = np.empty(len(places), bool), np.array([salt, bar], np.uint64).view(np.int64)
-        native.kernels.drawn_below(*native.dense(places.astype(np.int64, copy=False)), numbers, below)
-        return below
-    return mix(places.astype(np.uint64) * GOLDEN, salt) < np.uint64(bar)
-
-
 class Stream:
     """The SplitMix64 sequence named by its labels, such as Stream(seed, "frequencies", stage)."""
 
@@ -57,10 +47,6 @@ class Stream:
     def uniform(self, shape: Shape = ()) -> Floats:
         """Strictly between 0 and 1."""
         return ((self.bits(shape) >> np.uint64(12)).astype(np.float64) + 0.5) / 2**52
-
-    def integers(self, stop: ArrayLike, shape: Shape = ()) -> NDArray[np.int64]:
-        """From 0 to stop - 1."""
-        return (self.bits(shape) % np.asarray(stop, np.uint64)).astype(np.int64)
 
     def normal(self, shape: Shape = ()) -> Floats:
         return np.sqrt(-2 * log(self.uniform(shape))) * cos(2 * math.pi * self.uniform(shape))

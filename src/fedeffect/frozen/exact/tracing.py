@@ -5,26 +5,15 @@ stacking and broadcasting work as usual. Truth values are 0 and 1. Traced code m
 values, or mix rows except by `runs`. The functions here take ordinary arrays too, so code can serve both.
 """
 
-import math
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
-from functools import reduce
-from itertools import chain
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.frozen.exact import maths
 from fedeffect.frozen.exact.maths import Floats
-from fedeffect.frozen.exact.program import ARITHMETIC, CROSSED_LIMIT, WHOLE, Op, Program
-
-Arrays = Mapping[str, NDArray[Any]]
-_Places = dict[str, tuple[slice, tuple[int, ...]]]  # of each array that is kept: its rows, and its shape
-_INPUTS = {"float64": Op.NUMBER, "int16": Op.SHORT, "uint8": Op.BYTE, "bool": Op.BYTE}
-_TOGETHER = range(3, 11)
-"""So many sums with a factor in common are added as a group. More would not fit a processor's registers."""
+from fedeffect.frozen.exact.program import ARITHMETIC, WHOLE, Op
 
 
 @dataclass(eq=False, slots=True)
@@ -163,13 +152,6 @@ class Traced(np.ndarray[Any, Any]):
         return self.copy()
 
 
-def total(terms: Floats, axis: int) -> Floats:
-    """Over an axis other than the rows'."""
-    if not isinstance(terms, Traced):
-        return maths.total(terms, axis)
-    return reduce(np.add, np.moveaxis(terms, axis, 0))
-
-
 def look_up(table: NDArray[Any], places: NDArray[Any]) -> Floats:
     """The entry at each place, rounded, and modulo the first power of two that is no less than the length."""
     size = 1 << (len(table) - 1).bit_length()
@@ -188,222 +170,3 @@ def look_up(table: NDArray[Any], places: NDArray[Any]) -> Floats:
 
     found: Floats = _each(entry, places)
     return found
-
-
-def runs(values: Floats, last: NDArray[np.bool_]) -> Floats:
-    """Traced only: at the `last` row of each run of rows, the run's total; and 0 at its other rows."""
-    found: Floats = _each(lambda value, end: 0.0 if value == 0 else _apply(Op.RUN, value, end), values, last)
-    return found
-
-
-def _series(coefficients: Iterable[float], x: Floats) -> Floats:
-    """The highest power's coefficient comes first."""
-    value: Any = 0.0
-    for coefficient in coefficients:
-        value = value * x + coefficient
-    found: Floats = value
-    return found
-
-
-def exp(x: Floats) -> Floats:
-    """Traced, it is good to 11 digits."""
-    if not isinstance(x, Traced):
-        return maths.exp(x)
-    held = np.clip(x, -700.0, 700.0)
-    twos = np.rint(held * (1 / _LN2))
-    power: Floats = _each(_step(Op.POWER), twos)
-    return _series((1 / math.factorial(k) for k in range(9, -1, -1)), held + twos * -_LN2) * power
-
-
-def log(x: Floats) -> Floats:
-    """Traced, it is good to 11 digits."""
-    if not isinstance(x, Traced):
-        return maths.log(x)
-    held = np.maximum(x, 1e-300)
-    twos: Floats = _each(_step(Op.EXPONENT), held * math.sqrt(2))
-    power = _each(_step(Op.POWER), twos)
-    ratio = (held - power) / (held + power)
-    return ratio * _series((2 / k for k in range(13, 0, -2)), ratio * ratio) + twos * _LN2
-
-
-_LN2 = 0.6931471805599453
-
-
-@dataclass(frozen=True)
-class Outputs:
-    """Arrays whose last axis runs over the rows, by name.
-
-    `crossed` has columns of whole numbers within CROSSED_LIMIT of zero, and comes back as their Gram matrix.
-    """
-
-    summed: Arrays
-    kept: Arrays
-    kept_short: Arrays
-    crossed: NDArray[Any] = field(default_factory=lambda: np.zeros((0, 1)))
-
-
-class Function:
-    """A function of rows, traced once on inputs like the example's, and then run on any number of blocks."""
-
-    def __init__(self, function: Callable[[Arrays], Outputs], example: Arrays) -> None:
-        graph, counts, traced = _Graph(), Counter[Op](), {}
-        for name, array in example.items():
-            op, size = _INPUTS[array.dtype.name], math.prod(array.shape[:-1])
-            places = range(counts[op], counts[op] + size)
-            nodes = [graph.node(op, place=place, is_truth=array.dtype == bool) for place in places]
-            traced[name] = np.array(nodes, object).reshape(*array.shape[:-1], 1).view(Traced)
-            counts[op] += size
-        outputs = function(traced)
-        self._inputs = [
-            [name for name, array in example.items() if _INPUTS[array.dtype.name] == op]
-            for op in (Op.NUMBER, Op.SHORT, Op.BYTE)
-        ]
-        crossed = _values(outputs.crossed)
-        ends = [graph.node(Op.CROSS, column, place=at) for at, column in enumerate(crossed)]
-        self._summed = _summed(graph, outputs.summed, set(crossed), ends)
-        self._kept = _kept(graph, Op.KEEP, outputs.kept, ends)
-        self._kept_short = _kept(graph, Op.KEEP_SHORT, outputs.kept_short, ends)
-        self.program = _assemble(graph, ends)
-        self._versions: dict[tuple[str, ...] | None, tuple[Program, _Places, _Places]] = {
-            None: (self.program, self._kept, self._kept_short)
-        }
-
-    def __call__(self, inputs: Arrays, only: tuple[str, ...] | None = None) -> Outputs:
-        """The sums lose their last axis, and are Python integers in steps of 1 / ONE.
-
-        Of the arrays that the function keeps, `only` names those to be written.
-        """
-        program, *kept = self._narrowed(only)
-        count = next(iter(inputs.values())).shape[-1]
-        stacks: list[Any] = [
-            _stacked([inputs[name] for name in names], dtype, count)
-            for names, dtype in zip(self._inputs, (np.float64, np.int16, np.uint8), strict=True)
-        ]
-        results = program.run(*stacks)
-        return Outputs(
-            {name: results.sums[places] for name, places in self._summed.items()},
-            {name: results.numbers[at].reshape(*shape, count) for name, (at, shape) in kept[0].items()},
-            {name: results.shorts[at].reshape(*shape, count) for name, (at, shape) in kept[1].items()},
-            results.gram,
-        )
-
-    def _narrowed(self, only: tuple[str, ...] | None) -> tuple[Program, _Places, _Places]:
-        if only is not None and only not in self._versions:
-            both = self._kept, self._kept_short
-            numbers, shorts = ({name: each[name] for name in only if name in each} for each in both)
-            unwanted = ([at for name, (at, _) in each.items() if name not in only] for each in both)
-            self._versions[only] = self.program.without(*unwanted), numbers, shorts
-        return self._versions[only]
-
-
-def _stacked(arrays: list[NDArray[Any]], dtype: type, count: int) -> NDArray[Any]:
-    parts: list[NDArray[Any]] = [
-        array.reshape(math.prod(array.shape[:-1]), count).view(dtype) for array in arrays if array.size
-    ]
-    return parts[0] if len(parts) == 1 else np.concatenate([np.empty((0, count), dtype), *parts])
-
-
-def _values(array: NDArray[Any]) -> list[Value]:
-    return [each if isinstance(each, _Node) else float(each) for each in array.ravel().tolist()]
-
-
-def _kept(graph: _Graph, op: Op, arrays: Arrays, ends: list[_Node]) -> _Places:
-    found, start = {}, 0
-    for name, array in arrays.items():
-        ends += [graph.node(op, value, place=at) for at, value in enumerate(_values(array), start)]
-        found[name], start = (slice(start, start + array.size), array.shape[:-1]), start + array.size
-    return found
-
-
-def _summed(
-    graph: _Graph, arrays: Arrays, whole: set[Value], ends: list[_Node]
-) -> dict[str, NDArray[np.intp]]:
-    """Each term's place among the sums. Equal terms share one.
-
-    Terms that multiply one value by several flags, or by several `whole` numbers, become one node.
-    """
-    terms = {name: _values(array) for name, array in arrays.items()}
-    groups: dict[tuple[Value, float], dict[Value, Value]] = {}
-    for term in chain(*terms.values()):
-        if isinstance(term, _Node) and term.op == Op.MULTIPLY and float not in map(type, term.operands):
-            for value, factor in (term.operands, term.operands[::-1]):
-                if _is_truth(factor) or factor in whole:
-                    groups.setdefault((value, 1.0 if _is_truth(factor) else CROSSED_LIMIT), {})[term] = factor
-                    break
-    places: dict[Value, int] = {}
-    for shared, factors in groups.items():
-        for start in range(0, len(factors), _TOGETHER[-1]):
-            if len(some := list(factors)[start : start + _TOGETHER[-1]]) in _TOGETHER:
-                ends.append(
-                    graph.node(Op.SUM_WHOLE, *shared, *(factors[term] for term in some), place=len(places))
-                )
-                places |= {term: at for at, term in enumerate(some, len(places))}
-    for term in chain(*terms.values()):
-        if term not in places:
-            pair = term.operands if isinstance(term, _Node) and term.op == Op.MULTIPLY else (term, 1.0)
-            ends.append(graph.node(Op.SUM, *pair, place=places.setdefault(term, len(places))))
-    return {
-        name: np.array([places[term] for term in terms[name]], np.intp).reshape(array.shape[:-1])
-        for name, array in arrays.items()
-    }
-
-
-def _in_order(ends: Iterable[_Node]) -> Iterator[_Node]:
-    """The nodes that the outputs (`ends`) need, each after its operands.
-
-    An output comes as soon as it can, which frees registers.
-    """
-    done: set[_Node] = set()
-    waiting: dict[Value, list[_Node]] = {}
-    for end in ends:
-        for operand in end.operands:
-            waiting.setdefault(operand, []).append(end)
-    for end in ends:
-        stack = [end]
-        while stack:
-            node = stack[-1]
-            if needed := [each for each in node.operands if type(each) is _Node and each not in done]:
-                stack += needed[::-1]
-            elif stack.pop() not in done:
-                done.add(node)
-                yield node
-                stack += [
-                    each
-                    for each in waiting.get(node, ())
-                    if all(type(operand) is float or operand in done for operand in each.operands)
-                ]
-
-
-def _fuse(order: list[_Node]) -> list[_Node]:
-    """A product that only one addition uses becomes part of that step, which saves storing it."""
-    uses, absorbed = Counter(operand for node in order for operand in node.operands), set()
-    for node in order:
-        for product, other in (node.operands, node.operands[::-1]) if node.op == Op.ADD else ():
-            if type(product) is _Node and product.op == Op.MULTIPLY and uses[product] == 1:
-                node.op, node.operands = Op.MULTIPLY_ADD, (*product.operands, other)
-                absorbed.add(product)
-                break
-    return [node for node in order if node not in absorbed]
-
-
-def _assemble(graph: _Graph, ends: list[_Node]) -> Program:
-    """A register is used again as soon as its value has been read for the last time."""
-    order = _fuse(list(_in_order(ends)))
-    last_use = {operand: node for node in order for operand in node.operands}
-    constants, registers, free, count, steps = {0.0: -1}, dict[Value, int](), list[int](), 0, []
-    for node in order:
-        operands = [
-            registers[each] if isinstance(each, _Node) else constants.setdefault(each, -1 - len(constants))
-            for each in node.operands
-        ]
-        free += [
-            registers.pop(each) for each in node.operands if each in registers and last_use[each] is node
-        ]
-        if node.op < Op.SUM:
-            registers[node], count = (free.pop(), count) if free else (count, count + 1)
-        if node.op == Op.SUM_WHOLE:
-            steps += [[node.op, 0, a, *operands[:2], at] for at, a in enumerate(operands[2:], node.place)]
-        else:
-            steps.append([node.op, registers.get(node, 0), *[*operands, -1, -1, -1][:3], node.place])
-    tables = np.frombuffer(b"".join(graph.tables), np.float64)
-    return Program(np.array(steps, np.int32).reshape(-1, 6), np.array([*constants]), tables)

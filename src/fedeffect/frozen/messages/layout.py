@@ -3,14 +3,13 @@
 import math
 from collections.abc import Mapping
 from functools import lru_cache
-from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
-from fedeffect.frozen.messages.protocol import BadSummary
 from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.exact.message import Message
+from fedeffect.frozen.messages.protocol import BadSummary
 
 MASKED = -1
 """Stands for a count that is neither zero nor large enough to release."""
@@ -21,18 +20,7 @@ Shapes = Mapping[str, tuple[str, tuple[int, ...]]]
 MOST_ROWS = 2**40
 
 
-def zeros(shapes: Shapes) -> dict[str, NDArray[Any]]:
-    """The arrays of a summary in which every part is padding."""
-    return {name: np.zeros(shape, dtype) for name, (dtype, shape) in shapes.items()}
-
-
 _upper = lru_cache(np.triu_indices)
-
-
-def triangle(squares: Floats) -> Floats:
-    """A symmetric matrix travels as its upper triangle. Leading axes are free."""
-    rows, columns = _upper(squares.shape[-1])
-    return squares[..., rows, columns]
 
 
 def square(triangles: Floats) -> Floats:

@@ -21,18 +21,6 @@ class Limits(Struct, frozen=True, kw_only=True):
     """The key of the noise. It identifies the version of the whole table, and never leaves the site."""
 
 
-class NotEstimable(Exception):
-    """This site cannot contribute to the study. The message is a sentence that is safe to release."""
-
-    def __init__(self, reason: str, cohort_rows: int | None = None, is_foregone: bool = False) -> None:
-        """`cohort_rows` is 0 for a cohort too small to count, and None if the cohort was not counted.
-
-        It `is_foregone` if one patient more or fewer would give the same refusal, whatever the noise.
-        """
-        super().__init__(reason)
-        self.cohort_rows, self.is_foregone = cohort_rows, is_foregone
-
-
 class BadSummary(ValueError):
     """A summary of the wrong shape, size or range."""
 

@@ -5,22 +5,18 @@ from functools import lru_cache
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
 
 from fedeffect.frozen.caching import cached_property
+from fedeffect.frozen.exact.message import Message
 from fedeffect.frozen.messages.cohort.conventions import Convention
 from fedeffect.frozen.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.frozen.messages.gaps import Gap
 from fedeffect.frozen.messages.methods import METHOD
 from fedeffect.frozen.messages.score.basis import Basis
 from fedeffect.frozen.messages.score.basis_plan import BasisPlan
-from fedeffect.frozen.exact.message import Message, sha256
 from fedeffect.frozen.study.model import Question
-from fedeffect.frozen.study.roles import without_unused
 
 CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
-SHARED_STEPS = ("profile", "map", "fit")
-"""The rounds whose answers are computed from the request's core alone."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -70,44 +66,8 @@ def header_of(request: Message) -> Header:
     return msgspec.convert(request.meta, Header)
 
 
-def with_header(request: Message, header: Header) -> Message:
-    models = {key: value for key, value in request.meta.items() if key not in Header.__struct_fields__}
-    return header.request(Message(models, request.arrays))
-
-
 def question_of(request: Message) -> Question:
     return header_of(request).question
-
-
-def essence(request: Message) -> str | None:
-    """A hash of all that a Profile, Map or Fit answer is computed from, or None for another round."""
-    return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
-
-
-def core_of(request: Message) -> Message:
-    """The request, less all that the cohort's rows and the models must not depend on.
-
-    Studies that differ only in subgroups, modifiers or choice of sites have one core, and so share work.
-    Conventions can turn an answer into a refusal, so a site vets the whole request before it uses the core.
-    """
-    header = header_of(request)
-    question = replace(header.question, subgroups={}, modifiers=(), sites=msgspec.UNSET)
-    if not header.dry_run:
-        question = replace(question, noise=msgspec.UNSET)
-    question = without_unused(question)
-    return with_header(
-        request,
-        replace(
-            header,
-            question=question,
-            basis=None,
-            gaps=(),
-            conventions=(),
-            source_columns=(),
-            unplanned=(),
-            on_behalf_of=None,
-        ),
-    )
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,54 +1,12 @@
-"""The shape and size of each round's summary, and what makes one well formed."""
+"""What makes a Score summary well formed."""
 
-from functools import lru_cache
-
-from fedeffect.frozen.messages import layout
-from fedeffect.frozen.messages.cohort import dry_run_summary, profile_summary
-from fedeffect.frozen.messages.nuisance import fit_summary
-from fedeffect.frozen.messages.proximal import bridge_summary
-from fedeffect.frozen.messages.request import ScoreRequest, header_of
-from fedeffect.frozen.messages.score import summary as score_summary
 from fedeffect.frozen.exact.message import Message
-
-
-def _shapes(request: Message, site: str) -> layout.Shapes:
-    header = header_of(request)
-    if header.step == "profile":
-        further = dry_run_summary.shapes(header.question) if header.dry_run else {}
-        return {**profile_summary.shapes(header.question, header.counts_only), **further}
-    if header.step == "score":
-        return _score_shapes(request)
-    if header.step == "bridge":
-        return bridge_summary.shapes(request)
-    return fit_summary.shapes(request, site)
-
-
-@lru_cache(maxsize=4)
-def _score_shapes(request: Message) -> layout.Shapes:
-    return score_summary.shapes(ScoreRequest.read(request))
-
-
-def summary_bytes(request: Message, site: str) -> int:
-    """The exact size of the site's encoded summary, whatever its rows."""
-    return len(Message(arrays=layout.zeros(_shapes(request, site))).encode())
+from fedeffect.frozen.messages import layout
+from fedeffect.frozen.messages.request import ScoreRequest
+from fedeffect.frozen.messages.score import summary as score_summary
 
 
 def check_summary(request: Message, site: str, summary: Message) -> None:
     """Raises BadSummary unless its shape, size and range are right."""
-    layout.check_shapes(_shapes(request, site), summary)
-    step = header_of(request).step
-    if step == "profile":
-        profile_summary.check(summary)
-        if header_of(request).dry_run:
-            dry_run_summary.check(summary)
-    elif step == "score":
-        score_summary.check(ScoreRequest.read(request), summary)
-    elif step == "bridge":
-        bridge_summary.check(summary)
-    else:
-        fit_summary.check(request, site, summary)
-
-
-def cohort_rows(summary: Message) -> int:
-    """The size of the site's cohort, from a Profile or a Score summary."""
-    return int(summary.arrays["rows"].sum())
+    layout.check_shapes(score_summary.shapes(ScoreRequest.read(request)), summary)
+    score_summary.check(ScoreRequest.read(request), summary)

@@ -15,7 +15,15 @@ from fedeffect.frozen.exact.random import Keys
 from fedeffect.frozen.study.conditions import COMPARISONS, ColumnMismatch, Condition, is_odd
 from fedeffect.frozen.study.dates import TEMPORAL
 from fedeffect.frozen.study.formulas import ColumnReference, Formula, Operation, names, spelt
-from fedeffect.frozen.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
+from fedeffect.frozen.study.table import (
+    Kind,
+    Labels,
+    Table,
+    Values,
+    is_blank,
+    read_columns,
+    to_precision,
+)
 
 _TICKS = 86_400_000
 """Milliseconds in a day. Differences of dates are rounded to these, so whole days stay whole."""
@@ -113,9 +121,6 @@ class WithDerived:
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None if column in self._derived else self._table.flag(column, start, stop)
-
-    def listed(self, column: str) -> Listed | None:
-        return None if column in self._derived else self._table.listed(column)
 
 
 def _operand(name: str, kind: Kind, table: Table, start: int, stop: int) -> Values:

@@ -1,37 +1,20 @@
 """A study's derived columns: those named in [derived], and those that its conditions write in place."""
 
 import graphlib
-import re
-import sys
 from collections.abc import Iterable, Iterator, Mapping
 
 from fedeffect.frozen.study.conditions import All, Condition, Not, Test
 from fedeffect.frozen.study.formulas import (
-    ColumnReference,
     Computed,
     Formula,
-    Operation,
-    is_nesting,
     names,
     nodes,
-    parts,
 )
 from fedeffect.frozen.study.grammar import parse_formula
-from fedeffect.frozen.study.model import IDENTIFIER, StudyError
-
-# These limits are judgements: far above ordinary use, and low enough to bound a site's work for each row.
-MAX_DERIVED = 100
-MAX_STEPS = 2000  # in one column, with those that it reads written out
-MAX_CHAIN = 8  # derived columns, each of which reads the next
-MAX_FULL_CHAIN = 32  # the same, with the formulas that are written in place
-MAX_WRITTEN_TESTS, MAX_WRITTEN_DEPTH = 20_000, 64  # of a condition, with those that it names written out
+from fedeffect.frozen.study.model import StudyError
 
 Formulas = Mapping[str, Formula]
 """By the column's name. Each comes after those that it reads."""
-
-_FRAMES_FOR_A_STEP = 8
-_NAME = re.compile(r"[a-z_][a-z0-9_]{0,199}")
-_WORDS = {"and", "or", "not", "in", "is", "null", "like", "between", "true", "false", IDENTIFIER}
 
 
 def gather(named: Mapping[str, str], conditions: Iterable[Condition]) -> Formulas:
@@ -48,85 +31,12 @@ def gather(named: Mapping[str, str], conditions: Iterable[Condition]) -> Formula
         ) from None
 
 
-def check_derived(named: Mapping[str, str], formulas: Formulas) -> None:
-    if len(named) > MAX_DERIVED:
-        raise StudyError(f"[derived] has {len(named):,} entries, but may have at most {MAX_DERIVED}.")
-    for name in named:
-        if not _NAME.fullmatch(name) or name in _WORDS:
-            raise StudyError(
-                f"{name[:100]!r} cannot name a derived column. Use letters, digits and underscores, and "
-                f"neither {IDENTIFIER} nor a word of SQL."
-            )
-    steps: dict[str, int] = {}
-    chain: dict[str, int] = {}
-    full_chain: dict[str, int] = {}
-    for name, formula in formulas.items():
-        if not (read := names(formula)):
-            raise StudyError(f"The derived column {name!r} reads no column.")
-        inside = [*nodes(formula)]  # which holds the formulas that it writes in place
-        leaves = (names(node)[0] for node in inside if isinstance(node, Test | ColumnReference))
-        steps[name] = len(inside) + sum(steps[each] for each in leaves if each in named)
-        chain[name] = (name in named) + max(chain.get(each, 0) for each in read)
-        full_chain[name] = 1 + max(full_chain.get(each, 0) for each in read)
-        if steps[name] > MAX_STEPS or chain[name] > MAX_CHAIN or full_chain[name] > MAX_FULL_CHAIN:
-            raise StudyError(
-                f"The derived column {name[:100]!r} is too long. With those that it reads, it may have "
-                f"{MAX_STEPS:,} steps, and they may build on each other {MAX_CHAIN} deep, or "
-                f"{MAX_FULL_CHAIN} with the tests of formulas in them."
-            )
-
-
-def check_written_out(conditions: Iterable[Condition], formulas: Formulas) -> None:
-    """Measures each condition as `written_out` would give it, without building it."""
-    sizes: dict[str, tuple[int, int]] = {}
-
-    def size(condition: Formula) -> tuple[int, int]:
-        if isinstance(condition, Test):
-            return sizes.get(condition.column, (1, 0)) if _sign(condition) else (1, 0)
-        tests, depths = zip(*map(size, parts(condition)), strict=True)
-        return sum(tests), max(depths) + is_nesting(condition)
-
-    for name, formula in formulas.items():
-        if isinstance(formula, Condition):
-            sizes[name] = size(formula)
-    for tests, depth in map(size, conditions):
-        if tests > MAX_WRITTEN_TESTS or depth > MAX_WRITTEN_DEPTH:
-            raise StudyError(
-                f"With the derived columns that it names written out, a condition may hold at most "
-                f"{MAX_WRITTEN_TESTS:,} comparisons, nested {MAX_WRITTEN_DEPTH} deep. One has {tests:,}, "
-                f"nested {depth} deep."
-            )
-
-
 def behind(column: str, formulas: Formulas) -> Iterator[str]:
     """Every column that its values come from, derived or not, and lastly itself."""
     if column in formulas:
         for name in dict.fromkeys(names(formulas[column])):
             yield from behind(name, formulas)
     yield column
-
-
-def sources(columns: Iterable[str], formulas: Formulas) -> set[str]:
-    """The table's own columns behind these."""
-    return {name for column in columns for name in behind(column, formulas) if name not in formulas}
-
-
-def make_room_to_recurse(column: str, formulas: Formulas) -> None:
-    """Written out, a chain of derived columns can be deeper than Python recurses by default."""
-    steps = sum(len([*nodes(formulas[name])]) for name in set(behind(column, formulas)) & formulas.keys())
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), _FRAMES_FOR_A_STEP * steps))
-
-
-def replaced(formula: Formula, formulas: Formulas, others: Mapping[Formula, Formula]) -> Formula:
-    """With derived columns written out, and `others` in place of some parts. Conditions stay as they are."""
-    if formula in others:
-        return replaced(others[formula], formulas, others)
-    match formula:
-        case ColumnReference(name) if name in formulas:
-            return replaced(formulas[name], formulas, others)
-        case Operation(operator, operands):
-            return Operation(operator, tuple(replaced(each, formulas, others) for each in operands))
-    return formula
 
 
 def written_out(condition: Condition, formulas: Formulas) -> Condition:

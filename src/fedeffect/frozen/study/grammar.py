@@ -29,7 +29,6 @@ MAX_CONDITION_LENGTH = 20_000
 MAX_CONDITION_DEPTH = 32
 MAX_CONDITION_TESTS = 500
 MAX_FORMULA_DEPTH = 64
-MAX_BRACKET_DEPTH = 200  # room for two pairs at each level and each operation
 
 _GRAMMAR = r"""
 ?any_of: all_of (_OR all_of)*
@@ -195,26 +194,6 @@ def parse_formula(text: str) -> Formula:
 @functools.lru_cache(maxsize=1024)
 def parse_condition(text: str) -> Condition:
     return _condition(parse_formula(text))
-
-
-@functools.lru_cache(maxsize=1024)
-def folded_condition(text: str) -> str:
-    """The same condition or formula, with words in capitals and its names and text as tables hold them.
-
-    Only a new study is folded, so its brackets are limited here: a stored one may have more.
-    """
-    parse_formula(text)
-    if max(_depths(tokens := _tokens(text))) > MAX_BRACKET_DEPTH:
-        raise StudyError(f"A condition's brackets may nest at most {MAX_BRACKET_DEPTH} deep.")
-    pieces, end = [], 0
-    for token in tokens:
-        if token.type in ("TEXT", "QUOTED_NAME"):
-            written = token[0] + fold(token[1:-1]) + token[0]
-        else:
-            written = token.lower() if token.type in ("NAME", "NUMBER") else token.upper()
-        pieces += [text[end : token.start_pos], written]
-        end = token.end_pos or 0
-    return "".join(pieces).strip()
 
 
 @functools.lru_cache(maxsize=1024)

@@ -1,54 +1,17 @@
 """The hashes that put a table's rows in their canonical order."""
 
-import functools
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from fedeffect.frozen.exact.random import GOLDEN, Keys, hash64, mix
 from fedeffect.frozen.study.table import Labels, Values, fold
 
 _IN_CACHE = 1 << 15  # rows at a time, so that the temporaries stay in cache
 _SHORT_BYTES = 64
-_POWERS = 10 ** np.arange(17)
-_KEPT_BYTES = np.array([(1 << 8 * n) - 1 for n in range(9)], np.uint64)
-
-
-def identifier_hashes(cells: Any) -> Keys:
-    """`text_hashes` of whole numbers or strings. Numbers are made digits here, which is faster than Arrow."""
-    numbers = cells.to_numpy() if pa.types.is_integer(cells.type) else np.zeros(0)
-    if len(numbers) and numbers.min() >= 0 and int(numbers.max()) < 10**16:
-        starts = range(0, len(numbers), _IN_CACHE)
-        return np.concatenate([_hashes(_spelt(numbers[at : at + _IN_CACHE])) for at in starts])
-    return text_hashes(cells.cast(pa.string()))
-
-
-@functools.cache
-def _four_digits() -> Keys:
-    """The ASCII digits of each number under 10,000, packed in a word."""
-    digits = np.arange(10_000)[:, None] // _POWERS[3::-1] % 10 + ord("0")
-    return digits.astype(np.uint8).view("<u4").ravel().astype(np.uint64)
-
-
-def _spelt(numbers: NDArray[Any]) -> list[Keys]:
-    """Their decimal digits, eight to a word, padded with zero bytes."""
-    numbers = numbers.astype(np.int64, copy=False)
-    fewest, most = (len(str(end)) for end in (numbers.min(), numbers.max()))
-    lengths = fewest + sum((numbers >= power).view(np.int8) for power in _POWERS[fewest:most])
-    rest, words = numbers * _POWERS.take(16 - lengths), []
-    for start in range(0, most, 8):
-        halves = []
-        for power in _POWERS[12 - start], _POWERS[8 - start]:
-            halves.append(_four_digits().take(leading := rest // power, mode="wrap"))
-            rest -= leading * power
-        words.append(
-            (halves[0] | halves[1] << np.uint64(32)) & _KEPT_BYTES.take(lengths - start, mode="clip")
-        )
-    return words
 
 
 def _hashes(words: Sequence[Keys]) -> Keys:

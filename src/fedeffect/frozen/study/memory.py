@@ -12,7 +12,7 @@ from fedeffect.frozen.exact.random import Keys
 from fedeffect.frozen.study.dates import Temporal, as_numbers, kind_of
 from fedeffect.frozen.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.frozen.study.model import IDENTIFIER
-from fedeffect.frozen.study.table import Kind, Labels, Listed, Values, fold, to_precision
+from fedeffect.frozen.study.table import Kind, Labels, Values, fold, to_precision
 
 
 @dataclass(frozen=True, eq=False)
@@ -56,9 +56,6 @@ class MemoryTable:
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         values = self.columns[fold(column)]
         return values[start:stop] if isinstance(values, np.ndarray) and values.dtype == bool else None
-
-    def listed(self, column: str) -> Listed | None:
-        return None
 
 
 def _widened(values: NDArray[Any] | Labels) -> Values:

@@ -2,9 +2,8 @@
 
 from typing import Literal
 
-from msgspec import UNSET, Struct, UnsetType, field, structs
+from msgspec import UNSET, Struct, UnsetType, field
 
-LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
 IDENTIFIER = "patient_id"
 
 OutcomeType = Literal["binary", "continuous", "survival"]
@@ -33,15 +32,6 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     competing: str | None = None
     treatment_time: str | None = None
     landmark: float | None = None
-
-
-class Coverage(_Section, frozen=True, kw_only=True):
-    """Which sites an estimate may go without, and how long from submission to wait for them."""
-
-    min_site_share: float = 0.0
-    min_patient_share: float = 0.8
-    required: tuple[str, ...] = ()
-    wait_s: float = 60.0
 
 
 class SiteChoice(_Section, frozen=True, kw_only=True):
@@ -76,26 +66,6 @@ class Question(_Section, frozen=True, kw_only=True):
     sites: SiteChoice | UnsetType = UNSET
 
     @property
-    def noise_factor(self) -> int:
-        """It multiplies the variance of the sites' noise, and divides the study's cost to a budget."""
-        return self.noise or 1
-
-    def includes(self, site: str) -> bool:
-        if self.sites is UNSET:
-            return True
-        return site in self.sites.only if self.sites.only else site not in self.sites.exclude
-
-    @property
     def described(self) -> tuple[str, ...]:
         """The columns that sites describe and encode: the covariates, then each side's proxies."""
         return self.covariates + (self.proxies.treatment + self.proxies.outcome if self.proxies else ())
-
-
-class Study(Question, frozen=True, kw_only=True):
-    """With no coverage rule, a study waits for every site and must cover 80% of patients."""
-
-    title: str = ""
-    coverage: Coverage | None = None
-
-    def question(self) -> Question:
-        return Question(**{spec.name: getattr(self, spec.name) for spec in structs.fields(Question)})

@@ -5,17 +5,15 @@ from collections.abc import Callable, Iterator
 from typing import Literal, TypeVar
 
 from cachetools import LRUCache, cached
-from msgspec import UNSET, json
-from msgspec.structs import replace
+from msgspec import json
 
 from fedeffect.frozen.study.conditions import Condition, Test
-from fedeffect.frozen.study.derived import Formulas, behind, check_written_out, gather, written_out
-from fedeffect.frozen.study.formulas import ColumnReference, names, nodes
+from fedeffect.frozen.study.derived import Formulas, behind, gather, written_out
+from fedeffect.frozen.study.formulas import ColumnReference, nodes
 from fedeffect.frozen.study.grammar import parse_condition
 from fedeffect.frozen.study.model import Question
 
 T = TypeVar("T")
-Q = TypeVar("Q", bound=Question)
 
 Role = Literal[
     "treatment",
@@ -44,19 +42,9 @@ def formulas(question: Question) -> Formulas:
     return gather(question.derived or {}, [condition for _, condition in _as_written(question)])
 
 
-def check_conditions(question: Question) -> None:
-    check_written_out((condition for _, condition in _as_written(question)), formulas(question))
-
-
 def condition_of(question: Question, text: str) -> Condition:
     """One of its conditions, with those that it names written out."""
     return written_out(parse_condition(text), formulas(question) if question.derived else {})
-
-
-def conditions(question: Question) -> Iterator[tuple[Role, Condition]]:
-    """Every part of the question that is true or false of a row, with named conditions written out."""
-    derived = formulas(question) if question.derived else {}
-    return ((role, written_out(condition, derived)) for role, condition in _as_written(question))
 
 
 def _as_written(question: Question) -> Iterator[tuple[Role, Condition]]:
@@ -106,35 +94,6 @@ def uses(question: Question) -> list[tuple[Role, str]]:
     return [(role, column) for role, column in reads(question) if column not in derived]
 
 
-def profile_sources(question: Question) -> list[str]:
-    """The table's columns from which derived modifiers and subgroups are worked out."""
-    read = {column for role, column in uses(question) if role in ("modifier", "subgroup")}
-    return sorted(read - {*question.modifiers})
-
-
-def without_unused(study: Q) -> Q:
-    """Drops the derived columns that the study does not read, so that they cannot change its digest."""
-    read = {column for _, column in reads(study)}
-    return replace(
-        study, derived={n: text for n, text in (study.derived or {}).items() if n in read} or UNSET
-    )
-
-
-def selection_of(question: Question) -> Question:
-    """A question that reads only what decides who is in the cohort. Its treatment is its outcome too."""
-    treatment, cohort, derived = question.treatment, question.cohort, question.derived
-    return without_unused(
-        Question(
-            treatment=treatment,
-            outcome=treatment,
-            outcome_type="binary",
-            covariates=(),
-            cohort=cohort,
-            derived=derived,
-        )
-    )
-
-
 def every_test(question: Question) -> Iterator[tuple[Role, Test]]:
     """Every test of a column, in a condition or within a derived column."""
     yield from ((role, test) for role, condition in _as_written(question) for test in condition.tests())
@@ -146,10 +105,6 @@ def operands(question: Question) -> list[tuple[Role, str]]:
     derived = formulas(question)
     found = ((role, column.name) for role, column in _within_formulas(question, ColumnReference))
     return [(role, name) for role, name in dict.fromkeys(found) if name not in derived]
-
-
-def feeds_a_formula(question: Question, column: str) -> bool:
-    return any(column in names(formula) for formula in formulas(question).values())
 
 
 def _within_formulas(question: Question, kind: type[T]) -> Iterator[tuple[Role, T]]:

@@ -1,9 +1,9 @@
 """One fixed version of a hospital's rows, as conditions and estimators see it."""
 
 import unicodedata
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Literal, NamedTuple, Protocol
+from typing import Literal, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -11,14 +11,9 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.frozen.exact.random import Keys
 from fedeffect.frozen.study.dates import TEMPORAL
 
-BLOCK_ROWS = 65_536
-
 Kind = Literal["number", "text", "blank", "date", "time"]
 """Flags are numbers. Every kind but text is read as numbers: `blank` is a column with no values at all, and
 `dates` has the units of dates and times."""
-
-USUAL_BLANKS = ("", "NA", "N/A", "#N/A", "NaN", "NULL", "\\N", ".")
-"""The text that means a blank, unless a site lists its own."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -66,23 +61,6 @@ def to_precision(numbers: ArrayLike) -> NDArray[np.floating]:
     return np.where(np.isinf(given), np.nan, np.where(large, given.astype(np.float64), single))
 
 
-class Places(Protocol):
-    """Each row's place in a list of values, in `width` bytes."""
-
-    @property
-    def width(self) -> int: ...
-
-    def read(self, start: int, stop: int, into: NDArray[np.uint8] | None = None) -> NDArray[np.uint8]: ...
-
-
-class Listed(NamedTuple):
-    """A column as a list of values, and a file with each row's place in the list, in one or two bytes."""
-
-    values: Values
-    counts: NDArray[np.int64]  # the rows at each place
-    places: Places
-
-
 class Table(Protocol):
     """Rows are sorted by key: a hash of the patient's identifier, or else of the row's content.
 
@@ -105,21 +83,6 @@ class Table(Protocol):
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         """A short cut past `read` for a column that the table keeps as bits, and None for any other."""
-
-    def listed(self, column: str) -> Listed | None:
-        """A short cut for a column that the table keeps dictionary-encoded, and None for any other."""
-
-
-def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int]]:
-    """Consecutive (start, stop) ranges of about `block_rows` rows that never split a patient."""
-    start = 0
-    while start < table.rows:
-        stop = min(start + block_rows, table.rows)
-        last = table.keys(stop - 1, stop)[0]
-        while same := int(np.count_nonzero(table.keys(stop, stop + 256) == last)):
-            stop += same
-        yield start, stop
-        start = stop
 
 
 def read_columns(table: Table, columns: Iterable[str], start: int, stop: int) -> dict[str, Values]:

@@ -12,9 +12,9 @@ from fedeffect.frozen.combining.estimate.attrition import unassigned
 from fedeffect.frozen.combining.estimate.contributors import Contributors
 from fedeffect.frozen.combining.estimate.profiles import Profiles
 from fedeffect.frozen.combining.estimate.types import Interval, Range
+from fedeffect.frozen.exact.maths import t_quantile, total
 from fedeffect.frozen.messages.methods import UNASSIGNED
 from fedeffect.frozen.messages.protocol import NonContributor
-from fedeffect.frozen.exact.maths import t_quantile, total
 
 
 def whole_network(

@@ -34,6 +34,7 @@ from fedeffect.frozen.combining.estimate.unseen import unseen
 from fedeffect.frozen.combining.estimate.warnings import warnings
 from fedeffect.frozen.combining.estimate.weights import published, weights_of
 from fedeffect.frozen.combining.sums.decoding import read_summary
+from fedeffect.frozen.exact.message import Message, sha256
 from fedeffect.frozen.messages.methods import (
     DESCRIPTIONS,
     LACKING_COLUMNS,
@@ -47,7 +48,6 @@ from fedeffect.frozen.messages.methods import (
 )
 from fedeffect.frozen.messages.protocol import NonContributor
 from fedeffect.frozen.messages.request import ScoreRequest
-from fedeffect.frozen.exact.message import Message, sha256
 from fedeffect.frozen.study.model import StudyError
 from fedeffect.frozen.study.spelling import unknown
 from fedeffect.frozen.study.table import Table
@@ -130,17 +130,6 @@ def _described(estimate: Estimate, network: Contributors) -> Estimate:
     )
 
 
-def predict(
-    request: Message,
-    summaries: Mapping[str, Message],
-    profiles: Table,
-    site: str | None = None,
-    method: int | None = None,
-) -> list[Interval | None]:
-    """The effect for each row of modifiers, over all contributing patients or at one site."""
-    return intervals_of(effects_or_causes(request, summaries, profiles, site, method))
-
-
 def effects_or_causes(
     request: Message, summaries: Mapping[str, Message], profiles: Table, site: str | None, method: int | None
 ) -> list[Interval | str]:
@@ -170,10 +159,6 @@ def effects_or_causes(
         return [*effects]
     causes = unseen(network, profiles, psi, function.sums.gram)
     return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
-
-
-def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
-    return [None if isinstance(answer, str) else answer for answer in answers]
 
 
 def _read(

@@ -10,6 +10,8 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.unadjusted_flags import unadjusted_allowance
 from fedeffect.frozen.combining.sums.types import SiteSums
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, log, total
 from fedeffect.frozen.messages.nuisance.design import DesignHeader
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.bias_evidence import (
@@ -22,8 +24,6 @@ from fedeffect.frozen.messages.score.bias_evidence import (
     outweighed_below,
 )
 from fedeffect.frozen.messages.score.moments import pooled
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, log, total
 
 _LEARNED, _FIXED, _MEASURED = 1.5, 0.8, 5.0
 """Multiples of the bias that faint learned terms imply, that fixed ones do, and that the probes see."""

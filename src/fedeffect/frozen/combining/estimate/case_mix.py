@@ -13,11 +13,11 @@ import numpy as np
 from fedeffect.frozen.combining.estimate.risk_directions import LEAST_RISK, moves
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.evidence import Flags
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, exp, floats, logit, total
 from fedeffect.frozen.messages.cohort.encoding import Encoding, Number
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, exp, floats, logit, total
 
 # These are judgements, between replacing a sound site and excusing a faulty one.
 _SLACK = 1.5  # times what the covariates explain, since they seldom show all of how sick patients are

@@ -31,6 +31,8 @@ from fedeffect.frozen.combining.estimate.types import Interval
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.frozen.combining.transfer.posterior import Borrowing, borrow
+from fedeffect.frozen.exact.linalg import dot, matmul, matvec
+from fedeffect.frozen.exact.maths import Floats, normal_quantile, total
 from fedeffect.frozen.messages.methods import (
     FACTORED_WEIGHTS,
     JOINT_DISCORDANCE,
@@ -39,8 +41,6 @@ from fedeffect.frozen.messages.methods import (
 )
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.moments import ROWS, Effect, pooled, pooled_figures
-from fedeffect.frozen.exact.linalg import dot, matmul, matvec
-from fedeffect.frozen.exact.maths import Floats, normal_quantile, total
 
 _LEAST_WEIGHT = 1e-3  # with less total weight, in patients, an estimand is taken to have none
 _LEAST_INFLUENCE = 0.02

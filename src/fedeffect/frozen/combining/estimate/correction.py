@@ -9,10 +9,10 @@ import numpy as np
 from fedeffect.frozen.combining.estimate.lacking_measures import risk_variance
 from fedeffect.frozen.combining.estimate.model_bias import model_bias
 from fedeffect.frozen.combining.sums.types import BasisSums, SiteSums
+from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.messages.methods import CARRIED_LACK, UNSEEN_FEW
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.moments import BIAS, PRODUCTS, TOTALS, Effect
-from fedeffect.frozen.exact.maths import Floats
 
 _TAIL, _RAREST = 0.2, 0.005
 """Shares of a site's patients, by judgement: a number's tail, and a level that it has next to none of."""

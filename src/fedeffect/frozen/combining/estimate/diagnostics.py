@@ -19,12 +19,12 @@ from fedeffect.frozen.combining.estimate.proxies import proxy_diagnostics
 from fedeffect.frozen.combining.estimate.tables import standardised_differences
 from fedeffect.frozen.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.frozen.combining.sums.types import SiteSums, Support
+from fedeffect.frozen.exact.maths import normal_quantile, total
 from fedeffect.frozen.messages.methods import BOUNDED_OVERLAP, FEWER_WARNINGS, LACKING_COLUMNS, UNOBSERVED
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.balance_terms import balance_terms
 from fedeffect.frozen.messages.score.moments import Effect, pooled
 from fedeffect.frozen.messages.score.summary import FURTHEST_MEAN
-from fedeffect.frozen.exact.maths import normal_quantile, total
 from fedeffect.frozen.study.spelling import some_of
 
 LEAST_EQUIPOISE = 0.2  # the share of patients with a preference score from 0.3 to 0.7

@@ -12,10 +12,10 @@ import numpy as np
 
 from fedeffect.frozen.combining.transfer.evidence import Flags
 from fedeffect.frozen.combining.transfer.posterior import Borrowing
-from fedeffect.frozen.messages.methods import JOINT_DISCORDANCE
-from fedeffect.frozen.messages.score.moments import Effect
 from fedeffect.frozen.exact.linalg import dot
 from fedeffect.frozen.exact.maths import Floats, t_quantile, total
+from fedeffect.frozen.messages.methods import JOINT_DISCORDANCE
+from fedeffect.frozen.messages.score.moments import Effect
 
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome. It is a

@@ -26,11 +26,11 @@ from fedeffect.frozen.combining.estimate.types import (
 )
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.evidence import Flags
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, exp, log, logit, t_quantile, total
 from fedeffect.frozen.messages.methods import POSSIBLE_FIGURES
 from fedeffect.frozen.messages.protocol import SMALLEST_CELL
 from fedeffect.frozen.messages.score.moments import Effect
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, exp, log, logit, t_quantile, total
 
 CONTROL, TREATED = 0, 1
 _WIDEST_LOG_RATIO = 14.0  # a ratio that is known only to within a factor of a million says nothing

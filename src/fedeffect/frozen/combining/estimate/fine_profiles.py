@@ -23,12 +23,12 @@ from fedeffect.frozen.combining.estimate.types import Interval
 from fedeffect.frozen.combining.transfer.curve import fill_unknown
 from fedeffect.frozen.combining.transfer.population import SyntheticPopulation, matching
 from fedeffect.frozen.combining.transfer.spectrum import KernelPosterior, regress
+from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.messages.cohort.encoding import Codes
 from fedeffect.frozen.messages.methods import MEASURED_VARIANCE, ROW_BY_ROW, SITES_OWN_MIX
 from fedeffect.frozen.messages.nuisance.problem import BLANK
 from fedeffect.frozen.messages.score.basis import UNIT
 from fedeffect.frozen.messages.score.modifier_features import REACH, ModifierFeatures
-from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.study.conditions import Mask
 from fedeffect.frozen.study.grammar import parse_condition
 

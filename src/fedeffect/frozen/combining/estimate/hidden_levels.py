@@ -7,14 +7,14 @@ import numpy as np
 
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.curve import Curve
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, floats, total
 from fedeffect.frozen.messages.cohort.encoding import Category
 from fedeffect.frozen.messages.protocol import SMALLEST_CELL
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
 from fedeffect.frozen.messages.score.basis import Basis
 from fedeffect.frozen.messages.score.summary import FURTHEST_MEAN
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, floats, total
 
 _MOST_HIDDEN = 1.5 * SMALLEST_CELL  # about the mean threshold under which a site withholds a level
 _BY_CHANCE = 1.5

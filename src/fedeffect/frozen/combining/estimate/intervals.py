@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.frozen.combining.estimate.types import Interval
+from fedeffect.frozen.exact.maths import Z_95, Floats, exp, floats, t_quantile
 from fedeffect.frozen.messages.methods import POSSIBLE_FIGURES
 from fedeffect.frozen.messages.score.moments import Effect
-from fedeffect.frozen.exact.maths import Z_95, Floats, exp, floats, t_quantile
 
 UPPER_95 = 0.975
 _SECOND_TAIL = 0.6  # about 1.96 x (1.96 - 1.645): a large bias leaves a one-sided test

@@ -25,12 +25,12 @@ from fedeffect.frozen.combining.estimate.types import Diagnostic
 from fedeffect.frozen.combining.sums.types import Lack, SiteSums
 from fedeffect.frozen.combining.transfer.evidence import median
 from fedeffect.frozen.combining.transfer.posterior import borrow
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Z_95, Floats, expit, total
 from fedeffect.frozen.messages.gaps import Gap, gaps_of
 from fedeffect.frozen.messages.methods import CARRIED_LACK
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.summary import ablated_controls, ablated_outcomes
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Z_95, Floats, expit, total
 from fedeffect.frozen.study.spelling import some_of
 
 _WORTH_KEEPING = 1.25

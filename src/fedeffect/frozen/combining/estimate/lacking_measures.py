@@ -13,12 +13,12 @@ import numpy as np
 
 from fedeffect.frozen.caching import cached_property
 from fedeffect.frozen.combining.sums.types import Lack, SiteSums
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, total
 from fedeffect.frozen.messages.cohort.encoding import Number
 from fedeffect.frozen.messages.gaps import Gap
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, total
 
 _SURE = 3.0  # standard deviations of the noise, beyond which a figure is not chance
 _NOISIER = 2.0

@@ -20,13 +20,13 @@ from fedeffect.frozen.combining.estimate.profiles import pool
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.curve import Curve, pooled_curve
 from fedeffect.frozen.combining.transfer.evidence import Flags, median
+from fedeffect.frozen.exact.linalg import dot, matmul, matvec
+from fedeffect.frozen.exact.maths import Floats, floats, total
 from fedeffect.frozen.messages.cohort.conventions import site_mark
 from fedeffect.frozen.messages.cohort.encoding import Number
 from fedeffect.frozen.messages.request import ScoreRequest, header_of
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
 from fedeffect.frozen.messages.score.moments import PRODUCTS, TOTALS, Effect
-from fedeffect.frozen.exact.linalg import dot, matmul, matvec
-from fedeffect.frozen.exact.maths import Floats, floats, total
 
 _AGREEING_Z, _OPPOSED_Z = 3.5, 2.0  # at which the others agree, and at which a site runs against them
 _FULL_VOTE = 4.0  # no site counts for a larger z, however large it is

@@ -11,6 +11,8 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.bias_allowance import CHANCE, bias_allowance, probed, unfound
 from fedeffect.frozen.combining.sums.types import SiteSums
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, total
 from fedeffect.frozen.messages.methods import BIAS_ONLY_WIDENS, SIGNED_BIAS
 from fedeffect.frozen.messages.nuisance.design import DesignHeader
 from fedeffect.frozen.messages.request import ScoreRequest
@@ -20,8 +22,6 @@ from fedeffect.frozen.messages.score.bias_evidence import (
     USUAL_REACH,
 )
 from fedeffect.frozen.messages.score.moments import pooled
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, total
 
 _SLIGHT = 0.5
 """The bias that the learned terms imply is allowed for in full, but taken out only in part: half of it at

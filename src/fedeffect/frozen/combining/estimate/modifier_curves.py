@@ -20,13 +20,13 @@ from fedeffect.frozen.combining.estimate.profiles import Fits, Profiles
 from fedeffect.frozen.combining.estimate.types import Interval, ModifierPoint
 from fedeffect.frozen.combining.estimate.unseen import are_seen
 from fedeffect.frozen.combining.transfer.curve import fill_unknown
+from fedeffect.frozen.exact import linalg
+from fedeffect.frozen.exact.maths import Floats, cos, exp, log, total
 from fedeffect.frozen.messages.cohort.encoding import Category
 from fedeffect.frozen.messages.methods import DECLARED_STEPS, FOURIER_CURVES, SEEN_POINTS, WHOLE_LEVELS
 from fedeffect.frozen.messages.nuisance.problem import CODE_UNIT
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.modifier_features import REACH
-from fedeffect.frozen.exact import linalg
-from fedeffect.frozen.exact.maths import Floats, cos, exp, log, total
 from fedeffect.frozen.study.conditions import ColumnMismatch
 from fedeffect.frozen.study.dates import TEMPORAL
 from fedeffect.frozen.study.grammar import parse_condition

@@ -13,10 +13,10 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.mirrored import confounding_at, imbalances, in_dispute
 from fedeffect.frozen.combining.sums.types import SiteSums
-from fedeffect.frozen.messages.cohort.conventions import reversed_flag
-from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.exact.linalg import dot, matvec
 from fedeffect.frozen.exact.maths import floats, total
+from fedeffect.frozen.messages.cohort.conventions import reversed_flag
+from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.study.roles import uses
 
 _VOTING_Z, _SIDED_Z = 3.0, 2.0  # at which the others' bias has a sign, and each of the two sites' has

@@ -11,9 +11,9 @@ from fedeffect.frozen.combining.estimate.intervals import around, shrunk_interva
 from fedeffect.frozen.combining.estimate.profiles import Fits, Profiles, pool
 from fedeffect.frozen.combining.estimate.types import Interval
 from fedeffect.frozen.combining.transfer.curve import Curve, fill_unknown, pooled_curve
-from fedeffect.frozen.messages.methods import EVERYONES_CURVES
 from fedeffect.frozen.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.frozen.exact.maths import Z_95, Floats, floats
+from fedeffect.frozen.messages.methods import EVERYONES_CURVES
 
 AT_A_JUMP = 0.4
 """The error variance that is added for each unit of the fit's squared second differences. Sinusoids blur a

@@ -26,6 +26,8 @@ from fedeffect.frozen.combining.transfer.curve import (
     variation,
 )
 from fedeffect.frozen.combining.transfer.regression import regression_effect
+from fedeffect.frozen.exact.linalg import dot, matmul, matvec, solve
+from fedeffect.frozen.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
 from fedeffect.frozen.messages.methods import (
     EVERYONES_CURVES,
     LOCAL_BIAS,
@@ -38,8 +40,6 @@ from fedeffect.frozen.messages.methods import (
 )
 from fedeffect.frozen.messages.score.basis import Basis
 from fedeffect.frozen.messages.score.off_basis_grids import ROWS
-from fedeffect.frozen.exact.linalg import dot, matmul, matvec, solve
-from fedeffect.frozen.exact.maths import Z_95, Floats, chi2_tail, floats, normal_quantile, total
 from fedeffect.frozen.study.grammar import parse_condition
 
 _LEAST_Z, _CHANCE = 1.5, 0.25

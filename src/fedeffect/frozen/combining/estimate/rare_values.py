@@ -9,11 +9,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedeffect.frozen.combining.sums.types import SiteSums
+from fedeffect.frozen.exact.linalg import dot
+from fedeffect.frozen.exact.maths import total
 from fedeffect.frozen.messages.methods import UNSEEN_FEW
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.moments import EXPECTED, Effect
-from fedeffect.frozen.exact.linalg import dot
-from fedeffect.frozen.exact.maths import total
 
 _FEW, _PLENTY = 5.0, 15.0
 """Of the patients who carry the variance. A site that can expect few takes the network's variance, and one

@@ -2,6 +2,9 @@
 
 import numpy as np
 
+from fedeffect.frozen.exact import lines
+from fedeffect.frozen.exact.linalg import matvec
+from fedeffect.frozen.exact.maths import Floats, exp, logit, total
 from fedeffect.frozen.messages.cohort.conventions import OUTCOME
 from fedeffect.frozen.messages.cohort.encoding import Number
 from fedeffect.frozen.messages.nuisance.design import Design
@@ -9,9 +12,6 @@ from fedeffect.frozen.messages.nuisance.linear import Linear
 from fedeffect.frozen.messages.nuisance.problem import BLANK
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
-from fedeffect.frozen.exact import lines
-from fedeffect.frozen.exact.linalg import matvec
-from fedeffect.frozen.exact.maths import Floats, exp, logit, total
 
 LEAST_RISK = 1e-6
 

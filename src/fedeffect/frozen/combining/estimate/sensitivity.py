@@ -16,10 +16,10 @@ from fedeffect.frozen.combining.estimate.estimands import CONTROL, TREATED, ever
 from fedeffect.frozen.combining.estimate.intervals import around
 from fedeffect.frozen.combining.estimate.omissions import holds_much
 from fedeffect.frozen.combining.estimate.types import Bound, Interval, Range, Sensitivity
-from fedeffect.frozen.messages.methods import CALIBRATED_RISKS, CARRIED_LACK, OMISSIONS
-from fedeffect.frozen.messages.score.moments import Effect, Moments
 from fedeffect.frozen.exact.linalg import dot, matvec
 from fedeffect.frozen.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
+from fedeffect.frozen.messages.methods import CALIBRATED_RISKS, CARRIED_LACK, OMISSIONS
+from fedeffect.frozen.messages.score.moments import Effect, Moments
 
 STRENGTHS = (0.01, 0.03, 0.05, 0.1)  # the shares r at which bounds are shown, by judgement
 FEWEST_CONTROLS = 5  # by judgement, fewer negative controls cannot show how their effects vary

@@ -11,10 +11,10 @@ from fedeffect.frozen.combining.estimate.intervals import UPPER_95, around, reac
 from fedeffect.frozen.combining.estimate.rare_values import floored
 from fedeffect.frozen.combining.estimate.types import Interval, Site
 from fedeffect.frozen.combining.transfer.posterior import LowRank
-from fedeffect.frozen.messages.methods import SHARP_SITES
-from fedeffect.frozen.messages.protocol import NonContributor
 from fedeffect.frozen.exact.linalg import matmul
 from fedeffect.frozen.exact.maths import Z_95, Floats, total
+from fedeffect.frozen.messages.methods import SHARP_SITES
+from fedeffect.frozen.messages.protocol import NonContributor
 
 _QUANTILES, _SPANNING_QUANTILES = (0.973, 0.997), (0.955, 0.995)
 """The near and far quantiles of `_leaning`: for a 97% interval, and for the 95% one of methods 1 and 2. At

@@ -21,9 +21,9 @@ from fedeffect.frozen.combining.estimate.estimands import (
 from fedeffect.frozen.combining.estimate.intervals import around, critical, spanning
 from fedeffect.frozen.combining.estimate.profiles import Profiles
 from fedeffect.frozen.combining.estimate.types import Arm, Arms, Contrast, Interval, Range, Subgroup
+from fedeffect.frozen.exact.maths import Floats, exp, log, total
 from fedeffect.frozen.messages.methods import DESCRIPTIONS, OMISSIONS
 from fedeffect.frozen.messages.score.moments import ROWS, Effect, without
-from fedeffect.frozen.exact.maths import Floats, exp, log, total
 
 Correlation = Callable[[Effect, Effect], float]
 

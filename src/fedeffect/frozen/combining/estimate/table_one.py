@@ -16,11 +16,11 @@ from fedeffect.frozen.combining.estimate.types import (
 )
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.disclosure.table_one import term_units
+from fedeffect.frozen.exact.maths import Floats, floats, total
 from fedeffect.frozen.messages.cohort.encoding import Number
 from fedeffect.frozen.messages.methods import CLUSTERED_TABLE
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.baseline_terms import OTHER, ColumnTerms, column_terms, sampled_rows
-from fedeffect.frozen.exact.maths import Floats, floats, total
 
 _Z = 1.96
 _UNKNOWN = ArmFigure(None, None, None, None, None)

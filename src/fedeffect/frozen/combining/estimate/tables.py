@@ -7,9 +7,9 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.types import Balance, Overlap
 from fedeffect.frozen.combining.sums.types import SiteSums
+from fedeffect.frozen.exact.maths import Floats, total
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.balance_terms import BINS, balance_terms
-from fedeffect.frozen.exact.maths import Floats, total
 
 
 def standardised_differences(sites: Sequence[SiteSums]) -> tuple[Floats, Floats] | None:

@@ -98,18 +98,6 @@ class Criterion(msgspec.Struct, frozen=True):
     remaining: int
 
 
-class Totals(msgspec.Struct, frozen=True, kw_only=True):
-    """A dry run's counts over the sites that it included. `events` is for both arms, and `None` under 11."""
-
-    outcome_type: str
-    rows: int
-    treated: int
-    control: int
-    events: int | None
-    attrition: tuple[Attrition, ...]
-    criteria: tuple[Criterion, ...]
-
-
 class ArmFigure(msgspec.Struct, frozen=True):
     """A mean or a share in one arm. `margin` is how far noise and sampling may have moved it, at 95%.
 

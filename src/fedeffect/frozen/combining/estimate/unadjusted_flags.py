@@ -11,13 +11,13 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.lacking_measures import risk_variance
 from fedeffect.frozen.combining.sums.types import SiteSums
+from fedeffect.frozen.exact.linalg import dot, matvec
+from fedeffect.frozen.exact.maths import Floats, floats, total
 from fedeffect.frozen.messages.cohort.encoding import Category
 from fedeffect.frozen.messages.nuisance.design import Design
 from fedeffect.frozen.messages.request import ScoreRequest
 from fedeffect.frozen.messages.score.balance_terms import LEADING_ROWS, balance_terms
 from fedeffect.frozen.messages.score.baseline_terms import column_terms
-from fedeffect.frozen.exact.linalg import dot, matvec
-from fedeffect.frozen.exact.maths import Floats, floats, total
 
 # journal/bugs/rare-flags-both-ways.md has the coverage and width that these give.
 _FLAG_EFFECT = 0.35  # in standard deviations of the outcome, or of a continuous one's residual

@@ -15,12 +15,12 @@ from numpy.typing import NDArray
 
 from fedeffect.frozen.combining.sums.types import BasisSums, SiteSums
 from fedeffect.frozen.combining.transfer.evidence import Scaling, choose_scaling
-from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
-from fedeffect.frozen.messages.request import ScoreRequest
-from fedeffect.frozen.messages.score.basis import UNIT, Basis
 from fedeffect.frozen.exact.linalg import cholesky, dot, matmul, matvec, solve, solve_lower
 from fedeffect.frozen.exact.maths import Floats, total
 from fedeffect.frozen.exact.random import Stream
+from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
+from fedeffect.frozen.messages.request import ScoreRequest
+from fedeffect.frozen.messages.score.basis import UNIT, Basis
 
 _PATIENTS = 4096  # that are made up
 _LEAST_DRAWN, _LEAST_SHARE = 0.03, 1e-4  # a rare level is drawn more often, and weighted down to its share

@@ -7,13 +7,13 @@ import numpy as np
 
 from fedeffect.frozen.combining.estimate.contributors import Contributors
 from fedeffect.frozen.combining.transfer.evidence import choose_scaling, median
+from fedeffect.frozen.exact.maths import Floats, normal_quantile, total
 from fedeffect.frozen.messages.cohort.description import NORMAL_SCORES
 from fedeffect.frozen.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.frozen.messages.methods import SEEN_POINTS
 from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.frozen.messages.protocol import Limits
 from fedeffect.frozen.messages.request import ScoreRequest, header_of
-from fedeffect.frozen.exact.maths import Floats, normal_quantile, total
 from fedeffect.frozen.study.codes import as_number
 from fedeffect.frozen.study.conditions import Mask, Test, conjuncts
 from fedeffect.frozen.study.dates import TEMPORAL

@@ -12,10 +12,10 @@ import numpy as np
 
 from fedeffect.frozen.combining.sums.types import SiteSums
 from fedeffect.frozen.combining.transfer.curve import Curve
-from fedeffect.frozen.messages.protocol import SMALLEST_CELL
-from fedeffect.frozen.messages.score.basis import Basis, Pair
 from fedeffect.frozen.exact.linalg import dot, matmul, matvec, solve
 from fedeffect.frozen.exact.maths import Z_95, Floats, normal_quantile, total
+from fedeffect.frozen.messages.protocol import SMALLEST_CELL
+from fedeffect.frozen.messages.score.basis import Basis, Pair
 
 _BY_CHANCE = 0.5
 """A flag's own effect starts to count at the z score that so many of the flags would exceed by chance, and

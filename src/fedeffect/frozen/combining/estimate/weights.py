@@ -5,8 +5,8 @@ import numpy as np
 from fedeffect.frozen.combining.estimate.contributors import Contributors
 from fedeffect.frozen.combining.estimate.types import Factors, Transfer, rounded_rows
 from fedeffect.frozen.combining.transfer.posterior import LowRank
-from fedeffect.frozen.messages.methods import FACTORED_WEIGHTS
 from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.messages.methods import FACTORED_WEIGHTS
 
 MOST_IN_FULL = 200  # sites, by judgement: the full matrix is simpler to read, but grows with their square
 _LARGEST = 99_999  # factors are five-digit integers, good to 0.0002 in a weight (journal/large-estimates.md)

@@ -15,6 +15,8 @@ from fedeffect.frozen.combining.sums.types import (
     SiteSums,
     Support,
 )
+from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.exact.message import Message
 from fedeffect.frozen.messages import layout
 from fedeffect.frozen.messages.cohort.encoding import Number
 from fedeffect.frozen.messages.gaps import shares_of
@@ -26,8 +28,6 @@ from fedeffect.frozen.messages.score import summary as at
 from fedeffect.frozen.messages.score.balance_terms import LEADING_ROWS, THOUSAND, WITHHELD
 from fedeffect.frozen.messages.score.bias_evidence import BiasEvidence
 from fedeffect.frozen.messages.score.moments import Effect, Moments
-from fedeffect.frozen.exact.maths import Floats
-from fedeffect.frozen.exact.message import Message
 
 
 def _effects(sent: Floats, unshrunk: Floats | None, centre: Floats, scale: Floats) -> Floats:

@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.messages.score.bias_evidence import BiasEvidence
 from fedeffect.frozen.messages.score.moments import Effect, Moments
-from fedeffect.frozen.exact.maths import Floats
 
 
 @dataclass(frozen=True)

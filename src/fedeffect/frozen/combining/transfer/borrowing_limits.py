@@ -8,8 +8,8 @@ chance would. So each third of the sites, by size, borrows less once it does, as
 import numpy as np
 
 from fedeffect.frozen.combining.transfer.evidence import Evidence
-from fedeffect.frozen.messages.methods import STEIN_LIMIT
 from fedeffect.frozen.exact.maths import Floats, total
+from fedeffect.frozen.messages.methods import STEIN_LIMIT
 
 MOST_MOVE = 2.4
 """The furthest that borrowing may move a site, in its own standard errors. This is Efron and Morris's limited

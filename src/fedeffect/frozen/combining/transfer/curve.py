@@ -19,7 +19,6 @@ from fedeffect.frozen.combining.transfer.evidence import (
 from fedeffect.frozen.combining.transfer.families import fit_families
 from fedeffect.frozen.combining.transfer.logspace import shares
 from fedeffect.frozen.combining.transfer.posterior import Borrowing
-from fedeffect.frozen.messages.methods import MEASURED_VARIANCE
 from fedeffect.frozen.exact.linalg import (
     cholesky,
     diagonal,
@@ -32,6 +31,7 @@ from fedeffect.frozen.exact.linalg import (
     solve_factored,
 )
 from fedeffect.frozen.exact.maths import Floats, exp, log, total
+from fedeffect.frozen.messages.methods import MEASURED_VARIANCE
 
 _GRID_POINTS = 9  # prior variances that are tried for each block of the basis
 OMITTED_SHARES = (0.005, 0.4, 2.5)

@@ -13,8 +13,8 @@ from functools import reduce
 import numpy as np
 
 from fedeffect.frozen.combining.transfer.logspace import log_total, shares
-from fedeffect.frozen.messages.methods import BLOCKED_CHAIN
 from fedeffect.frozen.exact.maths import Floats, log, total
+from fedeffect.frozen.messages.methods import BLOCKED_CHAIN
 
 _STICKINESS = np.array([0.0, 0.7, 0.92, 0.99])[:, None]
 _PRIOR = np.array([0.5, 0.1, 0.2, 0.2])

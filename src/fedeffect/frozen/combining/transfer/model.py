@@ -16,8 +16,8 @@ from fedeffect.frozen.combining.transfer.evidence import FOURIER, LEVEL, NAMED, 
 from fedeffect.frozen.combining.transfer.families import Families, Forecast, fit_families, forecast
 from fedeffect.frozen.combining.transfer.family_prior import family_priors
 from fedeffect.frozen.combining.transfer.logspace import log_add, log_total, shares
-from fedeffect.frozen.messages.methods import LEAST_SPREAD
 from fedeffect.frozen.exact.maths import Floats, exp, log, total
+from fedeffect.frozen.messages.methods import LEAST_SPREAD
 
 _TAIL_SD = np.array([0.0, 2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
 """The tail's scales, as multiples of a core site's whole error. The last reaches an outcome in the wrong

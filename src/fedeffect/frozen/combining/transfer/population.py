@@ -18,11 +18,11 @@ from itertools import count, islice
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.frozen.exact.maths import Floats, normal_quantile
+from fedeffect.frozen.exact.random import Stream
 from fedeffect.frozen.messages.cohort.encoding import Codes
 from fedeffect.frozen.messages.nuisance.problem import BLANK
 from fedeffect.frozen.messages.score.modifier_features import ModifierFeatures
-from fedeffect.frozen.exact.maths import Floats, normal_quantile
-from fedeffect.frozen.exact.random import Stream
 
 Singles = NDArray[np.float32]
 

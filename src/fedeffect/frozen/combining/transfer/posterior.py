@@ -27,9 +27,9 @@ from fedeffect.frozen.combining.transfer.model import (
 )
 from fedeffect.frozen.combining.transfer.outliers import outlier_chances
 from fedeffect.frozen.combining.transfer.search import fit
-from fedeffect.frozen.messages.methods import STEIN_LIMIT
 from fedeffect.frozen.exact.linalg import dot, matmul, matvec, transpose
 from fedeffect.frozen.exact.maths import Floats, log, normal_cdf, total
+from fedeffect.frozen.messages.methods import STEIN_LIMIT
 
 SPLIT_CAUTION = 3.5
 """For intervals, the log odds of having several families are raised by this."""

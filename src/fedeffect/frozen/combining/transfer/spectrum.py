@@ -12,8 +12,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.frozen.messages.score.modifier_features import ModifierFeatures
 from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.messages.score.modifier_features import ModifierFeatures
 
 _FIRST_VARIANCE = 1e-4  # the prior centre of a low frequency's variance, over a score's
 _MOST_STEPS, _CLOSE = 30, 0.01  # Fisher scoring stops after so many steps, or at so small a decrement

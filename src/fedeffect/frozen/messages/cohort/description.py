@@ -10,16 +10,12 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
+from fedeffect.frozen.exact.maths import normal_cdf
 from fedeffect.frozen.messages import layout
-from fedeffect.frozen.exact.maths import Floats, floats, normal_cdf
-from fedeffect.frozen.study.codes import as_text
 
 NORMAL_SCORES = np.arange(-14, 15) / 4  # where quantiles are taken: steps of a quarter, from -3.5 to 3.5
 PROBABILITIES = normal_cdf(NORMAL_SCORES)
-MOST_LEVELS = 200  # named levels of a text column, which bounds a profile's size
 LONGEST_LEVEL = 200  # in characters
-FEW_VALUES = 12
-"""A number with no more distinct values is treated as discrete."""
 LARGEST = 1e101
 """A bound on any value, so that its square cannot overflow."""
 
@@ -54,25 +50,12 @@ class Description(Struct, frozen=True, omit_defaults=True):
             raise ValueError("its quantiles are out of order")
 
     @property
-    def numeric(self) -> bool:
-        return self.kind in (Kind.FLAG, Kind.NUMBER)
-
-    @property
     def filled(self) -> int:
         return max(self.patients - self.blanks, sum(self.levels.values()), 1)
-
-    @property
-    def is_constant(self) -> bool:
-        """Whether a number has one value only, among enough patients that a real measurement would vary."""
-        return self.numeric and self.filled >= 100 and self.quantiles[0] == self.quantiles[-1]
 
     def share(self, level: str) -> float:
         """The level's share of the patients who have a value."""
         return self.levels.get(level, 0) / self.filled
-
-    @property
-    def quantiles(self) -> Floats:
-        return np.array(self.cuts) if self.cuts else floats(1 - self.share("1") < PROBABILITIES)
 
     @property
     def centre(self) -> float:
@@ -81,11 +64,3 @@ class Description(Struct, frozen=True, omit_defaults=True):
     @property
     def spread(self) -> float:
         return self.width if self.cuts else math.sqrt(self.share("1") * (1 - self.share("1")))
-
-
-def level_of(number: float) -> str:
-    return as_text(number)
-
-
-def flag(patients: int, blanks: int, ones: int) -> Description:
-    return Description(Kind.FLAG, patients, blanks, {"0": max(patients - blanks - ones, 0), "1": ones})

@@ -11,20 +11,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.frozen.messages.cohort.column_names import least_factor
-from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT, Covariate
 from fedeffect.frozen.exact import lines
 from fedeffect.frozen.exact.maths import Floats, floats
 from fedeffect.frozen.exact.rows import look_up
+from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT, Covariate
 from fedeffect.frozen.study.codes import among, as_number, may_be_another_code
 from fedeffect.frozen.study.table import Labels, Values
-
-LARGEST_OUTCOME = 1e18
-"""An outcome beyond this is taken for a code for missing, as infinity is. No real measurement comes near
-it."""
-
-MOST_MERGED = 0.03
-"""The share of a site's patients whose common levels may go unnamed, and so share a code."""
 
 _TAIL_START = 4  # standard deviations, where a scale of CODE_UNIT to each ends
 
@@ -37,26 +29,6 @@ class Typical(Struct, frozen=True):
     centre: float = 0.0
     spread: float = 0.0
     between: float = 0.0
-
-    def in_other_units(self, column: str, centre: float, spread: float) -> bool:
-        """Whether a site's median and spread are further out than a different mix of patients can explain.
-
-        Other units multiply both alike, or move the median by very many spreads. A children's hospital's ages
-        do neither. A maternity hospital's do the first, but by less than any unit of time.
-        """
-        smaller, larger = sorted((spread, self.spread))
-        if smaller == 0 or centre == self.centre:
-            return False
-        distance = abs(centre - self.centre)
-        apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
-        low, high = sorted((abs(centre) * self.spread, abs(self.centre) * spread))
-        is_multiple = larger > least_factor(column) * smaller and high < 1.7 * low
-        return larger > 12 * smaller or (apart and (is_multiple or distance > 8 * larger))
-
-    def conversion(self, centre: float, spread: float) -> tuple[float, float]:
-        """The gain and shift that take a site's median and spread to these."""
-        gain = self.spread / spread
-        return gain, self.centre - centre * gain
 
 
 class Number(Struct, frozen=True, tag=True):

@@ -8,15 +8,13 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from fedeffect.frozen.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.frozen.exact.maths import coarse
+from fedeffect.frozen.messages.cohort.description import PROBABILITIES, Description, Kind
 from fedeffect.frozen.study.roles import Role
 
 LEAST_EXPECTED = 20
 """A flag of all zeros is doubted if the site would be expected to have this many patients with it, at the
 lowest rate among the sites that record it."""
-SURELY_EXPECTED = 50
-"""The same, for a site to be refused."""
 _SHOWN = 20  # expected zeros at which a profile nearly always shows some
 
 

@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.frozen.caching import cached_property
+from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.exact.message import Message
 from fedeffect.frozen.messages.nuisance.fixed_terms import (
     arrange,
     ladder_terms,
-    linear_terms,
-    prior_of,
     used_by,
 )
 from fedeffect.frozen.messages.nuisance.fourier_features import FourierFeatures, FrequencyLaw
@@ -21,14 +21,10 @@ from fedeffect.frozen.messages.nuisance.linear import Index
 from fedeffect.frozen.messages.nuisance.neural_features import Deep, DeepColumns, TrainingSchedule
 from fedeffect.frozen.messages.nuisance.plan import NuisancePlan
 from fedeffect.frozen.messages.nuisance.problem import Model
-from fedeffect.frozen.messages.nuisance.quadratic import Prior
 from fedeffect.frozen.messages.nuisance.terms import DesignColumns, Term, pack, unpack
-from fedeffect.frozen.exact.maths import Floats
-from fedeffect.frozen.exact.message import Message
 
 Task = Literal["search", "offers", "train", "curvature", "gradient", "waves", "score"]
 
-NO_RIVAL = -1
 
 _FEW_FOLLOWERS = 3  # with more models than this that do not guide the map, each takes only its leading terms
 _FOLLOWER_WIDTH = 192
@@ -149,21 +145,12 @@ class Design:
     def ladders(self) -> list[Term]:
         return ladder_terms(self.columns, self.plan.ladders)
 
-    @property
-    def offerable(self) -> list[Term]:
-        return [*linear_terms(self.columns), *self.learned]
-
     @cached_property
     def terms(self) -> list[Term]:
         heads = self.columns.terms if isinstance(self.columns, DeepColumns) else []
         shared = arrange(self.columns, self.ladders, heads + self.learned, min(self.plan.learned // 4, 96))
         further = [term for term in self.freed if term not in shared]
         return [*shared, *further, *self.own, *self.counts]
-
-    @cached_property
-    def prior(self) -> Prior:
-        weak = {term for term, worth in zip(self.learned, self.worth, strict=True) if not worth}
-        return prior_of(self.columns, self.terms, weak, self.counts)
 
     @cached_property
     def used(self) -> list[Index]:

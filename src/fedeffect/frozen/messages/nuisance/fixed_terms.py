@@ -3,52 +3,23 @@
 Constants that name no source are judgements, with no recorded tuning.
 """
 
-import math
-from collections.abc import Container, Sequence
-from functools import lru_cache
+from collections.abc import Sequence
 
 import numpy as np
 
 from fedeffect.frozen.messages.nuisance.linear import Index
-from fedeffect.frozen.messages.nuisance.problem import CODE_UNIT, Model
-from fedeffect.frozen.messages.nuisance.quadratic import FREE, MAIN, Prior
-from fedeffect.frozen.messages.nuisance.sparsity import MANY_FLAGS
+from fedeffect.frozen.messages.nuisance.problem import Model
 from fedeffect.frozen.messages.nuisance.terms import (
     MOST_ATOMS,
     DesignColumns,
     Term,
     column,
-    gain,
     product,
     rung,
-    wide_atoms,
 )
-from fedeffect.frozen.exact.features import Shape
-from fedeffect.frozen.exact.maths import Floats
 
 _MOST_ARM_SLOPES = 96  # linear terms that also interact with the arm, which bounds the cost of a wide study
 _AHEAD = 16  # learned terms that are placed before any interaction with the arm
-_LINEAR, _CURVED, _LEARNED, _WEAK, _ARM_LINEAR, _ARM_OTHER, SPARSE, _COUNT, _FREED, _GROUPS = range(
-    MAIN + 1, MAIN + 11
-)
-_SPREAD = {
-    FREE: 3.0,
-    MAIN: 0.2,
-    _LINEAR: 0.2,
-    SPARSE: 0.2,
-    _CURVED: 0.05,
-    _LEARNED: 0.5,
-    _WEAK: 0.07,
-    _ARM_LINEAR: 0.06,
-    _ARM_OTHER: 0.02,
-    _COUNT: 2.0,
-    _FREED: 1.5,
-}
-"""The prior standard deviation of a coefficient in each group. These are only starting values: empirical
-Bayes tunes all but FREE's in each fit."""
-_OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
-_FREE_MAIN_EFFECTS, _ROWS_PER_FREE = 8, 20
-"""More main effects than the first, or than the rows allow, share their variance, which bounds the noise."""
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:
@@ -94,81 +65,3 @@ def arrange(
 
 def used_by(model: Model, columns: DesignColumns, terms: Sequence[Term]) -> Index:
     return np.flatnonzero([model.by_arm or columns.arm not in term for term in terms])
-
-
-def prior_of(
-    columns: DesignColumns, terms: Sequence[Term], weak: Container[Term] = (), counts: Container[Term] = ()
-) -> Prior:
-    groups = (
-        _COUNT if term in counts else _WEAK if term in weak else _group(columns, term) for term in terms
-    )
-    group = np.fromiter(groups, np.intp)
-    spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
-    return Prior(group, spread * spread)
-
-
-def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
-    """The prior for a site's own correction.
-
-    The first `pooled` coefficients have `departure` times their pooled variance, and groups of their own.
-    """
-    corrected = (np.arange(len(prior.group)) < pooled) & (prior.group != FREE)
-    variance = prior.variance * np.where(corrected, departure, 1.0)
-    variance[1] = _OWN_EFFECT * _OWN_EFFECT
-    return Prior(prior.group + _GROUPS * corrected, variance)
-
-
-def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats, rows: int) -> Prior:
-    """The prior, widened so that a site's rows can set any main effect. `shares` are its indicators' means.
-
-    The pooled fit may know nothing of a covariate as it is here: every site withheld so rare a flag, or only
-    sites outside the fit have that diagnosis. An indicator's variance is for a step of one standard
-    deviation, as a number's is. A tail's line stays free, since tuning would shrink so large a coefficient.
-    """
-    count, variance, group = columns.treatment, prior.variance.copy(), prior.group.copy()
-    free = min(_FREE_MAIN_EFFECTS, count, rows // _ROWS_PER_FREE)
-    main, usual = slice(2, 2 + count), _SPREAD[MAIN] * math.sqrt(free / max(count, 1))
-    numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
-    spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
-    variance[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE])))
-    group[main] = np.where(group[main] == FREE, FREE, MAIN)
-    return Prior(group, variance)
-
-
-def with_freed(prior: Prior, columns: DesignColumns, terms: Sequence[Term], freed: Container[Term]) -> Prior:
-    """The prior, with a wide group for some of the terms, whatever the pooled fit made of them."""
-    variance, group = prior.variance.copy(), prior.group.copy()
-    for at, term in enumerate(terms):
-        if term in freed:
-            spread = _SPREAD[_FREED] * (1.0 if _group(columns, term) == _LINEAR else math.sqrt(_scale(term)))
-            variance[at], group[at] = spread * spread, _FREED
-    return Prior(group, variance)
-
-
-@lru_cache(maxsize=4096)
-def _group(columns: DesignColumns, term: Term) -> int:
-    atoms = [atom for atom in term if atom != columns.arm]
-    if not atoms:
-        return FREE
-    single = len(atoms) == 1 and len(atoms[0].source) == 1
-    linear = single and atoms[0] == columns.linear(atoms[0].source[0][0])
-    if len(atoms) < len(term):
-        return _ARM_LINEAR if linear else _ARM_OTHER
-    if linear and atoms[0].source[0][0] in columns.tails:
-        return FREE  # whose spread, on so long a scale, is about _LINEAR's for a standard deviation
-    if linear and columns.is_indicator(atoms[0].source):
-        return SPARSE if columns.treatment - columns.numbers >= MANY_FLAGS else MAIN
-    return _LINEAR if linear else _CURVED if single and atoms[0].shape == Shape.SINUSOID else _LEARNED
-
-
-@lru_cache(maxsize=8192)
-def _scale(term: Term) -> float:
-    """A factor on a term's prior standard deviation.
-
-    It puts lines and hinges on the scale of one standard deviation, and shrinks high frequencies more.
-    """
-    scale = (1 << 2 * wide_atoms(term)) / gain(term)
-    for atom in term:
-        if atom.shape == Shape.SINUSOID:
-            scale *= min(abs(atom.width) / (4 * CODE_UNIT), 2.0)
-    return scale

@@ -13,13 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.frozen.caching import cached_property
-from fedeffect.frozen.messages.nuisance.problem import CODE_UNIT
-from fedeffect.frozen.messages.nuisance.terms import Atom, Term
 from fedeffect.frozen.exact.features import WEIGHT_UNIT, Shape
 from fedeffect.frozen.exact.linalg import matmul
 from fedeffect.frozen.exact.maths import Floats, exp, total
 from fedeffect.frozen.exact.random import Stream
 from fedeffect.frozen.exact.rows import Shorts
+from fedeffect.frozen.messages.nuisance.problem import CODE_UNIT
+from fedeffect.frozen.messages.nuisance.terms import Atom, Term
 
 _SCATTER = 0.4
 """A frequency's log length is moved at random by up to this, which gives the kernel heavier tails than a
@@ -58,10 +58,6 @@ class FourierFeatures:
         units = np.maximum(np.abs(change).max(axis=-1, keepdims=True), 1e-30) / 32767
         return cls(law, np.rint(change / units).astype(np.int16), units)
 
-    @property
-    def change(self) -> Floats:
-        return self.whole * self.units
-
     @cached_property
     def _directions(self) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Each frequency's weights and wavelength, as the kernels take them."""
@@ -87,18 +83,3 @@ class FourierFeatures:
             source = tuple(zip(self.law.inputs, weights, strict=True))
             found += [(Atom(source, Shape.SINUSOID, start, width),) for start in (-width // 4, 0)]
         return found[: self.law.count]
-
-    def tied(self, sums: Floats) -> Floats:
-        """From sums for each feature to sums for each free coefficient, along the last axis."""
-        return in_laps(sums, self.law.free)
-
-    def untied(self, coefficients: Floats) -> Floats:
-        return coefficients[..., np.arange(self.law.count) % self.law.free]
-
-
-def in_laps(values: Floats, lap: int) -> Floats:
-    """Adds up the entries that lie a multiple of `lap` apart on the last axis."""
-    if values.shape[-1] == lap:
-        return values
-    padding = [(0, 0)] * (values.ndim - 1) + [(0, -values.shape[-1] % lap)]
-    return total(np.pad(values, padding).reshape(*values.shape[:-1], -1, lap), axis=-2)

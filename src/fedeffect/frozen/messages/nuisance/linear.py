@@ -3,10 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.frozen.messages.nuisance.terms import Map
 from fedeffect.frozen.exact import features as exact
 from fedeffect.frozen.exact.features import FULL_SCALE
 from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.messages.nuisance.terms import Map
 
 Index = NDArray[np.intp]
 Features = NDArray[np.int8]

@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 
 from fedeffect.frozen.caching import cached_property
-from fedeffect.frozen.messages.nuisance.neural_network import HEADS, Architecture, NeuralNetwork
-from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT, Covariate
-from fedeffect.frozen.messages.nuisance.terms import Atom, DesignColumns, Map, Source, Term, column, line
 from fedeffect.frozen.exact import layers
 from fedeffect.frozen.exact.features import NUMBER, Shape
 from fedeffect.frozen.exact.layers import Singles
 from fedeffect.frozen.exact.rows import Shorts
+from fedeffect.frozen.messages.nuisance.neural_network import HEADS, Architecture, NeuralNetwork
+from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT, Covariate
+from fedeffect.frozen.messages.nuisance.terms import Atom, DesignColumns, Map, Term, column, line
 
 _HEAD_UNIT = 256  # codes for each logit, so that 12-bit codes span 8 logits each way
 _PIECES, _PIECE = 8, 300
@@ -89,9 +89,6 @@ class DeepColumns(DesignColumns):
         starts = [(2 * piece - _PIECES) * _PIECE // 2 for piece in range(_PIECES)]
         ramps = [Atom(head, Shape.RAMP, start, _PIECE) for start in starts for head in self._heads[:2]]
         return [(atom,) for atom in (*map(line, self._heads), *ramps)]
-
-    def is_indicator(self, source: Source) -> bool:
-        return super().is_indicator(source) and source not in self._heads
 
     def compile(self, terms: Sequence[Term]) -> Map:
         if not any(atom.source in self._heads for term in terms for atom in term):

@@ -18,7 +18,6 @@ from fedeffect.frozen.caching import cached_property
 from fedeffect.frozen.exact import layers
 from fedeffect.frozen.exact.layers import SHAPES, Singles
 from fedeffect.frozen.exact.maths import Floats
-from fedeffect.frozen.exact.random import Stream
 from fedeffect.frozen.exact.rows import Shorts
 
 Number = TypeVar("Number", bound=np.generic)
@@ -106,9 +105,6 @@ class NeuralNetwork:
         """The inverse of `pack`. It needs no check, since any 16-bit weights make a valid network."""
         return cls(layout, packed / _WEIGHT_UNIT)
 
-    def pack(self) -> Shorts:
-        return np.rint(self.numbers * _WEIGHT_UNIT).clip(-32767, 32767).astype(np.int16)
-
     @cached_property
     def weights(self) -> list[Floats]:
         """Each layer's weights, and then the heads'."""
@@ -134,22 +130,3 @@ class NeuralNetwork:
         for at in range(0, inputs.shape[1], BATCH_ROWS):
             heads[:, at : at + BATCH_ROWS] = self.forward(inputs[:, at : at + BATCH_ROWS], activity)
         return heads
-
-
-_FIRST_SPREAD, _FIRST_MIX = 0.4, [0.7, 0.7]
-"""The scale of the initial weights, and each layer's initial mix of curves."""
-SHAPE_SIZES = np.array([1.0, 1.5])  # each curve's coefficient in a mix is in these units
-PURITY = 0.03  # how strongly training pushes a mix towards its larger curve
-
-
-def initial(layout: Architecture, numbers: int, stream: Stream) -> NeuralNetwork:
-    """A network with random weights, which are largest on the first `numbers` inputs: the numeric ones."""
-    first, second, heads = (stream.normal(shape) for shape in layout.shapes[:3])
-    first[:, numbers:-1] *= 0.3
-    first /= np.sqrt(numbers + 0.1 * (layout.inputs - numbers))
-    first[:, -1] = 0.4 * stream.normal(layout.first)
-    heads[:] = heads[0] * 0.5 / np.sqrt(layout.second)
-    heads[:, : layout.writes[1].start] = heads[-1] = 0
-    weights = [_FIRST_SPREAD * first, _FIRST_SPREAD * second / np.sqrt(layout.first), heads]
-    mixes = np.array([_FIRST_MIX] * 2) * SHAPE_SIZES
-    return NeuralNetwork(layout, np.concatenate([*weights, mixes], axis=None))

@@ -11,8 +11,6 @@ CODE_UNIT = 512
 
 TAIL_UNIT = 32
 """A tail's code is this many times the standard deviations by which a value passes its scale."""
-ROWS_TO_SEND_TAILS = 3500
-"""A smaller site has too few patients in a tail to send its sums, so it fits the tail's line by itself."""
 
 CODE_LIMIT = lines.CODE_LIMIT
 """Numeric codes lie within plus or minus this, which is 12 bits."""

@@ -19,10 +19,10 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_UNIT, Covariate
 from fedeffect.frozen.exact import feature_map as exact
 from fedeffect.frozen.exact.feature_map import BinaryGate, FeatureMap
 from fedeffect.frozen.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_BUDGET, WEIGHT_UNIT, Shape
+from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_UNIT, Covariate
 
 MOST_ATOMS = 3
 """The most atoms in a term, unless it is a rule."""
@@ -113,15 +113,6 @@ class DesignColumns:
             return line(column(index))
         return Atom(column(index), Shape.RAMP, 0, INDICATOR)
 
-    def step(self, index: int) -> float:
-        """How many standard deviations of a column one step of its linear feature is."""
-        if index >= _FIRST_UNIT:
-            return _unit_scale(index) / CODE_UNIT
-        return (4 if index < self.numbers else 1) / FULL_SCALE
-
-    def is_indicator(self, source: Source) -> bool:
-        return len(source) == 1 and source[0][0] >= self.numbers
-
     def compile(self, terms: Sequence[Term]) -> Map:
         atoms: dict[Atom, int] = {}  # each is hashed once, since a direction's hash takes all its weights
         held = [atoms.setdefault(atom, len(atoms)) for atom in chain.from_iterable(terms)]
@@ -175,14 +166,6 @@ def rung(source: Source, half_turns: int) -> Atom:
     return Atom(source, Shape.SINUSOID, -_LADDER_END - width // 4, width)
 
 
-def opposite(atom: Atom) -> Atom:
-    """A hinge that faces the other way from the same knot, or one minus a step, indicator or sigmoid."""
-    if atom.shape in (Shape.LINE, Shape.SINUSOID, Shape.BUMP):
-        return atom
-    bounded = atom.shape == Shape.RAMP and abs(atom.width) < REACH
-    return atom._replace(start=atom.start + atom.width * bounded, width=-atom.width)
-
-
 def product(*atoms: Atom) -> Term:
     return tuple(sorted(atoms))
 
@@ -194,16 +177,6 @@ def _is_wide(atom: Atom) -> bool:
 def wide_atoms(term: Term) -> int:
     """How many of its atoms are lines or hinges, which use only a small part of their range."""
     return sum(map(_is_wide, term))
-
-
-def gain(term: Term) -> int:
-    """A factor that enlarges a product of wide atoms, which 8 bits would round to almost nothing."""
-    return int(_GAINS[wide_atoms(term)])
-
-
-def is_cut(atom: Atom) -> bool:
-    """Whether it is a step in one column, or an indicator."""
-    return len(atom.source) == 1 and atom.shape == Shape.RAMP and abs(atom.width) < REACH
 
 
 def unit(*atoms: Atom) -> int:

@@ -10,9 +10,9 @@ from functools import lru_cache
 
 import numpy as np
 
+from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.messages.cohort.encoding import Category, Encoding, Number
 from fedeffect.frozen.messages.nuisance.problem import CODE_LIMIT
-from fedeffect.frozen.exact.maths import Floats
 
 OTHER = "(other)"
 

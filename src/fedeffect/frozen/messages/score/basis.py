@@ -8,14 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.frozen.caching import cached_property
+from fedeffect.frozen.exact.maths import Floats, cos
+from fedeffect.frozen.exact.rows import Shorts
+from fedeffect.frozen.exact.tracing import look_up
 from fedeffect.frozen.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.frozen.messages.methods import SEEN_POINTS
 from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.frozen.messages.score.basis_plan import MOST_LEVELS, TURN_BITS, BasisPlan, BasisTerm
 from fedeffect.frozen.messages.score.modifier_features import ModifierFeatures
-from fedeffect.frozen.exact.maths import Floats, cos
-from fedeffect.frozen.exact.rows import Shorts
-from fedeffect.frozen.exact.tracing import look_up
 from fedeffect.frozen.study.conditions import Mask
 from fedeffect.frozen.study.grammar import parse_condition
 from fedeffect.frozen.study.model import Question

@@ -9,7 +9,6 @@ from msgspec import Struct, field
 
 MOST_TERMS, MOST_LEVELS, MOST_PRODUCTS = 100, 11, 18
 """The most plain terms, flags for one category, and products of two terms."""
-FULL_SIZE = 56  # products and sinusoids are added only while the basis is smaller than this
 LEAST_SINUSOIDS = {(1, 0): 8, (1, 1): 2, (2, 0): 4}
 """The fewest Fourier features for each set of modifiers, by its count of (numbers, flags)."""
 TURN_BITS = 20

@@ -5,11 +5,11 @@ Stored estimates are recomputed from them bit for bit, so nothing here may chang
 
 import numpy as np
 
-from fedeffect.frozen.messages import layout
-from fedeffect.frozen.messages.score.moments import Effect, Moments
 from fedeffect.frozen.exact.linalg import matmul, matvec
 from fedeffect.frozen.exact.maths import Floats
 from fedeffect.frozen.exact.message import Message
+from fedeffect.frozen.messages import layout
+from fedeffect.frozen.messages.score.moments import Effect, Moments
 
 BALANCE_ROWS = 1 << 18
 

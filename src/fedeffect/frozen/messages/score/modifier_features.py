@@ -13,13 +13,13 @@ from itertools import combinations, product
 import numpy as np
 
 from fedeffect.frozen.caching import cached_property
-from fedeffect.frozen.messages.cohort.encoding import Category, Codes, Encoding, Number
-from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_UNIT
-from fedeffect.frozen.messages.score.basis_plan import LEAST_SINUSOIDS, BasisTerm
 from fedeffect.frozen.exact.linalg import matmul
 from fedeffect.frozen.exact.maths import Floats, cos, sin, total
 from fedeffect.frozen.exact.random import Stream
 from fedeffect.frozen.exact.rows import Shorts, look_up
+from fedeffect.frozen.messages.cohort.encoding import Category, Codes, Encoding, Number
+from fedeffect.frozen.messages.nuisance.problem import BLANK, CODE_UNIT
+from fedeffect.frozen.messages.score.basis_plan import LEAST_SINUSOIDS, BasisTerm
 
 REACH = 3 * CODE_UNIT
 """A number's cells span three standard deviations each way. The outermost hold all who lie beyond."""

@@ -6,6 +6,8 @@ Sums are in the outcome's standardised units. A withheld part is zeros, with a 0
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedeffect.frozen.exact.maths import Floats
+from fedeffect.frozen.exact.message import Message
 from fedeffect.frozen.messages import layout
 from fedeffect.frozen.messages.cohort.criteria import STEPS, criteria
 from fedeffect.frozen.messages.layout import MASKED
@@ -25,8 +27,6 @@ from fedeffect.frozen.messages.score.balance_terms import BINS, PROXY_FIGURES, T
 from fedeffect.frozen.messages.score.baseline_terms import term_count
 from fedeffect.frozen.messages.score.bias_evidence import BIAS_TERMS, BiasEvidence
 from fedeffect.frozen.messages.score.modifier_features import ModifierFeatures
-from fedeffect.frozen.exact.maths import Floats
-from fedeffect.frozen.exact.message import Message
 
 FURTHEST_MEAN = 4.0
 """A continuous outcome's conditional mean is taken to lie within this many standard deviations of its overall

@@ -1,1 +1,0 @@
-"""Doubly robust proximal inference, for a confounder that is seen only through proxies: terms and moments."""
