@@ -6,7 +6,7 @@ from msgspec import structs
 from fedeffect.combining.bundle import AuditError, audit, read_bundle, write_bundle
 from fedeffect.messages.methods import METHOD
 from tests.estimation.combining.studies import sound
-from tests.fixtures.make_bundles import FOLDER
+from tests.fixtures.stored_predictions import FOLDER
 
 
 def audited(folder, estimate, request, summaries):

@@ -4,21 +4,26 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
+from fedeffect import frozen
 from fedeffect.combining.bundle import audit
-from fedeffect.frozen import LAST_METHOD
-from tests.fixtures.make_bundles import FOLDER, KINDS, PREDICTIONS, predictions_digest
+from fedeffect.exact.message import sha256
+from tests.fixtures.make_bundles import KINDS
+from tests.fixtures.stored_predictions import FOLDER, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
+PINNED = json.loads(PREDICTIONS.read_text())
+FROZEN = "434113429b7775f7a2b9a18c086d5bdf8321d8d80d0a29659481a097129912e9"
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
 def test_every_kind_of_study_is_stored_for_the_last_frozen_method():
-    assert {f"method{LAST_METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
+    assert {f"method{frozen.LAST_METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
 
 
 @pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
@@ -26,9 +31,22 @@ def test_a_stored_bundle_passes_its_audit(path):
     assert path.stem.endswith(audit(path).study)
 
 
-@pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
-def test_a_stored_bundle_predicts_what_it_first_did(path):
-    assert predictions_digest(path) == json.loads(PREDICTIONS.read_text())[path.name]
+@pytest.mark.parametrize("name", PINNED)
+def test_a_stored_bundle_predicts_what_it_first_did(name):
+    assert predictions_digest(FOLDER / name) == PINNED[name]
+
+
+def test_the_frozen_methods_are_unchanged():
+    """A change here can alter a published estimate in a branch that no stored bundle reaches."""
+    root = Path(frozen.__file__).parent
+    listing = sorted(f"{path.relative_to(root)} {sha256(path.read_bytes())}" for path in root.rglob("*.py"))
+    assert sha256("\n".join(listing).encode()) == FROZEN
+
+
+def test_the_frozen_methods_load_nothing_else_of_the_package():
+    script = "import sys, fedeffect.frozen.audit, fedeffect.frozen.predict; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert {name.split(".")[1] for name in loaded if name.startswith("fedeffect.")} == {"frozen"}
 
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():
