@@ -8,8 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.data.omop import compiler
-from fedeffect.data.omop.engine import Allowance, engine
-from fedeffect.data.omop.manifest import Access, Unusable
+from fedeffect.data.omop.engine import engine
+from fedeffect.data.omop.manifest import Access, Allowance, Unusable
 from fedeffect.data.sources.source import TableError
 from fedeffect.support import checkpoints
 from tests.omop import records as cdm

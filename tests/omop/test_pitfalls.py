@@ -62,13 +62,16 @@ def test_history_and_follow_up_keep_to_the_period_of_day_0(tmp_path):
 
 
 def test_concept_0_matches_nothing_and_is_counted(tmp_path):
-    database = Database().patient(1, (TARGET, 0), (ULCER, -100), (ULCER, -101))
-    database.rows["condition_occurrence"] += [(1, 0, -5), (1, 0, -6), (1, None, -7), (1, 0, 9)]
+    database = Database()
+    for person in range(10):
+        database.patient(person, (TARGET, 0), (ULCER, -100), (ULCER, -101))
+        unmapped = (0, -5), (0, -6), (None, -7), (0, 9)
+        database.rows["condition_occurrence"] += [(person, *each) for each in unmapped]
     database.rows["concept_ancestor"] += [(BLEED, 0), (0, ULCER)]
     table = compiled(database, tmp_path)
     assert values(table, 1, "bleed") == (0,)
     assert history_of(table, 1) == {(ULCER, 0), (DISEASE, 0)}
-    assert table.provenance.unmapped_percent == {"condition": 60}
+    assert table.provenance.unmapped == {"condition": (6, 10)}
     with pytest.raises(StudyError, match="lists 0"):
         parse_study(study(concepts={"ulcer": [0]}))
 

@@ -33,9 +33,7 @@ def test_in_a_condition_an_outcome_means_its_history():
 @pytest.mark.parametrize(
     "document",
     [
-        study(
-            cohort="(age > 1 OR ulcer) AND (sex = 'male' AND age < 90)", fit_cohort="", modifiers=["ulcer"]
-        ),
+        study(cohort="(age > 1 OR ulcer) AND (sex = 'male' AND age < 90)", modifiers=["ulcer"]),
         study(entry=ENTRY | {"study_period": [date(0), date(9)]}, cohort="NOT (bleed OR target)"),
     ],
 )
@@ -90,7 +88,7 @@ def test_variants_of_the_cohort_share_a_design_and_keep_their_modifiers():
     document = study(modifiers=["ulcer"], cohort="age < 90", variants=variants)
     main, adults, short = (member.study for member in parse_series(document))
     assert adults.cohort == f"{RULES} AND age < 90 AND age >= 18"
-    assert (adults.fit_cohort, adults.modifiers) == (main.cohort, ("ulcer",))
+    assert adults.modifiers == ("ulcer",)
     assert design_of(adults) == design_of(main) != design_of(short)
 
 

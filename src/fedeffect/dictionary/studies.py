@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from fedeffect.dictionary.lines import add, line
-from fedeffect.dictionary.model import Dictionary, Entry
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary, Entry
 from fedeffect.study.check import Catalog, Offer, UnknownValue, check_columns
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import every_test, uses
@@ -12,11 +12,15 @@ _AT_BASELINE = ("covariate", "modifier", "cohort", "subgroup")
 
 
 def entries_for(question: Question, dictionary: Dictionary) -> Dictionary:
-    """The part of the dictionary that a study keeps."""
+    """The part of the dictionary that a study keeps. A design defines its own columns, so it keeps none."""
+    if question.is_omop:
+        return NOTHING_DECLARED
     return dictionary.about(column for _, column in uses(question))
 
 
 def check_study(question: Question, catalog: Catalog, dictionary: Dictionary) -> None:
+    if question.is_omop:  # parsing has checked its columns
+        return
     declared = {
         column: _as_declared(catalog[column], entry)
         for column, entry in dictionary.columns.items()

@@ -13,6 +13,7 @@ from fedeffect.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.disclosure.score import noisy_summary
 from fedeffect.disclosure.table_one import spent_on_a_column
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.messages.cohort import provenance
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest, essence, header_of
 
@@ -59,6 +60,7 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
         return Protected(exact)
     noise = Noise(limits, site.encode(), request.encode(), exact.encode())
     summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
+    summary = Message({}, {**summary.arrays, **provenance.stated(exact)})
     question, free = asked.question, free_subgroups(asked, exact)
     control = noise.allowed(CONTROLS) if question.negative_controls and not noise.is_off else 0.0
     about = repr(limits), counted_by(question), question.derived or {}

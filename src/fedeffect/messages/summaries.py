@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout, sealed
-from fedeffect.messages.cohort import dry_run_summary, profile_summary
+from fedeffect.messages.cohort import dry_run_summary, profile_summary, provenance
 from fedeffect.messages.learner import fit_summary
 from fedeffect.messages.proximal import bridge_summary
 from fedeffect.messages.request import ScoreRequest, header_of
@@ -29,9 +29,11 @@ def _open_shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "profile":
         further = dry_run_summary.shapes(header.question) if header.dry_run else {}
-        return {**profile_summary.shapes(header.question, header.counts_only), **further}
+        stated = provenance.shapes(header.question, not header.counts_only)
+        described = provenance.with_room_for_measurements(header.question)
+        return {**profile_summary.shapes(described, header.counts_only), **further, **stated}
     if header.step == "score":
-        return _score_shapes(request)
+        return {**_score_shapes(request), **provenance.shapes(header.question, False)}
     if header.step == "bridge":
         return bridge_summary.shapes(request)
     return fit_summary.shapes(request, site)
@@ -53,6 +55,8 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
     if sealed_layout(request):
         sealed.check(summary)
     step = header_of(request).step
+    if step in ("profile", "score") and header_of(request).question.is_omop:
+        provenance.check(summary)
     if step == "profile":
         profile_summary.check(summary)
         if header_of(request).dry_run:

@@ -24,7 +24,8 @@ from fedeffect.planning import bridge_pooling
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.consensus import AgreedColumns
 from fedeffect.planning.cohort.declared import as_read, for_requests
-from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.cohort.measurements import with_common_measurements
+from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.planning.step import Step
@@ -47,7 +48,13 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     """The Profile round. Raises StudyError if the sites' codings conflict."""
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
-    conventions = agree_conventions(question, chosen.declaring(registered.dictionary))
+    if question.is_omop:  # its table is compiled for it, so no site has registered a word about it
+        chosen = RegisteredSites(
+            {name: RegisteredSite(site.rows, None, _nothing, _nothing) for name, site in chosen.sites.items()}
+        )
+    conventions = (
+        () if question.is_omop else agree_conventions(question, chosen.declaring(registered.dictionary))
+    )
     dictionary = for_requests(registered.dictionary, question, chosen.sites)
     chosen = as_read(chosen, registered.dictionary)
     columns = chosen.columns(question)
@@ -60,6 +67,10 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
+
+
+def _nothing(column: str) -> None:
+    return None
 
 
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
@@ -94,8 +105,11 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     for conversion in standing.conversions:
         if conversion.site in read:
             read[conversion.site] = conversion.of_profile(read[conversion.site])
-    profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     unheard = [(site.rows, site.described) for site in standing.unheard]
+    if question.is_omop:
+        question, read, unheard = with_common_measurements(question, read, summaries, unheard)
+        header = replace(header, question=question)
+    profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
     encoding = columns.encoding(question, profiles, any(site.may_lack_outcomes for site in standing.unheard))
     header = replace(

@@ -1,9 +1,14 @@
 """A site's answer to each round: the one entry point to its work on rows."""
 
+from typing import cast
+
+from msgspec.structs import replace
+
 from fedeffect.cohort.flat.encoded import encoded_cohort
 from fedeffect.cohort.flat.exclusions import with_excluded
 from fedeffect.cohort.profile import profile_round
 from fedeffect.cohort.profile.dry_run import added_to
+from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.table.declared import AsDeclared
@@ -15,19 +20,23 @@ from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
 from fedeffect.learner.site import map_and_fit
 from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.provenance import with_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of
+from fedeffect.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of, with_header
 from fedeffect.scoring import direction
 from fedeffect.scoring.proximal import bridge_round
 from fedeffect.scoring.score import scoring
 from fedeffect.scoring.score.site_models import site_models
 from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.table import Table
 
 
 def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
+    if header.question.is_omop:
+        return WithBlanks(table, header.question)
     whole = AsDeclared(table, header.dictionary.columns, site_mark(site), TableCache.of(table, workspace))
     cache = whole.table_cache
     table = WithBlanks(whole, header.question, cache)
@@ -43,7 +52,23 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
 
 
 def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable."""
+    """A pure function of the request, the site's name, its rows and its limits. May raise NotEstimable.
+
+    For a study of OMOP tables, the table is a `CohortTable`.
+    """
+    header = header_of(request)
+    if not header.question.is_omop or header.step not in ("profile", "score"):
+        return _answer(request, site, table, limits, workspace)
+    compiled = cast(CohortTable, table)
+    is_described = header.step == "profile" and not header.counts_only
+    offered = common_measurements(compiled, limits) if is_described else []
+    if offered:
+        request = with_header(request, replace(header, question=with_measurements(header.question, offered)))
+    draft = _answer(request, site, table, limits, workspace)
+    return with_provenance(draft, header.question, compiled, limits, offered)
+
+
+def _answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
     table = vetted(request, site, table, limits, workspace)
     if header_of(request).step in SHARED_STEPS:
         request = core_of(request)

@@ -14,6 +14,10 @@ from fedeffect.site.tables.snapshots import is_made_here
 _CHECK, _RANDOM_NAME = "check-", "[a-z0-9_]" * 8  # as `tempfile` makes one
 
 
+def cohorts_folder(home: SiteHome) -> Path:
+    return home.data / "cohorts"
+
+
 @contextmanager
 def check_folder(home: SiteHome) -> Iterator[Path]:
     """A scratch folder for `site check`. If that is killed, the lock goes, and the folder can be swept."""
@@ -42,7 +46,7 @@ def drop_copies(home: SiteHome) -> None:
     """Removes every copy, but that of a check which is still running. The hospital's own files stay."""
     sweep_checks(home)
     home.in_hand_file.unlink(missing_ok=True)
-    for folder in (home.snapshots_folder, home.work_folder, home.pins_folder):
+    for folder in (home.snapshots_folder, cohorts_folder(home), home.work_folder, home.pins_folder):
         for path in folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         with suppress(OSError):  # a link to another disk, or a disk mounted there, stays

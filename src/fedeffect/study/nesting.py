@@ -33,12 +33,12 @@ def check_fit_cohort(question: Question) -> None:
     if (horizon := question.fit_horizon) is not UNSET:
         if question.fit_cohort is UNSET or not question.follow_up:
             raise StudyError("`fit_horizon` needs `fit_cohort` and a [follow_up] section.")
-        if question.is_omop:
-            raise StudyError("`fit_horizon` cannot be used with OMOP tables, whose cohort has one horizon.")
         if not question.follow_up.horizon < horizon < math.inf:
             raise StudyError("`fit_horizon` must be later than `follow_up.horizon`.")
     if question.fit_cohort is UNSET:
         return
+    if question.is_omop:
+        raise StudyError("`fit_cohort` cannot be used with OMOP tables.")
     if question.proxies:
         raise StudyError("`fit_cohort` cannot be used with [proxies].")
     own = _criteria(question)

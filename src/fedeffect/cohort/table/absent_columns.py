@@ -15,7 +15,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import every_test, formulas, reads
 from fedeffect.study.table import Table, Values
 
-_OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
+OPTIONAL = ("covariate", "modifier", "subgroup", "negative_control")
 
 
 class WithBlanks(CachedTable):
@@ -37,7 +37,7 @@ class WithBlanks(CachedTable):
         self._present = table.kinds
         self.kinds = {column: self._present.get(column, "blank") for _, column in reads(question)}
         for role, column in reads(question):
-            if role not in _OPTIONAL and column not in self._present:
+            if role not in OPTIONAL and column not in self._present:
                 raise NotEstimable(
                     f"It has no column {column!r}, which the study's {role.replace('_', '-')} needs."
                 )

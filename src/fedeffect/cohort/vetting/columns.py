@@ -54,6 +54,8 @@ _YES = {"1": "0", "y": "n", "yes": "no", "t": "f", "true": "false", "x": "no", "
 
 def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
     """Raises NotEstimable, or returns the faults with which the site can stay in the study."""
+    if header.question.is_omop:  # the compiler made its columns, so none is miscoded
+        return Vetted(frozenset(), frozenset())
     key = "vetted", sha256(canonical_json([header.question, header.conventions])), limits
     return memo.recall(key, lambda: _vet(header.question, header.conventions, table, limits))
 

@@ -6,7 +6,7 @@ from functools import reduce
 from msgspec import UNSET, structs
 from threadpoolctl import threadpool_limits
 
-from fedeffect.combining.estimate import lacking
+from fedeffect.combining.estimate import lacking, omop
 from fedeffect.combining.estimate.absence import whole_network
 from fedeffect.combining.estimate.attrition import attrition, by_criterion
 from fedeffect.combining.estimate.contributors import Contributors
@@ -107,6 +107,10 @@ def combine(
         site_choice=network.request.question.sites,
         opening=sha256(opening.encode()) if opening else UNSET,
     )
+    if (question := network.request.question).is_omop:
+        sources, cautions = omop.describe(question, summaries)
+        cautions = [omop.adjustment_warning(question), *estimate.warnings, *cautions]
+        estimate = structs.replace(estimate, omop=sources, warnings=tuple(cautions))
     return _described(estimate, network)
 
 

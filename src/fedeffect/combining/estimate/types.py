@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 
+from fedeffect.combining.estimate.omop import OmopSource
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.model import SiteChoice
@@ -363,6 +364,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     criteria: tuple[Criterion, ...] | UnsetType = UNSET
     rates: Rates | UnsetType | None = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
+    omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
 
     def encode(self) -> bytes:

@@ -1,18 +1,20 @@
 """Turns a design and a site's OMOP tables into the files of a `StoredCohort`."""
 
 from collections.abc import Iterator
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import opening, records, vocabulary
+from fedeffect.data.omop import opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
-from fedeffect.data.omop.engine import Allowance, Engine
-from fedeffect.data.omop.manifest import FORMAT, Access, CohortManifest, Unusable
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.sources.source import Source
+from fedeffect.exact.message import sha256
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Provenance
 from fedeffect.support import checked
@@ -40,10 +42,12 @@ def compile_cohort(
         provenance = Provenance(
             vocabulary=vocabulary_version,
             release=release,
-            set_hashes=resolved.hashes,
+            set_hashes={name: _hash(ids) for name, ids in resolved.members.items()},
             set_patients=records.set_patients(engine, design),
-            unmapped_percent=records.unmapped_percent(engine),
+            unmapped=records.unmapped(engine),
         )
+    checked.write(folder / "members", resolved.members.values())
+    edges = accumulate(map(len, resolved.members.values()), initial=0)
     manifest = CohortManifest(
         format=FORMAT,
         design=design,
@@ -51,11 +55,17 @@ def compile_cohort(
         rows=len(keys),
         dense=tuple(dense),
         sparse=sparse,
+        members=dict(zip(resolved.members, pairwise(edges), strict=True)),
         problems=resolved.problems,
         provenance=provenance,
-        extract_date=source.extract_date or opening.last_change(source),
+        extract_date=sources.extract_date(source),
     )
     checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
+
+
+def _hash(ids: NDArray[Any]) -> int:
+    """Never 0, which stands for a set that cannot be used."""
+    return int(sha256(ids.tobytes())[:14], 16) + 1
 
 
 def _write_sparse(engine: Engine, design: Design, path: Path) -> dict[str, tuple[int, int]]:

@@ -7,13 +7,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
+from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.sources.source import TableError
 from fedeffect.support import checkpoints
 
@@ -23,12 +24,6 @@ UNREADABLE = "Unreadable: "
 """Begins the errors that queries raise themselves, which quote no patient's value."""
 
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
-
-
-class Allowance(NamedTuple):
-    threads: int = 2
-    memory_mb: int = 512
-    disk_mb: int = 20_480
 
 
 class Engine:

@@ -9,10 +9,12 @@ from fedeffect.data.sources.source import TableError
 
 _TEXT = re.compile(r"\.[ct]sv(\.gz)?$", re.IGNORECASE)
 _SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
+_NAMES = {table.name for table in cdm.TABLES}
 
 
 def is_omop(folder: Path) -> bool:
-    return folder.is_dir() and {cdm.PERSON.name, cdm.PERIOD.name} <= set(map(_table_name, folder.iterdir()))
+    """One table is enough, so that a folder which is being refreshed is never read as a flat table."""
+    return folder.is_dir() and not _NAMES.isdisjoint(map(_table_name, folder.iterdir()))
 
 
 def is_text(file: Path) -> bool:
@@ -21,18 +23,21 @@ def is_text(file: Path) -> bool:
 
 def table_files(folder: Path) -> dict[str, list[Path]]:
     """By the table's name. A table that is not read is not listed."""
-    names = {table.name for table in cdm.TABLES}
     places: dict[str, Path] = {}
-    for path in sorted(folder.iterdir()):
+    paths = sorted(folder.iterdir())
+    for path in paths:
         name = _table_name(path)
         if name in places:
             raise TableError(f"{folder} has the table {name} twice: {places[name].name} and {path.name}.")
-        if name in names:
+        if name in _NAMES:
             places[name] = path
-        elif (stem := name.split(".")[0]) in names and not any(
-            map(stem.__eq__, map(_table_name, folder.iterdir()))
-        ):
-            raise TableError(f"{path} cannot be read as the table {stem}. Save it as Parquet or CSV.")
+    for path in paths:
+        name = path.name.split(".")[0].lower()
+        if name in _NAMES and name not in places:
+            raise TableError(f"{path} cannot be read as the table {name}. Save it as Parquet or CSV.")
+    for table in (cdm.PERSON, cdm.PERIOD):
+        if table.name not in places:
+            raise TableError(f"{folder} holds OMOP tables, but not the table {table.name}.")
     return {name: _parts(path) for name, path in places.items()}
 
 

@@ -16,6 +16,14 @@ PRIOR = -1
 """An outcome's value for a patient who had it before being at risk. For others it is the event's day."""
 
 
+class Allowance(Struct, frozen=True):
+    """What the engine may use."""
+
+    threads: int = 2
+    memory_mb: int = 512
+    disk_mb: int = 20_480
+
+
 class Access(Struct, frozen=True):
     """What a hospital lets studies read. A barred concept's descendants are barred too."""
 
@@ -50,6 +58,8 @@ class CohortManifest(Struct, frozen=True, kw_only=True):
     """The columns of the file `dense`, one after another, in single precision."""
     sparse: dict[str, tuple[int, int]]
     """Where each column's entries start and stop in the file `sparse`. A column with none is absent."""
+    members: dict[str, tuple[int, int]]
+    """The same for each usable set's concepts, in the file `members`."""
     problems: dict[str, Problem]
     provenance: Provenance
     extract_date: datetime.date

@@ -1,12 +1,12 @@
 """Opens a site's OMOP tables, wherever they are kept."""
 
-import datetime
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from fedeffect.data.omop import folder
-from fedeffect.data.omop.engine import Allowance, Engine, engine
+from fedeffect.data.omop import folder, sources
+from fedeffect.data.omop.engine import Engine, engine
+from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.tables import FileStore, Tables
 from fedeffect.data.sources.files import existing
 from fedeffect.data.sources.source import Source, TableError
@@ -16,16 +16,9 @@ from fedeffect.data.sources.source import Source, TableError
 def opened(source: Source, allowance: Allowance, spill: Path) -> Iterator[tuple[Engine, Tables]]:
     """Raises TableError if the tables changed meanwhile, so that nothing is made from two versions."""
     path = existing(source)
-    before = folder.signature(path)
-    if not folder.is_omop(path):
-        raise TableError(f"{path} no longer holds the tables person and observation_period.")
+    before = sources.state(source)
     files = {name: [file.resolve() for file in parts] for name, parts in folder.table_files(path).items()}
     with engine(allowance, spill, {file.parent for parts in files.values() for file in parts}) as running:
         yield running, Tables(FileStore(running, files))
-    if folder.signature(path) != before:
+    if sources.state(source) != before:
         raise TableError(f"The tables in {path} changed while they were read. They will be read again.")
-
-
-def last_change(source: Source) -> datetime.date:
-    changed_ns = max(modified for _, _, _, modified, _ in folder.signature(existing(source)))
-    return datetime.date.fromtimestamp(changed_ns / 1e9)

@@ -90,7 +90,9 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     yield from _entries(
         engine,
         f"""SELECT concept AS id, unit, row, {_LATEST} AS value FROM covariates
-        WHERE value IS NOT NULL AND concept > 0 AND unit >= 0 GROUP BY concept, unit, row""",
+        WHERE value IS NOT NULL AND concept BETWEEN 1 AND {columns.LARGEST_ID}
+            AND unit BETWEEN 0 AND {columns.LARGEST_ID}
+        GROUP BY concept, unit, row""",
         columns.measurement,
     )
 
@@ -100,14 +102,14 @@ def set_patients(engine: Engine, design: Design) -> dict[str, int]:
     return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
 
 
-def unmapped_percent(engine: Engine) -> dict[Domain, int]:
+def unmapped(engine: Engine) -> dict[Domain, tuple[int, int]]:
     found = engine.rows(
-        """SELECT domain, sum(percent) // count(*) FROM (
+        """SELECT domain, sum(percent) // 100, count(*) FROM (
             SELECT domain, 100 * count(*) FILTER (concept = 0) // count(*) AS percent
             FROM records WHERE windows > 0 GROUP BY domain, row
         ) GROUP BY domain ORDER BY domain"""
     )
-    return {DOMAINS[domain]: percent for domain, percent in found}
+    return {DOMAINS[domain]: (lacking, patients) for domain, lacking, patients in found}
 
 
 def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:

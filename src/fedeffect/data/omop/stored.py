@@ -19,17 +19,14 @@ from fedeffect.study.omop.events import Events
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold
 from fedeffect.support import checked
 
-FILES = ("keys", "dense", "sparse", *history.FILES)
+FILES = ("keys", "dense", "sparse", "members", *history.FILES)
 
 _WHOLE_ENTRIES = 1 << 15  # a column with no more is read whole, which costs less than searching it
 _PIECE_BYTES = 1 << 22
 
 
 class StoredCohort:
-    """An `events.CohortTable`. Its `version` is a hash of the rows, and must never leave the site.
-
-    `kinds` lists no measurement, since a study may name any. One that nobody has is blank.
-    """
+    """An `events.CohortTable`. Its `version` is a hash of the rows, and must never leave the site."""
 
     def __init__(self, folder: Path) -> None:
         """Raises `Damaged`."""
@@ -52,7 +49,8 @@ class StoredCohort:
         design = manifest.design
         self.history = history.StoredHistory(folder, self._sums, len(design.index.covariate_days))
         usable = [name for name in design.concepts if name not in manifest.problems]
-        numbers = [*manifest.dense, *(column for name in usable for column in design.columns_of(name))]
+        numbers = [*manifest.dense, *self.measurements()]
+        numbers += [column for name in usable for column in design.columns_of(name)]
         self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
 
@@ -96,6 +94,10 @@ class StoredCohort:
     def measurements(self) -> dict[str, int]:
         spans = self.manifest.sparse.items()
         return {column: stop - start for column, (start, stop) in spans if columns.measured(column)}
+
+    def members(self, name: str) -> NDArray[np.int64]:
+        """The concepts to which a set resolves here."""
+        return self._read("members", np.dtype(np.int64), *self.manifest.members.get(name, (0, 0)))
 
     def verify(self) -> None:
         """Reads every file. Raises `Damaged`."""

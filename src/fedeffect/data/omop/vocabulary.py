@@ -3,11 +3,11 @@
 It leaves two tables: `members (place, concept)`, by each set's place in the design, and `barred (concept)`.
 """
 
-import hashlib
 from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
@@ -20,7 +20,8 @@ from fedeffect.study.omop.sections import ConceptSet
 
 @dataclass(frozen=True)
 class Resolved:
-    hashes: dict[str, int]
+    members: dict[str, NDArray[np.int64]]
+    """The concepts of each set that can be used, in rising order."""
     domains: dict[str, set[Domain]]
     """The tables in which each set's records can be."""
     problems: dict[str, Problem]
@@ -59,8 +60,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         elif fault := _fault(missing, retired.intersection(included), needed.difference(present), ids):
             resolved.problems[name] = Problem(f"The concept set {name!r} cannot be used here: {fault}")
         else:
-            digest = hashlib.sha256(np.array(ids, "<i8").tobytes()).digest()
-            resolved.hashes[name] = int.from_bytes(digest[:7], "little") + 1
+            resolved.members[name] = np.array(ids, np.int64)
             is_placed = {*domains} <= {*DOMAINS}
             resolved.domains[name] = {each for each in present if each in domains or not is_placed}
     unusable = [place for place, name in enumerate(design.concepts) if name in resolved.problems]

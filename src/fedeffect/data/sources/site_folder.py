@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from fedeffect.data.omop.folder import is_omop
 from fedeffect.data.sources.source import (
     PARQUET_SUFFIXES,
     STATISTICAL_SUFFIXES,
@@ -132,7 +133,9 @@ def _holds_rows(file: Path) -> bool:
 
 
 def _is_readable(path: Path) -> bool:
-    return any(map(_is_parquet, _within(path))) if path.is_dir() else path.name.lower().endswith(_READ)
+    if path.is_dir():
+        return is_omop(path) or any(map(_is_parquet, _within(path)))
+    return path.name.lower().endswith(_READ)
 
 
 def _within(folder: Path) -> Iterator[Path]:

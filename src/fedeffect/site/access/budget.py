@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 from msgspec.structs import replace
@@ -48,6 +48,13 @@ class _Entry(NamedTuple):
     asked: Asked
     spent: float
     shares: dict[str, float]
+
+
+@runtime_checkable
+class _Aligning(Protocol):
+    """A table that was compiled for one study. Earlier ones had other tables, with other names."""
+
+    def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
 
 
 class Budget:
@@ -211,6 +218,12 @@ class Budget:
                 for each in reserved
                 if each[1] not in policy.approval.trusted
             ]
+            recent = [each for each in recent if _is_omop(each.asked) == _is_omop(question)]
+            if isinstance(table, _Aligning):
+                self._looks.clear()  # they are kept by name
+                everything = [(each.spent, each.shares) for each in recent] + [(cost, columns_read(question))]
+                if sum(spent * sum(shares.values()) for spent, shares in everything) <= budget:
+                    return False
             known: dict[Hashable, float] = {}
 
             def exposed(column: str, studies: list[tuple[Asked, float]], own: bool = False) -> float:
@@ -218,7 +231,7 @@ class Budget:
                 return exposure(column, studies, table, least, checkpoint, known, extrapolates=own)
 
             for column, share in sorted(columns_read(question).items()):
-                pooled = [each for each in recent if column in each.shares]
+                pooled = _reading(column, recent, table)
                 own = [each for each in pooled if each.analyst == analyst]
                 scopes = [(analyst, own, budget), (None, pooled, _POOLED * budget)]
                 for whose, past, most in scopes[: 1 + (len(pooled) > len(own))]:
@@ -233,6 +246,21 @@ class Budget:
                         if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):
                             return True
         return False
+
+
+def _is_omop(asked: Asked) -> bool:
+    return (asked.question if isinstance(asked, Counts) else asked).is_omop
+
+
+def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
+    """The entries that read the column."""
+    if isinstance(table, _Aligning):
+        entries = [
+            each._replace(asked=asked, shares=columns_read(asked))
+            for each in entries
+            for asked in table.aligned(each.asked, column)
+        ]
+    return [each for each in entries if column in each.shares]
 
 
 def _most(question: Question, policy: Policy, dry_run: bool) -> float:

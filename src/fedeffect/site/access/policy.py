@@ -11,9 +11,11 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from fedeffect.data.omop.manifest import Access
 from fedeffect.identity.home import write_toml
 from fedeffect.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.roles import Role
 from fedeffect.study.strict import read_settings
 from fedeffect.study.table import fold
@@ -104,6 +106,11 @@ class ColumnRules(_Section, frozen=True):
         return ColumnRules(never=tuple(sorted({*self.never, *other.never})), **listed)
 
 
+class OmopRules(_Section, frozen=True):
+    domains: tuple[Domain, ...] | None = None
+    barred_concepts: tuple[Annotated[int, Meta(ge=1, lt=2**53)], ...] = ()
+
+
 class Approval(_Section, frozen=True):
     hold: bool = False
     trusted: tuple[str, ...] = ()
@@ -131,14 +138,32 @@ class Policy(_Section, frozen=True):
     columns: ColumnRules = ColumnRules()
     approval: Approval = Approval()
     resources: Resources = Resources()
+    omop: OmopRules = OmopRules()
+
+    def omop_access(self) -> Access:
+        """With no list of domains, only a policy that allows every column in every role allows any."""
+        domains = self.omop.domains
+        if domains is None:
+            is_open = EVERY_COLUMN in self.columns.any and {*self.columns.never} <= {IDENTIFIER}
+            domains = DOMAINS if is_open else ()
+        return Access(tuple(sorted({*domains})), tuple(sorted({*self.omop.barred_concepts})))
 
     def within(self, other: "Policy") -> "Policy":
         """This policy, less all that the other does not allow."""
-        return Policy(
+        mine, theirs = self.omop_access(), other.omop_access()
+        domains = tuple(domain for domain in mine.domains if domain in theirs.domains)
+        omop = OmopRules(domains, tuple(sorted({*mine.barred, *theirs.barred})))
+        within = Policy(
             self.release.within(other.release),
             self.columns.within(other.columns),
             self.approval.within(other.approval),
             self.resources,
+            self.omop,
+        )
+        return (
+            within
+            if within.omop_access() == Access(domains, omop.barred_concepts)
+            else replace(within, omop=omop)
         )
 
 
@@ -163,6 +188,11 @@ negative_control = []
 proxy = []
 follow_up = []
 cluster = []
+
+# For a source of OMOP tables, in place of [columns]. Allow domains by taking the # from the line below.
+[omop]
+# domains = ["condition", "drug", "procedure", "measurement", "observation", "device", "visit"]
+barred_concepts = []  # no study reads a record of these concepts, or of their descendants
 
 [approval]
 hold = false         # true: each study waits for `fedeffect site approve`

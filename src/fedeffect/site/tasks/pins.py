@@ -12,10 +12,12 @@ from pathlib import Path
 
 import msgspec
 
+from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.exact.message import sha256
 from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
+from fedeffect.site.omop.cohorts import DesignCohorts
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.wire.site_api import Extract, Task
@@ -25,6 +27,8 @@ _OWN_PIN = (
     "WHERE study = ? AND (submitted IS NULL OR submitted = ?)"
 )
 """An id follows from its owner and key, so after a restore a second study may have it."""
+
+Pinned = Snapshot | StoredCohort
 
 
 class PinLost(Exception):
@@ -36,7 +40,7 @@ def token(study: str, key: str) -> str:
     return hmac.digest(key.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
 
 
-def extract_of(snapshot: Snapshot, site_secret: bytes) -> Extract:
+def extract_of(snapshot: Pinned, site_secret: bytes) -> Extract:
     """How a snapshot is named in its registration and its answers. Only the site can compute that name."""
     table = hmac.digest(site_secret, f"table {snapshot.version}".encode(), "sha256")[:16].hex()
     return Extract(table=table, date=snapshot.extract_date.isoformat())
@@ -52,9 +56,17 @@ class Pins:
                 if study not in known:
                     database.change("INSERT INTO pins VALUES (?, ?)", study, version)
 
-    def snapshot(self, task: Task, site_secret: bytes = b"", aside: Aside = nullcontext) -> Snapshot:
+    def snapshot(
+        self,
+        task: Task,
+        site_secret: bytes = b"",
+        aside: Aside = nullcontext,
+        cohorts: DesignCohorts | None = None,
+    ) -> Pinned:
+        """A study of OMOP tables is pinned to one of its `cohorts`."""
+        tables = cohorts or self._snapshots
         stored = self._database.value(_OWN_PIN, task.study, task.submitted)
-        found = self._echoed(task, site_secret, aside) if task.pin else self._begun(stored, aside)
+        found = _echoed(tables, task, site_secret, aside) if task.pin else _begun(tables, stored, aside)
         if found.version != stored:
             with self._database.transaction() as connection:
                 connection.execute("INSERT OR REPLACE INTO pins VALUES (?, ?)", (task.study, found.version))
@@ -77,22 +89,24 @@ class Pins:
         """A study's id comes from outside the hospital, so it is never used as a path."""
         return self._folder / sha256(study.encode())[:24]
 
-    def _echoed(self, task: Task, site_secret: bytes, aside: Aside) -> Snapshot:
-        def is_pinned(version: str) -> bool:
-            """With `release.site_secret` or without, since the policy may have changed."""
-            return any(
-                token(task.study, key) == task.pin for key in (version, secret_key(version, site_secret))
-            )
 
-        for version in self._snapshots.versions():
-            if is_pinned(version) and (found := self._snapshots.open(version)):
-                return found
-        found = self._snapshots.current(aside)
-        if not is_pinned(found.version):
-            raise PinLost
-        return found
+def _echoed(tables: Snapshots | DesignCohorts, task: Task, site_secret: bytes, aside: Aside) -> Pinned:
+    def is_pinned(version: str) -> bool:
+        """With `release.site_secret` or without, since the policy may have changed."""
+        return any(token(task.study, key) == task.pin for key in (version, secret_key(version, site_secret)))
 
-    def _begun(self, stored: str | None, aside: Aside) -> Snapshot:
-        """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
-        found = self._snapshots.open(stored) if stored else None
-        return found if found and found.manifest.layout == LAYOUT else self._snapshots.current(aside)
+    for version in tables.versions():
+        if is_pinned(version) and (found := tables.open(version)):
+            return found
+    found = tables.current(aside)
+    if not is_pinned(found.version):
+        raise PinLost
+    return found
+
+
+def _begun(tables: Snapshots | DesignCohorts, stored: str | None, aside: Aside) -> Pinned:
+    """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
+    found = tables.open(stored) if stored else None
+    if found is None or (isinstance(found, Snapshot) and found.manifest.layout != LAYOUT):
+        return tables.current(aside)
+    return found

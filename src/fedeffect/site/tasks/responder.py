@@ -10,17 +10,22 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import lru_cache, partial
+from typing import Literal
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedeffect.cohort.flat.size import count_cohort_rows
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.omop import sources as omop
+from fedeffect.data.omop.manifest import Unusable
+from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.files import signature
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.identity.addresses import HomeError
+from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import essence, header_of, question_of
 from fedeffect.site import answers, catalogue
@@ -28,22 +33,35 @@ from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Aside, Budget
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.copies import drop_copies
+from fedeffect.site.copies import cohorts_folder, drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
+from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
+from fedeffect.site.omop.offer import Offer
+from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.site.omop.permitted import PermittedCohort, check_usable
 from fedeffect.site.release.gate import REJECTED, ProposedRefusal, ProposedSummary, denied_use
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
-from fedeffect.site.tasks.pins import PinLost, Pins, extract_of, token
-from fedeffect.site.tasks.workspaces import RELEASE, Abandoned, Workspaces, room_bytes, threads
+from fedeffect.site.tasks.pins import PinLost, Pinned, Pins, extract_of, token
+from fedeffect.site.tasks.workspaces import (
+    RELEASE,
+    Abandoned,
+    Workspaces,
+    checkpoint_for,
+    room_bytes,
+    threads,
+)
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.nesting import wider
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from fedeffect.study.roles import selection_of
+from fedeffect.study.table import Table
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.faults import is_inherent
@@ -78,7 +96,11 @@ def _study_of(request: Message) -> Question:
     _check_limits(canonical_json(question))
     if header.on_behalf_of and (question.fit_cohort is UNSET or wider(question) != header.question):
         raise StudyError("The request asks about another cohort than its study names.")
-    return question
+    return without_measurements(question)
+
+
+def _permitted(table: Pinned, question: Question) -> Table:
+    return Permitted(table, question) if isinstance(table, Snapshot) else PermittedCohort(table, question)
 
 
 def _check_names(names: Collection[str], policy: Policy, before: Collection[str]) -> None:
@@ -114,6 +136,8 @@ class Responder:
             threads((policy or home.policy()).resources),
             home.dates_file,
         )
+        self._cohorts = Cohorts(cohorts_folder(home), partial(_source_of, home))
+        self._omop_offer = Offer(self._cohorts)
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], site_api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._names: tuple[str, ...] = ()  # of the columns that were last offered
@@ -126,6 +150,8 @@ class Responder:
 
     def registration(self, policy: Policy) -> site_api.Registration:
         """Reads a file again if it has changed. The gate trims this to what the policy allows."""
+        if self._is_omop():
+            return self._omop_offer.registration(policy, self._home.pin_secret())
         table = self._snapshots.recent()
         limits = policy.release.limits(table.version, self._home.pin_secret())
         allowed = tuple(
@@ -159,7 +185,8 @@ class Responder:
         return self._snapshots.source_hangs
 
     def check_database(self, aside: Aside) -> None:
-        self._snapshots.check_if_due(aside)
+        if not self._is_omop():
+            self._snapshots.check_if_due(aside)
 
     def stop_reading(self) -> None:
         """Safe to call without the turn."""
@@ -167,7 +194,7 @@ class Responder:
 
     def table_is_there(self) -> bool:
         try:
-            return bool(signature(_source_of(self._home)))
+            return bool((omop.state if self._is_omop() else signature)(_source_of(self._home)))
         except PASSING_FAULTS:
             return False
 
@@ -196,14 +223,19 @@ class Responder:
                 return ProposedRefusal(task, pin, "declined", reason, question)
             if self.approvals.is_rejected(task.study):
                 raise _Rejected
+            cohorts = self._cohorts_of(task, question, policy, wanted)
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
-                asked = "", task.owner, question, self._snapshots.recent(), policy, lambda: None
+                table = cohorts.current(aside) if cohorts else self._snapshots.recent()
+                asked = "", task.owner, question, self._for_budget(table, policy), policy, lambda: None
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
                 self._await_approval(task, question, came, over_budget=over_budget)
-            snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside)
+            snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside, cohorts)
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
             extract = extract_of(snapshot, secret)
-            self._studied = self._studied if task.pin else snapshot.version
+            if isinstance(snapshot, StoredCohort):
+                check_usable(snapshot, question)
+            elif not task.pin:
+                self._studied = snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
             with checkpoints.watched(workspace.checkpoint, partial(room_bytes, policy.resources)):
                 answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)
@@ -212,6 +244,9 @@ class Responder:
             raise
         except StudyError as error:
             return ProposedRefusal(task, pin, "not_estimable", str(error), question, extract=extract)
+        except Unusable as error:
+            status: Literal["declined", "not_estimable"] = "declined" if error.is_denied else "not_estimable"
+            return ProposedRefusal(task, pin, status, str(error), question, extract=extract)
         except _Rejected:
             reason = REJECTED
         except PinLost:
@@ -238,6 +273,7 @@ class Responder:
         except Damaged as damage:
             self._events.log("damaged", file=str(damage.path))
             self._snapshots.doubt()
+            self._cohorts.doubt()
             self._workspaces.discard(damage.path)
             raise
 
@@ -268,7 +304,9 @@ class Responder:
 
     def drop_old_tables(self) -> None:
         """Delete each version of the table that no study is pinned to, and all that was derived from it."""
-        versions = {*self._pins.versions(), self._snapshots.recent().version}
+        versions = {*self._pins.versions()}
+        self._cohorts.prune(versions, self._home.policy().resources)
+        versions.update(self._cohorts.versions() if self._is_omop() else [self._snapshots.recent().version])
         if versions != self._kept_versions:
             self._workspaces.keep_versions(versions)
             self._snapshots.prune(versions)
@@ -279,6 +317,29 @@ class Responder:
         self._offers, self._kept_versions, self._studied = {}, set(), None
         self.cores.rest(0)
         drop_copies(self._home)
+
+    def _is_omop(self) -> bool:
+        return omop.is_omop(_source_of(self._home))
+
+    def _cohorts_of(
+        self, task: site_api.Task, question: Question, policy: Policy, wanted: Callable[[], bool]
+    ) -> DesignCohorts | None:
+        """None for a study of flat tables. One that has begun keeps its table, whatever the source now is."""
+        if not task.pin and question.is_omop != self._is_omop():
+            if not question.is_omop:
+                raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
+            self._snapshots.recent()  # a source that is away is waited for
+            raise StudyError("The site holds a flat table, and the study needs OMOP tables.")
+        if not question.is_omop:
+            return None
+        return DesignCohorts(
+            self._cohorts, design_of(question), policy, checkpoint_for(policy.resources, wanted)
+        )
+
+    def _for_budget(self, table: Pinned, policy: Policy) -> Table:
+        if isinstance(table, Snapshot):
+            return table
+        return WithPastCohorts(table, partial(self._cohorts.latest, policy=policy))
 
     def _await_approval(
         self,
@@ -297,7 +358,7 @@ class Responder:
         task: site_api.Task,
         pin: str,
         request: Message,
-        snapshot: Snapshot,
+        snapshot: Pinned,
         policy: Policy,
         workspace: Workspace,
         aside: Aside,
@@ -315,13 +376,13 @@ class Responder:
         charged = study
         if rows is None and task.step in ("profile", "score"):
             with suppress(NotEstimable, StudyError), aside():
-                table = Permitted(snapshot, selection_of(header.question))
+                table = _permitted(snapshot, selection_of(header.question))
                 found = count_cohort_rows(header, table, limits, workspace)
                 rows = max(found, always_enough(limits))  # the same for none and for a few
                 if is_out_of_reach(found, limits):  # so the cohort's patients did not decide it
                     charged = replace(study, cohort=None)
         if self._budget.refusal_would_overspend(
-            key, task.owner, charged, snapshot, policy, workspace.checkpoint, aside
+            key, task.owner, charged, self._for_budget(snapshot, policy), policy, workspace.checkpoint, aside
         ):
             self._await_approval(task, study)
         return ProposedRefusal(
@@ -333,7 +394,7 @@ class Responder:
         task: site_api.Task,
         pin: str,
         request: Message,
-        snapshot: Snapshot,
+        snapshot: Pinned,
         policy: Policy,
         workspace: Workspace,
         aside: Aside,
@@ -342,7 +403,7 @@ class Responder:
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
         if self._outbox.answer(key) is not None:
-            answers.vetted(request, self._site, Permitted(snapshot, question), limits, workspace)
+            answers.vetted(request, self._site, _permitted(snapshot, question), limits, workspace)
             return ProposedSummary(task, pin, request, limits, key, None)
         header = header_of(request)
         with ExitStack() as stack:
@@ -351,14 +412,19 @@ class Responder:
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
             # Profile's counts are not charged, so a study that would be held later is held before them.
             if header.step in ("profile", "score") and self._budget.would_overspend(
-                *asked, snapshot, policy, workspace.checkpoint, header.dry_run, aside
+                *asked,
+                self._for_budget(snapshot, policy),
+                policy,
+                workspace.checkpoint,
+                header.dry_run,
+                aside,
             ):
                 self._await_approval(task, study)
             stack.enter_context(aside())
             draft = self.cores.answer(
                 request,
                 self._site,
-                Permitted(snapshot, question),
+                _permitted(snapshot, question),
                 limits,
                 workspace,
                 spare=task.late or task.need == "spare",

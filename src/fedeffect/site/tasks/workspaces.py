@@ -49,6 +49,22 @@ def room_bytes(resources: Resources) -> float:
     return (1 - memory_share(resources)) * resources.memory_mb * MB
 
 
+def checkpoint_for(resources: Resources, wanted: Callable[[], bool]) -> Callable[[], None]:
+    due_at = 0.0
+
+    def checkpoint() -> None:
+        nonlocal due_at
+        if (now := time.monotonic()) < due_at:
+            return
+        if not wanted():
+            raise Abandoned
+        if memory_share(resources) > 1:
+            raise OverLimit
+        due_at = now + _LOOK_EVERY_S
+
+    return checkpoint
+
+
 class Workspaces:
     def __init__(self, folder: Path) -> None:
         """Working files outlive a restart, as their checksums show any page that a power cut lost.
@@ -69,18 +85,7 @@ class Workspaces:
         wanted: Callable[[], bool],
         crowded: Callable[[], bool] = lambda: False,
     ) -> Workspace:
-        due_at = 0.0
-
-        def checkpoint() -> None:
-            nonlocal due_at
-            if (now := time.monotonic()) < due_at:
-                return
-            if not wanted():
-                raise Abandoned
-            if memory_share(resources) > 1:
-                raise OverLimit
-            due_at = now + _LOOK_EVERY_S
-
+        checkpoint = checkpoint_for(resources, wanted)
         folder = self._folder / _of_release(version) / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()

@@ -22,6 +22,7 @@ NO_PRIOR_OUTCOME = "no_prior_outcome"
 RULES = (ONE_DRUG, OBSERVED, IN_PERIOD, NO_PRIOR_OUTCOME)
 """The design's rules are flags. They begin the study's `cohort`, so attrition is counted as for any other."""
 
+LARGEST_ID = 10**15 - 1
 _MEASUREMENT = re.compile(r"measurement_(\d{1,15})_unit_(\d{1,15})")
 
 

@@ -1,0 +1,57 @@
+"""The part of a compiled cohort that one study may read."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.table.absent_columns import OPTIONAL
+from fedeffect.data.omop.manifest import Unusable
+from fedeffect.data.omop.stored import StoredCohort
+from fedeffect.exact.random import Keys
+from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.model import Question
+from fedeffect.study.omop.events import Events
+from fedeffect.study.roles import uses
+from fedeffect.study.table import Listed, Values, fold
+
+
+def check_usable(cohort: StoredCohort, question: Question) -> None:
+    """Raises `Unusable`. A set that the site lacks is blank where it can be, but a denied one has no role."""
+    design = cohort.manifest.design
+    for name, problem in cohort.manifest.problems.items():
+        roles = {role for role, column in uses(question) if column in design.columns_of(name)}
+        is_denied = problem.is_denied and (roles or name in design.outcomes)
+        if is_denied or roles.difference(OPTIONAL):
+            raise Unusable(problem)
+
+
+class PermittedCohort:
+    """A `CohortTable` with only the columns that the question names, which the budget was checked against,
+    and the measurements and history that every design implies."""
+
+    def __init__(self, cohort: StoredCohort, question: Question) -> None:
+        self._cohort = cohort
+        self.rows = cohort.rows
+        self.history = cohort.history
+        self.provenance = cohort.provenance
+        named = {*(column for _, column in uses(question)), *cohort.measurements()}
+        self.kinds = {column: kind for column, kind in cohort.kinds.items() if column in named}
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._cohort.keys(start, stop)
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        if fold(column) not in self.kinds:
+            raise ColumnMismatch("The request reads a column that its question does not name.")
+        return self._cohort.read(column, start, stop)
+
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return None
+
+    def listed(self, column: str) -> Listed | None:
+        return None
+
+    def events(self, outcome: str, start: int, stop: int) -> Events | None:
+        return self._cohort.events(outcome, start, stop)
+
+    def measurements(self) -> dict[str, int]:
+        return self._cohort.measurements()
