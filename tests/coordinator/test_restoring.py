@@ -13,18 +13,19 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from fedeffect import coordinator, ledger
 from fedeffect.coordinator.cluster import home_record
-from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
-from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
+from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
+from fedeffect.wire.decisions import stamped_withdrawal
 from tests.ledger.cluster import eventually
 
 
@@ -215,82 +216,7 @@ async def test_a_new_machine_refuses_another_networks_backup_that_names_none(bac
         )
 
 
-@pytest.mark.parametrize(
-    ("restored", "is_withdrawn"),
-    [([], True), ([0], True), ([0, 1], True), ([0, 1, 2], True), ([0, 1, 2, 3], False), ([0, 3], False)],
-)
-async def test_a_home_repeats_a_withdrawal_only_to_a_ledger_from_before_it(
-    authority, tmp_path, restored, is_withdrawn
-):
-    """The home has missed the site's return, which is the last of these records."""
-    first = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
-    second = replace(first, rows=200)
-    history = [first, second, replace(second, withdrawn=True), replace(second, rejoin="back")]
-    home = machine(authority, tmp_path / "home")
-
-    async def roster_after(members):
-        shutil.rmtree(home.data, ignore_errors=True)
-        home_record.found(home)
-        async with opened(home) as store:
-            for number, member in enumerate(members, 1):
-                await store.create(records.site_key("north", number), records.encode(member))
-            await (kept := KeptWithdrawals(home)).restate(store)
-            following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
-            await eventually(lambda: asyncio.sleep(0, cache.loaded))
-            await kept.save(cache)
-            following.cancel()
-        return cache.roster
-
-    await roster_after(history[:3])
-    roster = await roster_after([history[at] for at in restored])
-    assert roster.sites["north"].withdrawn == is_withdrawn
-    assert roster.keeps_out("north", None) == bool(is_withdrawn)
-    assert (await roster_after([first])).sites["north"].withdrawn == (is_withdrawn is not False)
-
-
-MONDAY = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"))
-TUESDAY, REMOVED = replace(MONDAY, rows=200), replace(MONDAY, withdrawn=True, by_operator=True)
-LEFT = replace(MONDAY, withdrawn=True, left_at=7)
-
-
-@pytest.mark.parametrize(
-    ("left", "later", "era_time", "is_withdrawn"),
-    [
-        (REMOVED, [TUESDAY], None, True),
-        (REMOVED, [TUESDAY], 1000, True),
-        (REMOVED, [TUESDAY], 2000, True),
-        (replace(MONDAY, withdrawn=True), [TUESDAY], 1000, True),
-        (LEFT, [replace(TUESDAY, rejoin="earlier", left_at=5)], 1000, True),
-        (LEFT, [replace(TUESDAY, withdrawn=True, left_at=5)], 1000, True),
-        (replace(MONDAY, withdrawn=True), [replace(TUESDAY, rejoin="back")], 2000, False),
-        (REMOVED, [REMOVED, TUESDAY], 2000, False),
-        (REMOVED, [TUESDAY], 3000, False),
-        (LEFT, [replace(TUESDAY, rejoin="back", left_at=7)], 1000, False),
-        (LEFT, [replace(TUESDAY, rejoin="back", left_at=9, left_before=(7,))], 1000, False),
-        (LEFT, [replace(TUESDAY, rejoin="back")], 3000, False),
-    ],
-)
-async def test_a_removal_outlasts_restoring_a_later_backup_instead(
-    authority, tmp_path, left, later, era_time, is_withdrawn
-):
-    """The site left in an era that began at 2000. In the last six cases the home has missed its return."""
-    home = machine(authority, tmp_path / "home")
-    for members, began in (([left], 2000), (later, era_time)):
-        shutil.rmtree(home.data, ignore_errors=True)
-        home_record.found(home)
-        async with opened(home) as store:
-            if began:
-                notice = Eras(home, lambda _: False, lambda began=began: began).announce("era", 1, [])
-                await store.create("marks/era/notice", notice)
-            for number, member in enumerate([MONDAY, *members], 1):
-                await store.create(records.site_key("north", number), records.encode(member))
-            await (kept := KeptWithdrawals(home)).restate(store)
-            following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
-            await eventually(lambda cache=cache: asyncio.sleep(0, cache.loaded))
-            await kept.save(cache)
-            following.cancel()
-    assert cache.roster.sites["north"].withdrawn == is_withdrawn
-    assert cache.roster.left_at("north") >= left.left_at * is_withdrawn
+LEFT = SiteDecision("north", stamped_withdrawal(7))
 
 
 @pytest.mark.parametrize("is_same", [False, True])
@@ -298,16 +224,46 @@ async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_ho
     authority, tmp_path, is_same
 ):
     coordinator.found((home := machine(authority, tmp_path / "home")).path)
-    left = records.SiteMembership(rows=100, extract_date=None, columns=msgspec.Raw(b"[]"), withdrawn=True)
-    async with opened(home) as store:
-        await store.create(records.site_key("north", 1), records.encode(left))
-        following = asyncio.create_task((cache := LedgerCache(store, lambda *_: None)).follow())
-        await eventually(lambda: asyncio.sleep(0, cache.loaded))
-        await KeptWithdrawals(home).save(cache)
-        following.cancel()
+    await HomeDecisions(home).keep([LEFT], network_name(home))
     shutil.rmtree(home.data)
     (home.path / "record" / "networks" / (network_name(home) if is_same else "a pilot's")).touch()
     coordinator.found(home.path)
-    async with opened(home) as store:
-        await KeptWithdrawals(home).restate(store)
-        assert bool((await store.view_of(records.SITES)).scan(records.SITES)) == is_same
+    assert HomeDecisions(home).read() == [LEFT] * is_same
+
+
+@pytest.mark.parametrize("fate", ["kept", "moved", "copied", "put back", "damaged", "went back"])
+async def test_a_home_vouches_for_its_decisions_only_if_it_is_the_original_and_whole(
+    authority, tmp_path, fate
+):
+    home = machine(authority, tmp_path / "home")
+    assert not HomeDecisions(home).vouches("ours")
+    await HomeDecisions(home).keep([LEFT], "ours")
+    await asyncio.sleep(0.02)  # files are dated to a tick of the kernel's clock
+    if fate == "moved":
+        home = Home(home.path.rename(tmp_path / "moved"))
+    elif fate == "copied":
+        home = Home(shutil.copytree(home.path, tmp_path / "copy"))
+    elif fate == "put back":
+        shutil.copytree(home.path, tmp_path / "copy")
+        shutil.copytree(tmp_path / "copy", home.path, dirs_exist_ok=True)
+    elif fate == "damaged":
+        (file,) = home.path.glob("record/decisions/*.json")
+        file.write_bytes(file.read_bytes().replace(b"7", b"8"))
+    elif fate == "went back":
+        await HomeDecisions(home).keep([], None)
+    kept = HomeDecisions(home)
+    assert kept.read() == [LEFT] * (fate != "damaged")
+    assert kept.vouches("ours") == (fate in ("kept", "moved"))
+    assert not kept.vouches("another")
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+async def test_a_home_of_an_earlier_release_vouches_only_if_that_kept_withdrawals(backup, tmp_path, release):
+    home = Home(tmp_path / "first")
+    (home.path / "record" / "networks" / network_name(home)).touch()
+    if release == "0.4.0":
+        (home.path / "record" / "eras").mkdir()
+    assert HomeDecisions(home).vouches(network_name(home))  # so an upgrade alone raises no doubt
+    shutil.rmtree(home.data)
+    home_record.restore(backup, home, adopt=False)
+    assert HomeDecisions(home).vouches(network_name(home)) == (release == "0.4.0")

@@ -43,17 +43,15 @@ def test_an_operators_withdrawal_ends_on_registering_but_cannot_weaken_the_sites
         await net.start(SITES)
         site = net.sites["a"]
 
-        async def is_out(rejoin=None):
-            registration = site_api.Registration(
-                rows=300, columns=COLUMNS, rejoin=rejoin, protocol=api.PROTOCOL
-            )
+        async def is_out():
+            registration = site_api.Registration(rows=300, columns=COLUMNS, protocol=api.PROTOCOL)
             return (await site.call(lambda c: c.sites.register("a", registration))).withdrawn
 
-        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
-        assert not await is_out("old")
-        await site.call(lambda c: c.sites.withdraw("a"))
-        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
-        assert [await is_out(rejoin) for rejoin in (None, "old", "new", "new")] == [True, True, False, False]
+        await site.call(lambda c: c.sites.decisions.remove("a"))
+        assert not await is_out() and (await site.work()).registered
+        await site.call(lambda c: c.sites.decisions.withdraw("a"))
+        await site.call(lambda c: c.sites.decisions.remove("a"))
+        assert await is_out() and not (await site.work()).registered
 
 
 def test_neither_a_long_queue_nor_held_tasks_crowd_out_another_analyst(simulated, monkeypatch):
@@ -107,30 +105,10 @@ def test_a_study_does_not_say_that_it_waits_for_a_site_that_has_withdrawn(simula
         study = await net.analyst.submit("k")
         await asyncio.sleep(5)
         assert (await net.analyst.status(study)).waiting_for == ("a", "b")
-        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        await site.call(lambda c: c.sites.decisions.remove("a"))
         await asyncio.sleep(1)
         status = await net.analyst.status(study)
         assert (status.waiting_for, status.progress.delays) == (("b",), {"b": "held"})
-
-
-def test_a_poll_tells_the_last_study_to_end_and_a_removal_that_came_while_it_was_held(simulated):
-    @simulated
-    async def _(net):
-        await net.start(SITES)
-        await net.analyst.until(first := await net.analyst.submit("first"))
-        (site := net.sites["a"]).stop()
-        await asyncio.sleep(5)
-        work = await site.work()
-        held = asyncio.create_task(site.work(site_api.Poll(cursor=work.cursor, protocol=api.PROTOCOL)))
-        await asyncio.sleep(0.1)
-        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
-        assert (await held).just_removed
-        again = await site.work(site_api.Poll(cursor=work.cursor, protocol=api.PROTOCOL))
-        assert again.removed and not again.just_removed
-        net.sites["b"].stop()
-        await net.analyst.submit("second")
-        await asyncio.sleep(1)
-        assert (await site.work()).last_ended == first
 
 
 def test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded(simulated):
@@ -139,7 +117,7 @@ def test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded(simulat
         await net.start(SITES)
         (site := net.sites["a"]).protocol = api.PROTOCOL - 1
         await site.register()
-        await site.call(lambda c: c.sites.withdraw("a", by_operator=True))
+        await site.call(lambda c: c.sites.decisions.remove("a"))
         with pytest.raises(Denied, match="upgraded"):
             await site.register()
         assert not (await site.work()).registered

@@ -99,9 +99,28 @@ class ListAnswerLog:
         self.entries = [e for e in self.entries if e.round != round]
 
 
+class HomeInMemory:
+    """A coordinator's copy of the hospitals' decisions. A new one vouches for nothing."""
+
+    def __init__(self):
+        self.entries, self.network = [], None
+
+    def read(self):
+        return list(self.entries)
+
+    def vouches(self, network):
+        return network == self.network
+
+    async def keep(self, entries, network):
+        await asyncio.sleep(0.002)
+        self.entries += entries
+        self.network = network
+
+
 def install(world, **settings):
     """Runs a coordinator, as `run.coordinator`, on every machine that boots. Their calendars disagree."""
     notebooks = {name: ListAnswerLog() for name in world.machines}
+    world.homes = {name: HomeInMemory() for name in world.machines}
 
     def boot(run):
         skew_s = world.random.choice([0, -1e7, 1e7])
@@ -110,6 +129,7 @@ def install(world, **settings):
             run.ledger,
             run.compute,
             notebooks[run.name],
+            world.homes[run.name],
             run=run.mesh.token(),
             settings=Settings(**settings),
             calendar=lambda: 1e9 + now() + skew_s,

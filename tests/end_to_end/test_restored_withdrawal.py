@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.client import Client
+from fedeffect.site import operator
 from fedeffect.wire import routes
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol
@@ -67,15 +68,30 @@ def test_a_removal_outlasts_a_second_restore_and_a_return_does_too(stack):
     assert state_of("county") != "withdrawn"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the stopped site still knows")
-def test_a_withdrawal_outlasts_the_loss_of_every_machine(stack):
+@pytest.mark.parametrize("home", ["new", "an old copy"])
+def test_a_site_waits_for_a_person_after_a_restore_that_may_have_lost_its_withdrawal(stack, study, home):
+    """The case `new_machines_forget_withdrawal`."""
     machines = Machines(stack, ["c1"])
     machines.follow("fedeffect coordinator backup --home c1 --out monday")
     machines.kill("county")
+    shutil.copytree("county", "standby")
+    shutil.copytree("c1", "c1.old", ignore=shutil.ignore_patterns("data"))
     machines.follow("fedeffect site withdraw --home county")
     machines.kill("c1")
     shutil.rmtree("c1")
-    enrol(Path(), "coordinator", "c1")
+    enrol(Path(), "coordinator", "c1") if home == "new" else Path("c1.old").rename("c1")
     machines.follow("fedeffect coordinator restore monday --home c1")
     machines.start("c1")
-    assert state_of("county") == "withdrawn"
+    sent = len(operator.release_log(Path("standby")))
+    machines.start("standby", "site")
+    with Client(Path("ada"), patience_s=120) as client:
+        waiting = client.submit(study).id
+        (site,) = eventually(lambda: [each for each in client.sites() if each.state == "stuck"])
+        assert "site rejoin" in site.reason
+        assert {entry.kind for entry in operator.release_log(Path("standby"))[sent:]} == {"poll"}
+
+        machines.follow("fedeffect site rejoin --home standby")
+        eventually(lambda: client.show(waiting).status.state == "published")
+
+    machines.start("county", "site")  # the rejoining had not seen this machine's withdrawal
+    eventually(lambda: state_of("county") == "withdrawn")

@@ -11,6 +11,7 @@ import pytest
 from fedeffect.identity import home
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from tests.end_to_end.network import eventually
 from tests.end_to_end.test_deploying import enrol, step
@@ -44,7 +45,7 @@ def test_a_write_that_fails_leaves_nothing(tmp_path, monkeypatch):
 
 @as_root
 def test_a_running_node_can_read_roots_withdrawal_at_once(tmp_path):
-    SiteHome(path := users_home(tmp_path, "site")).withdraw()
+    BookStore(SiteHome(path := users_home(tmp_path, "site"))).withdraw()
     assert not roots(path)
 
 
@@ -101,8 +102,13 @@ def test_roots_settings_tables_and_linked_files_stay_its_own(tmp_path):
 
 
 def test_a_withdrawal_that_an_earlier_release_left_unreadable_can_be_told(tmp_path, monkeypatch):
-    def denied(path, **_):
-        raise PermissionError(errno.EACCES, "Permission denied")
+    def read_text(path, read=Path.read_text, **options):
+        if path.name == "withdrawn":
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return read(path, **options)
 
-    monkeypatch.setattr(Path, "read_text", denied)
-    assert SiteHome(tmp_path).withdrawal() == (None, 0)
+    Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0, 0),)))
+    site = SiteHome(enrol(tmp_path, "site", "county"))
+    site.withdrawn_file.touch()
+    monkeypatch.setattr(Path, "read_text", read_text)
+    assert BookStore(site).carry_over().log.standing("withdrawal")

@@ -208,7 +208,7 @@ async def remove_a_site(world, promises):
     await asyncio.sleep(world.random.uniform(0, 12))
     promises.declining.append("west")
     operator, begun = Analyst(world, "operator"), list(promises.rules)
-    await operator.call(lambda c: c.sites.withdraw("west", by_operator=True), 5)
+    await operator.call(lambda c: c.sites.decisions.remove("west"), 5)
     for study in begun:
         promises.last_with_west[study] = (await operator.status(study)).versions
 

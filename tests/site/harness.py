@@ -22,6 +22,7 @@ from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
 from fedeffect.study.model import Question
 from fedeffect.wire import api, routes, site_api
+from fedeffect.wire.decisions import Decision, Exchange, Exchanged, Lease, Log, names
 
 SITE = "county"
 PATIENCE_S = 180
@@ -73,7 +74,11 @@ class Script:
     finished: set = field(default_factory=set)
     calls: list = field(default_factory=list)
     registered: bool = False
-    removed: bool = False
+    decisions: dict = field(default_factory=dict)
+    node: str = ""
+    turn: int = 0
+    is_taken: bool = False
+    """The node that has the lease keeps it."""
     told: dict = field(default_factory=dict)
     """Any other fields of the answer to a poll."""
     received: site_api.Received = field(default_factory=site_api.Received)
@@ -107,7 +112,7 @@ class Script:
             (routes.REQUEST, self._request),
             (routes.SUMMARY, self._answer),
             (routes.REFUSE, self._answer),
-            (routes.WITHDRAW, self._done),
+            (routes.DECISIONS, self._exchange),
         ):
             application.router.add_route(route.method, route.path, handler, name=route.name)
         return application
@@ -150,6 +155,26 @@ class Script:
             sites = [site for site in (SITE, "twin") if call and site in (step.asked or [site])]
             step = next_step(step, {site: Message.decode(call.body) for site in sites})
 
+    @property
+    def log(self):
+        return Log(self.decisions.values())
+
+    @property
+    def lease(self):
+        return Lease(log=self.log.digest, node=self.node, turn=self.turn)
+
+    def decide(self, kind, **parts):
+        entry = Decision(kind=kind, name=f"{kind}/{len(self.decisions)}", **parts)
+        self.decisions[entry.id] = entry
+
+    async def _exchange(self, request):
+        exchange = msgspec.json.decode(await request.read(), type=Exchange)
+        self.decisions |= {entry.id: entry for entry in exchange.entries}
+        if exchange.node not in ("", self.node) and not self.is_taken:
+            self.node, self.turn = exchange.node, self.turn + 1
+        news = self.log.page_without(exchange.holds)
+        return _reply(Exchanged(holds=tuple(self.decisions), entries=news, lease=self.lease))
+
     def _cursor(self):
         return sha256(repr((self.tasks, self.finished)).encode())
 
@@ -160,7 +185,11 @@ class Script:
                 await asyncio.sleep(0.02)
         finished = tuple(self.finished.intersection(poll.pinned))
         tasks = tuple(self.tasks)
-        told = {"registered": self.registered, "protocol": self.protocol, "removed": self.removed}
+        told = {
+            "registered": self.registered and not self.log.standing("removal"),
+            "protocol": self.protocol,
+            "lease": self.lease,
+        }
         told["entry"], self.next_entry = self.next_entry or self.entry, None
         return _reply(
             site_api.Work(cursor=self._cursor(), tasks=tasks, finished=finished, **told | self.told)
@@ -168,6 +197,8 @@ class Script:
 
     async def _register(self, _):
         self.registered = True
+        if removals := self.log.standing("removal"):
+            self.decide("return", ends=names(removals))
         return _reply(site_api.Registered(entry=self.entry))
 
     async def _enquire(self, _):

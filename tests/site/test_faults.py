@@ -99,7 +99,7 @@ async def test_a_log_that_is_removed_under_the_node_is_begun_again_before_any_an
     await site.script.ask("s", first_step(question()))
     site.home.log_file.unlink()
     await site.script.ask("t", first_step(question(seed=1)))
-    assert [b'"policy_only":true' in call.body for call in site.script.sent("enquire")] == [True, False] * 2
+    assert [call.route for call in site.script.sent("decisions", "enquire")] == ["decisions", "enquire"] * 2
     assert "t" in {entry.study for entry in operator.release_log(site.home.path)}
 
 

@@ -15,9 +15,10 @@ from click.testing import CliRunner
 from fedeffect.cli.site import held
 from fedeffect.identity.addresses import HomeError
 from fedeffect.planning.fit_cohort import first_step
-from fedeffect.site import home, operator
+from fedeffect.site import operator
 from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks
+from fedeffect.site.decisions import store
 from fedeffect.site.node import SiteNode
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.wire import site_api
@@ -94,7 +95,7 @@ async def test_once_withdraw_returns_the_node_may_be_killed(site):
     (left / "rows").write_text("a patient")
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
     site.kill()
-    assert site.script.sent("withdraw")
+    assert site.script.log.standing("withdrawal")
     assert not [path for path in site.home.data.rglob("*") if path.is_file()]
 
 
@@ -130,7 +131,7 @@ async def test_a_site_rejoins_under_its_present_policy(site):
     await site.script.ask("s", PROFILE)
     await asyncio.to_thread(operator.withdraw, site.home.path)
     site.home.policy_file.write_text(ALLOW_ALL + 'never = ["ward"]')
-    operator.rejoin(site.home.path)
+    await asyncio.to_thread(operator.rejoin, site.home.path)
     (again, *_) = await until(lambda: site.script.sent("register")[1:])
     assert b"ward" not in again.body
 
@@ -252,7 +253,7 @@ async def test_a_damaged_record_does_not_stop_a_withdrawal(site):
     for file in site.home.record_folder.glob("site.sqlite*"):
         file.write_bytes(b"damaged" * 4096)
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert site.script.sent("withdraw") and not list(site.home.data.iterdir())
+    assert site.script.log.standing("withdrawal") and not list(site.home.data.iterdir())
 
 
 async def test_a_withdrawal_deletes_only_the_sites_own_copies_wherever_they_are_linked(site, tmp_path):
@@ -273,16 +274,16 @@ async def test_a_hospital_can_withdraw_when_its_copies_fill_the_disk(site, monke
     site.start()
     await site.script.ask("s", PROFILE)
     site.kill()
-    real = home.write_file
+    real = store.write_file
 
     def write_file(path, content):
         if any(site.home.snapshots_folder.glob("*")):
             raise OSError(errno.ENOSPC, "No space left on device")
         real(path, content)
 
-    monkeypatch.setattr(home, "write_file", write_file)
+    monkeypatch.setattr(store, "write_file", write_file)
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert site.home.withdrawn_file.read_text()
+    assert site.script.log.standing("withdrawal") and store.BookStore(site.home).is_withdrawn()
 
 
 def test_a_decision_that_cannot_be_stored_says_why(site, monkeypatch):
@@ -331,12 +332,12 @@ async def test_a_running_site_asks_for_the_latest_policy_before_it_registers_its
     site.script.calls.clear()
     site.home.policy_file.write_text(ALLOW_ALL + 'never = ["ward"]')
     await until(lambda: site.script.sent("register"))
-    assert site.script.sent("enquire", "register")[0].route == "enquire"
+    assert site.script.sent("decisions", "register")[0].route == "decisions"
 
 
-@pytest.mark.parametrize("learns", ["at a restart", "that it ended", "that it finished"])
+@pytest.mark.parametrize("learns", ["at a restart", "after standing by", "after a turn that it missed"])
 async def test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate(site, learns):
-    """This copy answered only its first round, as a standby or a backup from that moment has."""
+    """This copy answered only its first round. The other's study may still be pending."""
     site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
     site.start()
     await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
@@ -351,10 +352,12 @@ async def test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate(
     if learns == "at a restart":
         site.kill()
         site.start()
-    elif learns == "that it ended":
-        site.script.told = {"last_ended": "first"}
+    elif learns == "after standing by":
+        vars(site.script).update(node="other", turn=2, is_taken=True)
+        await until(lambda: '"standby"' in site.events)
+        vars(site.script).update(is_taken=False, node="gone", turn=3)
     else:
-        site.script.finished.add("first")
+        site.script.turn += 2
     polls = len(site.script.sent("poll"))
     await until(lambda: len(site.script.sent("poll")) > polls + 5)
     site.script.post("second", first_step(question(outcome="died AND n = 17", seed=1)))
@@ -366,6 +369,20 @@ async def test_a_site_asks_nothing_about_a_study_whose_estimate_it_gave(site):
     site.start()
     await site.script.run("s", question())
     site.script.calls.clear()
-    site.script.told, site.script.finished = {"last_ended": "s"}, {"s"}
+    site.script.finished = {"s"}
     await until(lambda: len(site.script.sent("poll")) > 5)
     assert not site.script.sent("enquire")
+
+
+async def test_a_standby_neither_registers_nor_answers_until_it_has_the_lease(site):
+    site.home.policy_file.write_text(HOLD)
+    vars(site.script).update(node="other", turn=1, is_taken=True)
+    site.script.post("s", PROFILE)
+    site.start()
+    await until(lambda: len(site.script.sent("poll")) > 5)
+    assert not (site.script.sent("register", "summary", "refuse") or operator.held_studies(site.home.path))
+    site.home.policy_file.write_text(ALLOW_ALL)
+    vars(site.script).update(is_taken=False, told={"vacant": True})
+    await until(lambda: site.script.turn == 2)
+    site.script.told = {}
+    assert (await site.script.answer("s")).parts["lease"] == str(site.script.lease)

@@ -295,20 +295,18 @@ async def test_a_withdrawn_site_is_silent_and_keeps_no_rows_until_it_rejoins(sit
     site.start()
     await site.script.ask("s", PROFILE)
     await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert site.script.sent("withdraw") and not list(site.home.data.glob("*/*"))
+    assert site.script.log.standing("withdrawal") and not list(site.home.data.glob("*/*"))
     site.script.post("t", PROFILE)
     await asyncio.sleep(1)
-    assert [call.route for call in site.script.calls if call.route != "ping"][-1] == "withdraw"
-    operator.rejoin(site.home.path)
+    assert [call.route for call in site.script.calls if call.route != "ping"][-1] == "decisions"
+    assert await asyncio.to_thread(operator.rejoin, site.home.path)
     assert (await site.script.answer("t")).route == "summary"
     assert len(site.script.sent("register")) == 2
 
 
 async def test_a_stopped_site_can_withdraw(site):
     await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert [call.parts for call in site.script.sent("withdraw")] == [
-        {"site": "county", "left_at": site.home.withdrawn_file.read_text().split()[-1]}
-    ]
+    assert [entry.kind for entry in site.script.decisions.values()] == ["withdrawal"]
     assert [entry.kind for entry in operator.release_log(site.home.path)] == ["withdrawal"]
 
 

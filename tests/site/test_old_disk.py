@@ -5,22 +5,36 @@ from contextlib import contextmanager
 
 import pytest
 
-from fedeffect.identity.addresses import Network as Addresses
-from fedeffect.identity.addresses import Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.site import operator
-from fedeffect.site.access.last_word import LastWord
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually, fedeffect
-from tests.end_to_end.test_deploying import enrol, running
+from tests.end_to_end.test_deploying import running
 
 
 @pytest.fixture
 def network(tmp_path):
     with Network(write_sites(tmp_path / "sites"), tmp_path / "home") as running:
         yield running
+
+
+def is_withdrawn(home):
+    return BookStore(SiteHome(home)).is_withdrawn()
+
+
+def exchange(home):
+    """Returns once the running node and the network have reconciled their logs."""
+    (site := SiteHome(home)).exchange_asked_file.touch()
+    eventually(lambda: not (site.exchange_asked_file.exists() or site.exchange_begun_file.exists()))
+
+
+def until_policy_is_kept(home):
+    store = BookStore(site := SiteHome(home))
+    eventually(lambda: store.has_settled(store.read(), site.policy()))
+    exchange(home)
 
 
 def copy_of_home(network, image):
@@ -74,7 +88,7 @@ def test_no_old_disk_ends_a_withdrawal_even_one_that_had_rejoined(network, tmp_p
         operator.withdraw(home)
         eventually(lambda: state() == "withdrawn")
         go_back_to(network, image)
-        eventually((home / "withdrawn").exists)
+        eventually(lambda: is_withdrawn(home))
         assert state() == "withdrawn"
         sent = operator.release_log(home)[len(operator.release_log(image)) :]
         assert "registration" not in {entry.kind for entry in sent}
@@ -106,7 +120,7 @@ def test_a_withdrawal_spends_a_rejoining_that_the_network_never_saw(network, tmp
     shutil.rmtree(home)
     shutil.copytree(tmp_path / "image", home)
     network.restart("county")
-    eventually((home / "withdrawn").exists)
+    eventually(lambda: is_withdrawn(home))
 
 
 def test_a_running_site_that_is_removed_stays_out_until_it_is_restarted(network, tmp_path):
@@ -156,9 +170,8 @@ def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(ne
         network.kill("county")
         network.restart("county")
     eventually(lambda: "stuck" in {site["state"] for site in network.json("status")["sites"]})
-    logged = len((home / "node.log").read_text())
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text()[logged:])
+    until_policy_is_kept(home)
     network.kill("county")
     away.rename(table)
     go_back_to(network, image)
@@ -177,7 +190,7 @@ def test_a_rejoining_that_a_standby_never_spent_does_not_undo_a_later_withdrawal
     eventually(lambda: state_of_county(network) == "online")
     operator.withdraw(home)
     go_back_to(network, standby)
-    eventually(lambda: (home / "withdrawn").exists() or state_of_county(network) == "online")
+    eventually(lambda: is_withdrawn(home) or state_of_county(network) == "online")
     assert state_of_county(network) == "withdrawn"
     operator.rejoin(home)
     eventually(lambda: state_of_county(network) == "online")
@@ -187,15 +200,13 @@ def test_a_standby_that_repeats_a_withdrawal_does_not_undo_a_rejoining(network, 
     home, standby = network.home_of("county"), copy_of_home(network, tmp_path / "standby")
     operator.withdraw(home)
     with running("site", standby):
-        eventually((told := standby / "record" / "withdrawal-network-told").exists)
+        eventually(lambda: is_withdrawn(standby))
         operator.rejoin(home)
-        eventually(lambda: state_of_county(network) == "online" or (home / "withdrawn").exists())
-        for _ in range(2):
-            told.unlink()  # so it says it again
-            eventually(told.exists)
+        eventually(lambda: state_of_county(network) == "online" or is_withdrawn(home))
+        eventually(lambda: not is_withdrawn(standby))
         assert state_of_county(network) == "online"
         assert operator.withdraw(standby)
-        eventually((home / "withdrawn").exists)
+        eventually(lambda: is_withdrawn(home))
 
 
 def test_a_standby_with_a_secret_of_its_own_does_not_erase_the_kept_policy(network, tmp_path):
@@ -210,30 +221,11 @@ def test_a_standby_with_a_secret_of_its_own_does_not_erase_the_kept_policy(netwo
         shutil.copytree(image, tmp_path / "standby"),
     )
     (strict / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    for name in ("keys/pin-secret", "policy.seen"):
+    for name in ("keys/pin-secret", "decisions.json"):
         (standby / name).unlink()
     for each in (strict, standby, image):
         starts_from(each)
     assert "early" in (home / "policy.toml").read_text()
-
-
-def test_a_home_can_read_the_kept_policy_from_the_moment_that_it_is_enrolled(tmp_path):
-    Authority.create(tmp_path / "authority", Addresses("test", (Replica("c1", "one.example"),)))
-    enrol(tmp_path, "site", "county")
-    home, image = (
-        SiteHome(tmp_path / "county"),
-        SiteHome(shutil.copytree(tmp_path / "county", tmp_path / "image")),
-    )
-    image.policy_file.write_text('[columns]\nany = ["*"]')
-    home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    assert LastWord(image).catch_up(LastWord(home).sealed(home.policy()))
-
-
-def test_a_machine_whose_clock_is_behind_rejoins_after_the_withdrawal_that_it_knows(tmp_path):
-    (home := SiteHome(tmp_path)).withdraw(left_at := 1 << 52)
-    home.rejoin()
-    home.withdraw()
-    assert left_at < home.rejoining()[1] < home.withdrawal()[1]
 
 
 def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network, tmp_path):
@@ -242,46 +234,41 @@ def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network,
     fedeffect("network", "remove", "county", "--home", network.home / "operator")
     eventually(lambda: "has removed this site" in (home / "node.log").read_text())
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    until_policy_is_kept(home)
     assert state_of_county(network) == "withdrawn"
     go_back_to(network, image)
     eventually(lambda: "early" in (home / "policy.toml").read_text())
 
 
+def is_denied(network, tmp_path):
+    study = write_study(tmp_path / "s.toml", seed=9, coverage={"min_patient_share": 0.5})
+    sites = {site["site"]: site["status"] for site in network.json("submit", study, "--wait")["sites"]}
+    return (
+        sites["county"] == "declined" and "early" in (network.home_of("county") / "policy.toml").read_text()
+    )
+
+
 def withdraw_county(network):
     operator.withdraw(home := network.home_of("county"))
-    eventually(SiteHome(home).network_told_file.exists)
+    exchange(home)
 
 
 def test_a_column_that_is_denied_while_the_site_is_withdrawn_stays_denied(network, tmp_path):
     image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
     withdraw_county(network)
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    until_policy_is_kept(home)
     assert state_of_county(network) == "withdrawn"
     operator.rejoin(image)
     go_back_to(network, image)
-    eventually(lambda: state_of_county(network) == "online")
-    assert "early" in (home / "policy.toml").read_text()
+    assert is_denied(network, tmp_path)
 
 
 def after_two_repeats(network, home):
     """The site's state, once the node in that home has twice said that it has withdrawn."""
     for _ in range(2):
-        (told := SiteHome(home).network_told_file).unlink(missing_ok=True)
-        eventually(told.exists)
+        exchange(home)
     return state_of_county(network)
-
-
-def test_an_outage_is_no_withdrawal_though_a_standby_missed_the_rejoining(network, tmp_path):
-    operator.withdraw(home := network.home_of("county"))
-    standby = copy_of_home(network, tmp_path / "standby")
-    operator.rejoin(home)
-    eventually(lambda: state_of_county(network) == "online")
-    network.kill("county")
-    eventually(lambda: state_of_county(network) == "offline")
-    with running("site", standby):
-        assert after_two_repeats(network, standby) == "offline"
 
 
 def backed_up(network, file="backup"):
@@ -311,8 +298,12 @@ def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(
         (network.sites / "county.csv").rename(tmp_path / "away")
         eventually(lambda: state_of_county(network) == "stuck")
         (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-        eventually(lambda: "policy_registered" in (home / "node.log").read_text())
-    eventually(lambda: (home / "node.log").read_text().count("policy_registered") == 2)
+        until_policy_is_kept(home)
+        network.kill(coordinator := network.names("coordinator")[0])
+        for file in (kept := network.home_of(coordinator) / "record" / "decisions").glob("*.json"):
+            file.unlink()
+    (policy,) = BookStore(SiteHome(home)).read().log.standing("policy")
+    eventually(lambda: any(policy.name in file.read_text() for file in kept.glob("*.json")))
 
 
 def test_a_restore_does_not_let_a_standby_undo_a_rejoining(network, tmp_path):
@@ -324,9 +315,8 @@ def test_a_restore_does_not_let_a_standby_undo_a_rejoining(network, tmp_path):
         eventually(lambda: state_of_county(network) == "online")
         network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
-    (told := SiteHome(standby).network_told_file).unlink()
     with running("site", standby):
-        eventually(told.exists)
+        exchange(standby)
         assert state_of_county(network) == "online"
 
 
@@ -336,38 +326,18 @@ def test_a_restore_keeps_a_denial_from_while_the_site_was_withdrawn(network, tmp
     withdraw_county(network)
     with losing_records(network):
         (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-        eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+        until_policy_is_kept(home)
         after_two_repeats(network, home)
         if keeper == "the node":
-            (network.home_of(network.names("coordinator")[0]) / "record" / "withdrawals.json").unlink()
+            for file in network.home_of(network.names("coordinator")[0]).glob("record/decisions/*.json"):
+                file.unlink()
         elif keeper == "the coordinator's home":
             network.kill("county")
-    for _ in range(0 if keeper == "the coordinator's home" else 3):
-        (told := SiteHome(home).network_told_file).unlink()  # so it says it again
-        eventually(told.exists)
+    if keeper != "the coordinator's home":
+        exchange(home)
     operator.rejoin(image)
     go_back_to(network, image)
-    eventually(lambda: state_of_county(network) == "online")
-    assert "early" in (home / "policy.toml").read_text()
-
-
-def test_a_withdrawn_site_that_has_never_sealed_a_policy_has_its_denial_kept_once(network, tmp_path):
-    """So is one that withdrew under 0.3.0."""
-    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
-    withdraw_county(network)
-    network.kill("county")
-    (home / "policy.seen").unlink()
-    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    network.restart("county")
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
-    after_two_repeats(network, home)
-    logged = operator.release_log(home)
-    assert after_two_repeats(network, home) == "withdrawn"
-    assert operator.release_log(home) == logged
-    operator.rejoin(image)
-    go_back_to(network, image)
-    eventually(lambda: state_of_county(network) == "online")
-    assert "early" in (home / "policy.toml").read_text()
+    assert is_denied(network, tmp_path)
 
 
 def test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again(network, tmp_path):
@@ -380,20 +350,9 @@ def test_a_restore_that_loses_two_withdrawals_does_not_let_the_first_count_again
             eventually(lambda: state_of_county(network) == "online")
     eventually(lambda: state_of_county(network) == "online")
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
-    (told := SiteHome(standby := tmp_path / "standby0").network_told_file).unlink()
-    with running("site", standby):
-        eventually(told.exists)
+    with running("site", standby := tmp_path / "standby0"):
+        exchange(standby)
         assert state_of_county(network) == "online"
-
-
-def test_a_rejoining_names_every_withdrawal_that_its_machine_has_known(tmp_path):
-    home = SiteHome(tmp_path)
-    for stamps in ([1], [], [2, 3, 3], [0]):
-        for stamp in stamps:
-            home.withdraw(stamp)
-        home.rejoin()
-    home.withdraw(4)
-    assert home.ended_withdrawals() == [3, 2, 1]
 
 
 def test_two_restores_do_not_replay_a_removal_that_the_site_has_returned_from(network, tmp_path):
@@ -440,21 +399,6 @@ def test_a_site_that_enrolled_again_does_not_show_as_revoked_after_a_restore(net
     assert state_of_county(network) == "online"
 
 
-def test_a_disk_from_a_withdrawal_stays_out_though_the_network_last_heard_a_rejoining(network, tmp_path):
-    """The hospital has withdrawn again, while the network was down."""
-    home, coordinator = network.home_of("county"), network.names("coordinator")[0]
-    withdraw_county(network)
-    image = copy_of_home(network, tmp_path / "image")
-    operator.rejoin(home)
-    eventually(lambda: state_of_county(network) == "online")
-    network.kill(coordinator)
-    assert not operator.withdraw(home)
-    go_back_to(network, image)
-    network.restart(coordinator)
-    after_two_repeats(network, home)
-    assert (home / "withdrawn").exists()
-
-
 def test_a_restore_does_not_undo_a_rejoining_on_a_machine_that_missed_the_withdrawal(network, tmp_path):
     standby = copy_of_home(network, tmp_path / "standby")
     with losing_records(network):
@@ -465,9 +409,8 @@ def test_a_restore_does_not_undo_a_rejoining_on_a_machine_that_missed_the_withdr
         eventually(lambda: state_of_county(network) == "online")
         network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
-    (told := SiteHome(first).network_told_file).unlink()
     with running("site", first):
-        eventually(told.exists)
+        exchange(first)
         assert state_of_county(network) == "online"
 
 
@@ -477,12 +420,10 @@ def test_a_withdrawn_standby_does_not_take_on_the_other_machines_passing_denial(
     standby = copy_of_home(network, tmp_path / "standby")
     policy = (standby / "policy.toml").read_text()
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
-    (told := SiteHome(standby).network_told_file).unlink()
+    until_policy_is_kept(home)
     with running("site", standby):
-        for _ in range(4):
-            eventually(told.exists)
-            told.unlink()
+        eventually(lambda: len(BookStore(SiteHome(standby)).read().entries) == 3)
+        after_two_repeats(network, standby)
     assert (standby / "policy.toml").read_text() == policy
 
 
@@ -492,11 +433,32 @@ def test_a_later_backup_that_has_the_withdrawal_regains_a_denial_from_after_it(n
         withdraw_county(network)
         tuesday = backed_up(network, "tuesday")
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-    eventually(lambda: "policy_registered" in (home / "node.log").read_text())
+    until_policy_is_kept(home)
     after_two_repeats(network, home)
     network.kill("county")
     restore(network, tuesday)
     operator.rejoin(image)
     go_back_to(network, image)
-    eventually(lambda: state_of_county(network) == "online")
-    assert "early" in (home / "policy.toml").read_text()
+    assert is_denied(network, tmp_path)
+
+
+def test_a_site_that_goes_back_to_a_disk_from_its_withdrawal_follows_the_rejoining(network, tmp_path):
+    operator.withdraw(home := network.home_of("county"))
+    image = copy_of_home(network, tmp_path / "image")
+    operator.rejoin(home)
+    go_back_to(network, image)
+    result = network.json("submit", write_study(tmp_path / "s.toml"), "--wait")
+    assert {site["status"] for site in result["sites"]} == {"included"}
+
+
+def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_go_back(network, tmp_path):
+    home, image = network.home_of("county"), copy_of_home(network, tmp_path / "image")
+    with losing_records(network):
+        withdraw_county(network)
+        standby = copy_of_home(network, tmp_path / "standby")
+        operator.rejoin(home)
+        eventually(lambda: state_of_county(network) == "online")
+        go_back_to(network, image)
+    network.json("submit", write_study(tmp_path / "s.toml"), "--wait")
+    with running("site", standby):
+        assert after_two_repeats(network, standby) == "online"

@@ -79,37 +79,17 @@ async def replaces(site, **held):
     return len(registrations(site)) > before
 
 
-async def test_another_copy_has_the_last_word_only_for_a_while_and_never_with_fewer_rows(tmp_path):
-    for memory_s, expected in ((3600, [True, False]), (0, [True, True])):
-        (folder := tmp_path / str(memory_s)).mkdir()
-        async with Hospital(folder) as site:
-            site.script.entry = site_api.Entry(number=5, digest="own", rows=3000)
-            site.start(f"import fedeffect.site.node; fedeffect.site.node.TWIN_S = {memory_s}")
-            await until(lambda: site.script.sent("poll"))
-            assert [await replaces(site, number=n, digest="twin", rows=3000) for n in (6, 8)] == expected
-            for number in (6, 8):
-                assert await replaces(site, number=number, digest="smaller", rows=1000)
-
-
 async def test_a_site_registers_again_when_a_restore_brings_back_an_entry_that_it_has_replaced(site):
     await until(lambda: site.script.sent("poll"))
     for number, digest in ((3, "tuesday"), (0, "monday"), (3, "tuesday")):
         assert await replaces(site, number=number, digest=digest)
 
 
-async def test_a_site_registers_again_after_a_removal_that_is_not_of_its_last_registration(site):
-    await until(lambda: site.script.sent("poll"))
-    site.script.entry, site.script.removed = site_api.Entry(number=7, digest="restored"), True
-    await until(lambda: len(registrations(site)) == 2)
-
-
 async def test_a_site_that_has_withdrawn_keeps_saying_so(site):
     await until(lambda: site.script.sent("poll"))
     await asyncio.to_thread(operator.withdraw, site.home.path)
-    await until(lambda: site.script.sent("withdraw"))
-    await asyncio.sleep(1)
-    told = len(site.script.sent("withdraw"))
-    await until(lambda: len(site.script.sent("withdraw")) > told)
+    site.script.decisions.clear()  # as a restore would
+    await until(lambda: site.script.log.standing("withdrawal"))
 
 
 async def test_a_site_that_loses_its_database_keeps_the_table_of_an_open_study(site):

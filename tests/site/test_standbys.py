@@ -24,8 +24,10 @@ def test_a_standby_that_lacks_a_studys_table_leaves_it_to_the_main_machine(tmp_p
         pyarrow.csv.write_csv(table("county")[:1400], tmp_path / "new.csv")
         (tmp_path / "new.csv").rename(network.sites / "county.csv")
         copied = len(operator.release_log(standby))
+        network.kill("county")
         with running("site", standby):
             eventually(lambda: "registration" in {e.kind for e in operator.release_log(standby)[copied:]})
+            network.restart("county")
             network.restart("st_marys")
             result = network.json(*submit, "--wait")
         assert {site["status"] for site in result["sites"]} == {"included"}

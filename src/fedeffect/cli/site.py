@@ -149,6 +149,11 @@ def withdraw(home: Path) -> None:
 @site.command()
 @options.node_home
 def rejoin(home: Path) -> None:
-    """Undo `withdraw`."""
-    operator.rejoin(home)
-    note("This site takes part again whenever its node is running.")
+    """Undo `withdraw`, or confirm after a restore of the network that this hospital takes part."""
+    if operator.rejoin(home):
+        note("This site takes part again whenever its node is running.")
+    else:
+        note(
+            "The network has NOT been told. This site takes part again once its node reaches it, unless the "
+            "log there holds a withdrawal or a restore that this machine has not seen. Then run this again."
+        )

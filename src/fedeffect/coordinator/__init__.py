@@ -15,12 +15,12 @@ from fedeffect.support import importing
 def found(home: Path) -> None:
     """Mark a home as a founding member of a new network: once, and never for a replacement machine."""
     from fedeffect.coordinator.cluster import home_record
-    from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
+    from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
     from fedeffect.identity.home import Home
 
     home_record.found(Home(home))
     if not home_record.has_served(Home(home)):
-        KeptWithdrawals(Home(home)).forget()
+        HomeDecisions(Home(home)).forget()
 
 
 def serve(home: Path) -> None:

@@ -19,6 +19,7 @@ from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
 from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord
+from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.compute.workers import Workers
 from fedeffect.coordinator.replica import Coordinator
@@ -137,6 +138,7 @@ async def _start(
         store,
         Workers(store, statistics),
         answer_log,
+        HomeDecisions(home),
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper, KeptDecisions
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
@@ -34,6 +35,7 @@ class Coordinator:
         ledger: Ledger,
         compute: Compute,
         answer_log: AnswerLog,
+        kept: KeptDecisions,
         *,
         run: str,
         settings: Settings,
@@ -56,7 +58,8 @@ class Coordinator:
             compute,
             health_monitor.calendar,
         )
-        self.sites = SiteService(self.components, compute)
+        self._keeper = DecisionKeeper(self.components, kept)
+        self.sites = SiteService(self.components, compute, self._keeper)
         self.studies = StudyService(self.components, compute)
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
@@ -67,11 +70,17 @@ class Coordinator:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.components.ledger_cache.follow())
-            group.create_task(self._driver.run())
+            group.create_task(despite_shortages(self._keeper.run))
+            group.create_task(self._drive())
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: keep_ages(self.components)))
             group.create_task(despite_shortages(self.components.ledger_cache.roster.keep_ready))
             group.create_task(self.gossip.run(self.components.ledger_cache.is_over))
+
+    async def _drive(self) -> None:
+        """No study moves while the ledger may lack a withdrawal that a home still holds."""
+        await self._keeper.has_settled.wait()
+        await self._driver.run()
 
     def _on_stage(self, before: ActiveStudy | None, after: ActiveStudy | None) -> None:
         if after is not None and after.key is not None:

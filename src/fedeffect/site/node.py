@@ -5,7 +5,6 @@ The times here are judgements, which trade noticing a change soon against idle w
 
 import asyncio
 import os
-import secrets
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -15,18 +14,18 @@ from typing import Any
 
 import threadpoolctl
 import uvloop
-from cachetools import TTLCache
-from msgspec.structs import replace
 
 from fedeffect.identity.full_disk import run_despite_full_disk
-from fedeffect.site.access.last_word import LastWord
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
+from fedeffect.site.decisions.machine import Standing
+from fedeffect.site.decisions.membership import Membership
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.release.catch_up import LogCatchUp
-from fedeffect.site.release.gate import EnquiryFromOutside, Envelope, Gate, Withdrawal
+from fedeffect.site.release.gate import Envelope, Gate
 from fedeffect.site.release.link import Link, Recalled, open_gate
 from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.responder import Responder
@@ -37,7 +36,8 @@ from fedeffect.support.checked import Damaged
 from fedeffect.support.logs import log_as_json
 from fedeffect.support.threads import Threads, bound_starts
 from fedeffect.wire import api, site_api
-from fedeffect.wire.dial import Dialler
+from fedeffect.wire.decisions import NOT_LEASED, Exchange, Exchanged
+from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
 LOOP_THREADS = 6  # for the event loop's waits on the disk; Python's own number for two cores
@@ -45,14 +45,16 @@ TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
 PAUSE_WHEN_RECALLED_S = 0.1
-WITHDRAW_EVERY_S = 5.0
-"""A site that has withdrawn says so again, since a network that is restored from a backup may not know."""
-BREAK_S = 20.0
-"""A gap between answered polls that counts as a break in contact. A poll is held for half of this at most."""
-TWIN_S, TWIN_ENTRIES = 3600.0, 64
-"""How long another copy's registration is left standing, since that copy may have gone; and how many."""
+EXCHANGE_EVERY_S = 5.0
+"""A site that has withdrawn does not poll. It exchanges its log instead, to hear of a rejoining that was made
+on another machine, and because a network that is restored from a backup may have lost the withdrawal."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
-REMOVED = "the network's operator has removed this site; to join again, restart the node or run `site rejoin`"
+CAUSES: dict[Standing, str] = {
+    "removed": "the network's operator has removed this site; to join again, restart the node or run "
+    "`site rejoin`",
+    "unconfirmed": "a decision of this hospital's may have been lost, as in a restore of the network; to "
+    "take part, check policy.toml and run `site rejoin`",
+}
 
 
 def serve(path: Path) -> None:
@@ -74,7 +76,7 @@ def _run_node(home: SiteHome, events: Events) -> None:
         try:
             with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
                 uvloop.run(SiteNode(home, gate, database, events).run_until_signalled())
-                if home.withdrawn_file.exists():
+                if BookStore(home).is_withdrawn():
                     drop_copies(home)
             break
         except* DatabaseDamaged:
@@ -100,7 +102,10 @@ class SiteNode:
         self._home, self._gate, self._events = home, gate, events
         self._responder, self._scheduler = Responder(home, site, database, events, policy), Scheduler()
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
-        self._link, self._last_word = Link(home, gate, self._dialler, events), LastWord(home)
+        self._membership = Membership(home, events, self._exchange, self._note_standing)
+        self._machine, self._is_withdrawn = self._membership.machine, self._membership.store.is_withdrawn
+        self._link = Link(home, gate, self._dialler, events, self._membership)
+        self._may_answer = asyncio.Event()
         self._worker = Worker(
             home,
             gate,
@@ -108,24 +113,18 @@ class SiteNode:
             self._scheduler,
             self._link,
             events,
-            self._catch_up.done,
+            self._is_withdrawn,
+            self._may_answer,
             self._declare,
         )
-        self._approval, self._node = policy.approval, secrets.token_hex(8)
+        self._approval = policy.approval
         self._troubles: dict[str, api.Trouble | None] = {}
         self._policy, self._offer = policy, self._first_offer()
-        self._told: tuple[site_api.Registration, Policy] | Withdrawal | None = None
-        self._told_alone: tuple[Policy | None, site_api.Entry] | None = (
-            None  # the last policy sent with no offer
-        )
-        self._kept: dict[str, tuple[int, str]] | None = None  # the policies that its last withdrawal found
-        self._held = site_api.Entry()  # the network's latest record, whoever made it
+        self._told: tuple[site_api.Registration, Policy] | None = None
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
-        self._entry, self._withdraw_at = site_api.Entry(), 0.0
-        self._replaced: TTLCache[str, bool] = TTLCache(TWIN_ENTRIES, TWIN_S)
-        self._seen: int | None = None  # the number of its latest record, unless contact has broken since
-        self._removed_at: tuple[str | None] | None = None  # its last rejoining, when it saw itself removed
-        self._cursor, self._ahead, self._heard_at = "", False, time.time()
+        self._entry, self._exchange_at = site_api.Entry(), 0.0
+        self._standing: Standing = "behind"  # only until it has had any other
+        self._cursor, self._ahead, self._term = "", False, 0
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
@@ -135,7 +134,7 @@ class SiteNode:
     def _first_offer(self) -> site_api.Registration | None:
         """The first registration. A bad table stops a new site; one that has run waits for a
         missing table."""
-        if self._home.withdrawn_file.exists():
+        if self._is_withdrawn():
             return None
         try:
             return self._responder.registration(self._home.policy())
@@ -185,89 +184,88 @@ class SiteNode:
     async def _poll(self) -> None:
         """The poll is also the site's heartbeat, so nothing here waits for the worker."""
         try:
-            await self._register()
-            if self._home.withdrawn_file.exists():
+            await self._membership.agree()
+            if self._membership.standing == "withdrawn":
                 await self._stay_withdrawn()
                 return
-            asked_at = time.monotonic()
+            await self._register()
+            asked_at, term = time.monotonic(), self._machine.terms
             work: site_api.Work = await self._tell(self._next_poll())
+        except Unreachable:
+            self._machine.lost_contact()
+            raise
         except PASSING_FAULTS:
-            if self._disk_full_poll and not self._home.withdrawn_file.exists():
+            if self._disk_full_poll:
                 await self._link.send(self._disk_full_poll)
             raise
+        self._machine.polled(work.lease, time.time(), vacant=work.vacant)
+        self._note_standing()
+        if self._may_answer.is_set() and term == self._term:
+            self._catch_up.heard(work.horizon)
         self._take(work, asked_at)
         await self._look_for_decisions()
         self._worker.stirred.set()
 
+    async def _exchange(self, exchange: Exchange) -> Exchanged:
+        try:
+            exchanged: Exchanged = await self._tell(exchange)
+        except Rejected as error:
+            if error.status == 404:
+                raise Unreachable(AHEAD) from error
+            raise
+        return exchanged
+
+    def _note_standing(self) -> None:
+        """Lets tasks begin only while this machine has the lease, and knows all that the site has sent."""
+        standing = self._membership.standing
+        if standing == "answering" and self._term != self._machine.terms:
+            self._term = self._machine.terms
+            self._catch_up.contact_broke()
+            self._is_behind.set()
+        if standing == "answering" and self._catch_up.done.is_set():
+            self._may_answer.set()
+        else:
+            self._may_answer.clear()
+        if standing == "withdrawn":
+            self._drop_work()
+        if standing not in (self._standing, "behind"):
+            self._standing = standing
+            if standing in CAUSES:
+                self._events.log("trouble", doing="polling", cause=CAUSES[standing])
+            else:
+                self._events.log(standing)
+            if self._offer is None:
+                self._must_tidy.set()
+
     async def _register(self) -> None:
         async with self._registering:
-            await self._register_if_new()
-            if self._troubles.get("tidying") == "table" or self._responder.table_hangs or self._is_removed():
-                with suppress(PolicyError, Recalled):
-                    await self._register_policy()
-            else:
-                self._told_alone = None
-
-    async def _register_policy(self) -> None:
-        """A site that is removed or lacks its table makes no offer, but the network must keep its policy."""
-        held = self._held
-        if self._home.withdrawn_file.exists() or self._told_alone == (self._home.policy(), held):
-            return
-        if not self._home.policy_is_fresh():
-            self._told_alone = await self._send_policy(site_api.Enquiry(policy_only=True)), held
-
-    async def _send_policy(self, enquiry: site_api.Enquiry) -> Policy | None:
-        """Returns the policy, unless it has just made a record, which a restore may lose before any poll."""
-        received = await self._enquire(enquiry)
-        sealed = await asyncio.to_thread(self._last_word.sealed, policy := self._home.policy())
-        is_new = sealed != received.policy
-        if is_new and (await self._enquire(replace(enquiry, policy=sealed))).policy == sealed:
-            self._events.log("policy_registered")
-            return None
-        return policy
+            with suppress(PolicyError, Recalled):
+                await self._register_if_new()
 
     async def _register_if_new(self) -> None:
-        if self._offer is None or self._is_removed() or self._home.withdrawn_file.exists():
+        if self._offer is None or self._membership.standing != "answering":
             return
-        rejoin, at = self._home.rejoining()
-        registration = self._naming_withdrawals(replace(self._offer, rejoin=rejoin, rejoined_at=at))
-        if self._told == (offer := (registration, self._policy)):
+        if self._told == (offer := (self._offer, self._policy)):
+            return
+        if self._home.policy() != self._policy:  # the offer is made afresh
+            self._must_tidy.set()
             return
         try:
-            may_be_behind = not isinstance(self._told, tuple) or self._told[1] != offer[1]
-            enquiry = site_api.Enquiry(policy_only=True, rejoin=rejoin, rejoined_at=at)
-            if may_be_behind and (received := await self._enquire(enquiry)).withdrawn:
-                self._withdraw_again(rejoin, received.left_at)
+            registered: site_api.Registered = await self._tell(self._offer)
+        except Rejected as error:
+            if error.status == NOT_LEASED:  # which the next poll tells
                 return
-            if self._home.policy() != offer[1]:  # the offer is made afresh at the next tidying
-                return
-            sealed = await asyncio.to_thread(self._last_word.sealed, offer[1])
-            registered: site_api.Registered = await self._tell(replace(offer[0], policy=sealed))
-        except (PolicyError, Recalled):
-            return
+            raise
         if registered.withdrawn:
-            self._withdraw_again(rejoin, registered.left_at)
             return
-        if rejoin and registered.left_at not in (0, registration.left_at, *registration.left_before):
-            with suppress(OSError):  # it only guards against a restore
-                self._home.note_ended(registered.left_at)
-                offer = self._naming_withdrawals(registration), offer[1]  # the network has it already
-        self._told, self._entry, self._seen = offer, registered.entry, registered.entry.number
+        self._told, self._entry = offer, registered.entry
         self._events.log("registered")
         self._scheduler.look_again()
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.
-        poll = site_api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._node)
+        poll = site_api.Poll(protocol=api.PROTOCOL, trouble="disk_full", node=self._machine.node)
         self._disk_full_poll = self._disk_full_poll or await asyncio.to_thread(
             self._gate.release, poll, self._policy
         )
-
-    def _naming_withdrawals(self, registration: site_api.Registration) -> site_api.Registration:
-        last, *before = self._home.ended_withdrawals() or [0]
-        return replace(registration, left_at=last, left_before=tuple(before))
-
-    def _withdraw_again(self, spent_rejoin: str | None, left_at: int) -> None:
-        if spent_rejoin == self._home.last_rejoin() and not self._home.withdrawn_file.exists():
-            self._home.withdraw(left_at)
 
     async def _declare(self) -> None:
         """Registers a table or a policy that has changed, before the first answer that rests on it."""
@@ -278,50 +276,41 @@ class SiteNode:
     def _next_poll(self) -> site_api.Poll:
         listed = {job.task.study for job in self._scheduler.jobs.values()}
         resting = tuple(study for study in self._open_studies if study not in listed)
-        troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
         return site_api.Poll(
             cursor=self._cursor,
             activity=self._scheduler.activity(time.monotonic()),
             pinned=resting[: api.MAX_PENDING_STUDIES],
             protocol=api.PROTOCOL,
-            trouble="table"
-            if self._responder.table_hangs
-            else next(filter(None, troubles), self._scheduler.trouble),
-            node=self._node,
+            trouble=self._trouble(),
+            node=self._machine.node,
+            stands_by=self._standing == "standby",
         )
+
+    def _trouble(self) -> api.Trouble | None:
+        if self._standing == "unconfirmed":
+            return "unconfirmed"
+        if self._responder.table_hangs:
+            return "table"
+        troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
+        return next(filter(None, troubles), self._scheduler.trouble)
 
     async def _account(self) -> None:
         await self._is_behind.wait()
-        if self._home.withdrawn_file.exists():
-            self._is_behind.clear()
-            return
-        if missing := await self._catch_up.run(self._enquire, self._policy):
+        if missing := await self._catch_up.run(self._tell, self._policy):
             self._events.log("record_lost", recovered=missing)
-        self._is_behind.clear()
-
-    async def _enquire(self, enquiry: site_api.Enquiry) -> site_api.Received:
-        received: site_api.Received = await self._tell(replace(enquiry, key=self._last_word.key()))
-        if await asyncio.to_thread(self._last_word.catch_up, received.policy):
-            self._events.log("policy_restored", file=str(self._home.policy_file))
-            self._must_tidy.set()
-        return received
+        if self._catch_up.done.is_set():
+            self._is_behind.clear()
+        self._note_standing()
 
     def _take(self, work: site_api.Work, asked_at: float) -> None:
-        self._cursor, self._held = work.cursor, work.entry
-        if not work.registered or self._is_forgotten(work.entry):
+        self._cursor = work.cursor
+        if not work.registered or work.entry != self._entry:  # as after a restore, or another machine's turn
             self._told = None
         if self._ahead != (ahead := work.protocol < api.PROTOCOL):
             self._events.log(
                 "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None
             )
             self._ahead = ahead
-        heard_before, self._heard_at = self._heard_at, time.time()  # monotonic time stops in a suspend
-        if was_away := self._heard_at > heard_before + BREAK_S:
-            self._catch_up.contact_broke()
-        self._note_removal(work, was_away)
-        self._catch_up.heard(work)
-        if self._catch_up.is_due and not ahead:
-            self._is_behind.set()
         self._scheduler.update(() if ahead else work.tasks, asked_at, work.covered)
         self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
@@ -332,35 +321,6 @@ class SiteNode:
         for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
 
-    def _note_removal(self, work: site_api.Work, was_away: bool) -> None:
-        """A site that was taken for gone comes back. So does one whose return a restore has undone."""
-        follows = not was_away and work.entry.number - 1 == self._seen
-        if work.entry.number and not work.removed:
-            self._removed_at = None
-        elif not work.removed_long_ago and (work.just_removed or (work.removed and follows)):
-            self._removed_at = (self._home.last_rejoin(),)
-            self._events.log("trouble", doing="polling", cause=REMOVED)
-        # The answer may be from before the break. A removed site's next record may only keep its policy.
-        self._seen = None if was_away or work.removed else work.entry.number
-
-    def _is_removed(self) -> bool:
-        return self._removed_at == (self._home.last_rejoin(),)
-
-    def _is_forgotten(self, held: site_api.Entry) -> bool:
-        """Whether the network holds another registration than this node's, as after it is restored.
-
-        A later one may be that of another copy of the site. They must not take turns for ever, so it is
-        seldom replaced again, unless it has fewer rows: a site that falls silent must not count for too few.
-        """
-        if held.digest == self._entry.digest:
-            return False
-        if held.number <= self._entry.number:
-            self._replaced.clear()
-        elif held.digest in self._replaced and held.rows >= self._entry.rows:
-            return False
-        self._replaced[held.digest] = True
-        return True
-
     async def _look_for_decisions(self) -> None:
         if held := self._scheduler.in_state("held"):
             waiting = await asyncio.to_thread(self._responder.approvals.waiting)
@@ -369,30 +329,24 @@ class SiteNode:
                 if job.task.study not in waiting or self._approval != before:
                     job.state = "queued"
 
-    async def _stay_withdrawn(self) -> None:
+    def _drop_work(self) -> None:
         self._scheduler.update((), time.monotonic())
         self._finished.update(self._open_studies)
         self._open_studies.clear()
-        self._offer, told = None, self._home.network_told_file
+        self._offer = self._told = None
+        self._cursor, self._term = "", 0
+        self._is_behind.clear()
+
+    async def _stay_withdrawn(self) -> None:
         if not self._home.copies_gone_file.exists():
             self._must_tidy.set()
-        if self._told != Withdrawal() or time.monotonic() >= self._withdraw_at or not told.exists():
-            self._kept = (await self._tell(Withdrawal(*self._home.withdrawal()))).policies
-            told.touch()
-            self._withdraw_at = time.monotonic() + WITHDRAW_EVERY_S
-        if self._told != Withdrawal():
-            self._told, self._cursor = Withdrawal(), ""
-            self._events.log("withdrawn")
-        with suppress(PolicyError):
-            is_lost = self._kept is not None and self._last_word.is_lost_from(self._kept)
-            is_owed = self._last_word.has_changed(self._home.policy()) or is_lost
-            if is_owed and not self._home.policy_is_fresh():
-                await self._send_policy(EnquiryFromOutside(policy_only=True))
-                self._kept = None
         await asyncio.sleep(PAUSE_S)
+        if time.monotonic() >= self._exchange_at:
+            self._exchange_at = time.monotonic() + EXCHANGE_EVERY_S
+            self._machine.lost_contact()
 
     async def _tell(
-        self, message: site_api.Registration | site_api.Poll | site_api.Enquiry | Withdrawal
+        self, message: site_api.Registration | site_api.Poll | site_api.Enquiry | Exchange
     ) -> Any:
         """A message that repeats the last, as an idle site's poll does, is logged only the first time."""
         said = message, self._policy
@@ -417,7 +371,7 @@ class SiteNode:
             if not self._worker.in_hand:
                 memory.give_back()
             self._catch_up.note_progress()
-            if self._home.withdrawn_file.exists():
+            if self._is_withdrawn():
                 if self._worker.in_hand:  # they stop at their next block, and may write until then
                     return
                 self._responder.drop_all_tables()
@@ -429,6 +383,6 @@ class SiteNode:
             self._responder.drop_old_tables()
 
     def _make_offer(self) -> None:
-        if not self._home.withdrawn_file.exists():
+        if not self._is_withdrawn():
             policy = self._home.policy()
             self._policy, self._offer = policy, self._responder.registration(policy)

@@ -3,9 +3,10 @@
 import asyncio
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
@@ -13,15 +14,18 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import Finding, check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
-from fedeffect.site.events import Events
+from fedeffect.site.decisions.machine import Machine
+from fedeffect.site.decisions.membership import reconcile
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
-from fedeffect.site.release.gate import Withdrawal
-from fedeffect.site.release.link import AlreadyRunning, Link, open_gate
+from fedeffect.site.release.gate import Gate
+from fedeffect.site.release.link import AlreadyRunning, open_gate
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
 from fedeffect.support.disk import NO_ROOM
-from fedeffect.wire.dial import Dialler
+from fedeffect.wire.decisions import Exchange
+from fedeffect.wire.dial import Dialler, Rejected, Unreachable
 
 __all__ = [
     "Finding",
@@ -41,8 +45,8 @@ __all__ = [
 ]
 
 
-_TELLING_S, _DELETING_S, _LOOK_S = 4.0, 60.0, 0.1
-"""How long `withdraw` waits for a running node to do each, and how often it looks; all judgements."""
+_TELLING_S, _ASKING_S, _DELETING_S, _LOOK_S = 4.0, 10.0, 60.0, 0.1
+"""How long a command waits for a running node to do each, and how often it looks; all judgements."""
 
 
 class NodeSilent(Exception):
@@ -90,50 +94,88 @@ def withdraw(home: Path) -> bool:
     `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
     """
     site = _site(home)
+    store = BookStore(site)
+    site.copies_gone_file.unlink(missing_ok=True)
     try:
-        site.withdraw()
+        store.withdraw()
     except OSError as error:
         if error.errno not in NO_ROOM:
             raise
         with suppress(OSError):
             site.withdrawn_file.touch()  # an empty file takes no block, and stops the node copying again
         drop_copies(site)
-        site.withdraw()
+        store.withdraw()
 
-    async def without_a_node() -> None:
-        with open_gate(site, briefly=True) as (gate, _):
-            drop_copies(site)
-            async with Dialler(site) as dialler:
-                await Link(site, gate, dialler, Events()).send(
-                    gate.release(Withdrawal(*site.withdrawal()), Policy())
-                )
+    def drop() -> None:
+        drop_copies(site)
+        site.copies_gone_file.touch()
 
     began = time.monotonic()
-    while True:
+    try:
+        is_told = _exchange(site, _TELLING_S, first=drop)
+        while not site.copies_gone_file.exists():
+            if time.monotonic() - began > _DELETING_S:
+                raise NodeSilent(
+                    "The site is withdrawn, but its node does not respond, and may be copying the table. "
+                    "Stop it, and run this command again."
+                )
+            is_told |= _exchange(site, _TELLING_S, first=drop)
+    except (LogBroken, NodeSilent):  # nothing can be sent without a log
+        drop_copies(site)
+        raise
+    return is_told
+
+
+def rejoin(home: Path) -> bool:
+    """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told.
+
+    It asks the network first, since a rejoining ends only what its machine knows.
+    """
+    site = _site(home)
+
+    def exchange() -> bool:
+        with suppress(Unreachable, Rejected, LogBroken):
+            return _exchange(site, _ASKING_S)
+        return False
+
+    is_current = exchange()
+    BookStore(site).rejoin()
+    return is_current and exchange()
+
+
+def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lambda: None) -> bool:
+    """Reconciles the log with the network's, or has a running node do so. Returns False if that did not.
+
+    `first` is done only if no node is running.
+    """
+
+    async def without_a_node(gate: Gate) -> None:
+        async def send(exchange: Exchange) -> Any:
+            envelope = gate.release(exchange, Policy())
+            return await dialler.call(envelope.route, envelope.body)
+
+        async with Dialler(site) as dialler:
+            await reconcile(BookStore(site), Machine(node=""), send)
+
+    give_up_at, has_asked = time.monotonic() + patience_s, False
+    while time.monotonic() < give_up_at:
         try:
-            asyncio.run(without_a_node())
+            with open_gate(site, briefly=True) as (gate, _):
+                first()
+                asyncio.run(without_a_node(gate))
             return True
         except DatabaseDamaged:
             set_aside(site.database_file)
-        except LogBroken:  # nothing can be sent without a log
-            drop_copies(site)
-            raise
+            continue
         except AlreadyRunning:
             pass
-        waited_s, is_told = time.monotonic() - began, site.network_told_file.exists()
-        if site.copies_gone_file.exists() and (is_told or waited_s > _TELLING_S):
-            return is_told
-        if waited_s > _DELETING_S:
-            drop_copies(site)
-            raise NodeSilent(
-                "The site is withdrawn, but its node does not respond, and may be copying the table. Stop "
-                "it, and run this command again."
-            )
+        if not has_asked:
+            site.exchange_asked_file.touch()
+            has_asked = True
         time.sleep(_LOOK_S)
-
-
-def rejoin(home: Path) -> None:
-    _site(home).rejoin()
+        if not (site.exchange_asked_file.exists() or site.exchange_begun_file.exists()):
+            return True
+    return False
 
 
 def _decide(home: Path, study: str, decision: Decision) -> None:

@@ -9,7 +9,7 @@ Role = Literal["coordinator", "site", "analyst", "auditor", "operator"]
 State = Literal["pending", "published", "failed", "cancelled"]
 MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
-Trouble = Literal["table", "disk_full", "disk", "policy", "machine"]
+Trouble = Literal["table", "disk_full", "disk", "policy", "machine", "unconfirmed"]
 
 PROTOCOL = 5
 """The version of the rounds' messages. A release raises it if the one before could refuse or misread them.
@@ -28,7 +28,6 @@ MAX_PENDING_STUDIES_EACH = 400
 MAX_DELAYS = 20
 MAX_TASKS = 256
 MAX_HELD_TASKS = 1000
-MAX_LEAVINGS = 64
 PAGE, MAX_PAGE = 50, 500
 MAX_WAIT_S = 30.0
 MAX_HOLD_S = 10.0
@@ -51,9 +50,6 @@ MARK_HEADER = "Fedeffect-Mark"
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Sentence = Annotated[str, Meta(max_length=1000)]
 Count = Annotated[int, Meta(ge=0, le=1 << 40)]
-Stamp = Annotated[int, Meta(ge=0, le=1 << 53)]
-"""Orders a hospital's withdrawals and rejoinings: its clock in microseconds, or just after the last that its
-machine knew of, if that is later. It is 0 if unknown."""
 Seconds = Annotated[float, Meta(ge=0, le=1 << 40)]
 
 

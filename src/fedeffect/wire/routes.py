@@ -10,7 +10,8 @@ import msgspec
 from msgspec import Meta
 
 from fedeffect.identity.addresses import Network
-from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, Stamp, State
+from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, State
+from fedeffect.wire.decisions import Exchange, Exchanged
 from fedeffect.wire.dictionary_api import Draft, Edition, Proposal
 from fedeffect.wire.network_api import Catalogue, Change, Exports, Health, Revocation, Revoked, Sites, Tidings
 from fedeffect.wire.site_api import (
@@ -21,7 +22,6 @@ from fedeffect.wire.site_api import (
     Refusal,
     Registered,
     Registration,
-    Withdrawn,
     Work,
 )
 from fedeffect.wire.study_api import Listing, Series, Status, Submission
@@ -51,7 +51,9 @@ _ROUND = _STUDY + "/rounds/{round}/{request}"
 
 # fmt: off
 REGISTER = Route("register", "PUT", "/v1/site", _SITE, "Join the network, or declare a new table.",
-                 Registration, Registered)
+                 Registration, Registered, ("lease",))
+DECISIONS = Route("decisions", "POST", "/v1/site/decisions", _SITE,
+                  "Reconcile the hospital's log of decisions, and ask for the lease.", Exchange, Exchanged)
 ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
                 "What the network holds from this site, to compare with its release log.", Enquiry, Received)
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
@@ -59,12 +61,12 @@ REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
                 "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
-                bytes, Receipt, ("pin", "table", "extract_date", "computed_s"))
+                bytes, Receipt, ("pin", "table", "extract_date", "computed_s", "lease"))
 REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
-               Refusal, Receipt, ("pin", "table", "extract_date"))
+               Refusal, Receipt, ("pin", "table", "extract_date", "lease"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
                  "Take a site out of the network: itself, until it chooses to rejoin; or any for an "
-                 "operator, until it next registers.", None, Withdrawn, ("rejoin", "left_at"))
+                 "operator, until it next registers.", None, Done, ("left_at",))
 
 SUBMIT = Route("submit", "POST", "/v1/studies", ("analyst",),
                "Queue a study. The same key with another study gets 409.", Submission, Status)
@@ -122,11 +124,14 @@ ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value,
 
 QUERY: dict[str, tuple[Any, str]] = {
     "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
-    "rejoin": (
-        Annotated[str, Meta(max_length=64)],
-        "The site's last `rejoin`, which can then bring it back no more.",
+    "lease": (
+        Annotated[str, Meta(max_length=128)],
+        "The node's lease, as LOG/NODE. An outdated one gets 412.",
     ),
-    "left_at": (Stamp, "When the hospital withdrew. A repeat does not undo a later rejoining."),
+    "left_at": (
+        Annotated[int, Meta(ge=0)],
+        "Names this withdrawal. A repeat does not undo a later rejoining.",
+    ),
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),

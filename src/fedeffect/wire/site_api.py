@@ -8,17 +8,16 @@ from msgspec import Meta
 from fedeffect.wire.api import (
     MAX_COLUMNS,
     MAX_HELD_TASKS,
-    MAX_LEAVINGS,
     MAX_PENDING_STUDIES,
     MAX_TASKS,
     Count,
     Name,
     Seconds,
     Sentence,
-    Stamp,
     Trouble,
     Wire,
 )
+from fedeffect.wire.decisions import Lease
 
 
 class Column(Wire, frozen=True):
@@ -35,23 +34,9 @@ class Column(Wire, frozen=True):
     roles: tuple[Name, ...] | None = None
 
 
-class SealedPolicy(Wire, frozen=True):
-    """A site's policy, which only that site can read.
-
-    `key` names the secret, of which each machine may have its own. The highest `number` is kept for each.
-    """
-
-    number: Count
-    content: bytes
-    key: Annotated[str, Meta(max_length=64)] = ""
-
-
 class Registration(Wire, frozen=True):
     """What a site declares on joining, and again whenever its table or policy changes.
 
-    A site that withdrew itself stays out, unless `rejoin` is a value that it has never registered before,
-    and `rejoined_at` is no earlier than any of its withdrawals. `left_at` names the one that it ended,
-    and `left_before` the earlier ones that this machine knows of.
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
@@ -63,13 +48,8 @@ class Registration(Wire, frozen=True):
     profile: dict[Name, Any] = msgspec.field(default_factory=dict)
     pairs: Any = None
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
-    rejoin: Annotated[str, Meta(max_length=64)] | None = None
-    rejoined_at: Stamp = 0
-    left_at: Stamp = 0
-    left_before: Annotated[tuple[Stamp, ...], Meta(max_length=MAX_LEAVINGS)] = ()
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
-    policy: SealedPolicy | None = None
     protocol: Count = 1
 
 
@@ -85,14 +65,7 @@ class Registered(Wire, frozen=True):
     """If `withdrawn`, the registration was discarded: the site withdrew, and has not chosen to rejoin."""
 
     withdrawn: bool = False
-    left_at: Stamp = 0
     entry: Entry = Entry()
-
-
-class Withdrawn(Wire, frozen=True):
-    """`policies` has each kept policy's number and SHA-256 by its key, so a site can send a lost one."""
-
-    policies: dict[str, tuple[Count, str]] | None = None
 
 
 class Activity(Wire, frozen=True):
@@ -117,6 +90,7 @@ class Poll(Wire, frozen=True):
     The site is given only tasks of the `protocol` that it states.
     `trouble` is what keeps it from some or all of its work, until the hospital mends it.
     `node` is drawn at random at each start, and tells this machine from a standby of the same site.
+    It `stands_by` while another has the lease.
     """
 
     cursor: Annotated[str, Meta(max_length=64)] = ""
@@ -125,6 +99,7 @@ class Poll(Wire, frozen=True):
     protocol: Count = 1
     trouble: Trouble | None = None
     node: Annotated[str, Meta(max_length=64)] = ""
+    stands_by: bool = False
 
 
 Need = Literal["blocking", "usual", "spare"]
@@ -163,12 +138,9 @@ class Work(Wire, frozen=True):
     the same answer again. `finished` are the pinned studies that will never ask this site for more.
     `registered` is false if the network has no registration for the site, which should then send one.
     So should a site whose `entry` is not the one that it was given, as after the network is restored.
-    `removed` says that an operator took it out. A node that was in contact then waits to be restarted.
-    `just_removed` says that this happened while the poll was held, and `removed_long_ago` that it was
-    before the last restore.
+    Answer only while `lease` is the one that an exchange gave this node. If it is `vacant`, ask for it.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
-    `last_ended` is the newest study that is not pending. A standby may have answered it in the site's place.
     `requests` has, by hash, small requests of tasks that the poll did not name. Fetch any others.
     `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
     The site refuses the rest.
@@ -178,31 +150,19 @@ class Work(Wire, frozen=True):
     tasks: tuple[Task, ...] = ()
     finished: tuple[str, ...] = ()
     registered: bool = True
-    removed: bool = False
-    just_removed: bool = False
-    removed_long_ago: bool = False
+    lease: Lease = Lease()
+    vacant: bool = False
     entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None
-    last_ended: str | None = None
     requests: dict[str, bytes] = msgspec.field(default_factory=dict)
     covered: tuple[str, ...] = ()
 
 
 class Enquiry(Wire, frozen=True):
-    """Asks for the site's own answers to the study `since` and all later ones; without it, to every study.
-
-    With `policy_only`, it asks for none, but for the hospital's last word. `rejoin` is as in a registration.
-    So is `policy`, by which a site that is out, or cannot read its table, has a changed policy kept.
-    The reply has the latest policy that was sealed under `key`.
-    """
+    """Asks for the site's own answers to the study `since` and all later ones, or to every study."""
 
     since: Name | None = None
-    policy_only: bool = False
-    key: Annotated[str, Meta(max_length=64)] = ""
-    policy: SealedPolicy | None = None
-    rejoin: Annotated[str, Meta(max_length=64)] | None = None
-    rejoined_at: Stamp = 0
 
 
 class ReceivedAnswer(Wire, frozen=True):
@@ -231,9 +191,6 @@ class Received(Wire, frozen=True):
     answers: tuple[ReceivedAnswer, ...] = ()
     studies: tuple[AnsweredStudy, ...] = ()
     next: str | None = None
-    policy: SealedPolicy | None = None
-    withdrawn: bool = False
-    left_at: Stamp = 0
 
 
 class Extract(Wire, frozen=True):

@@ -31,7 +31,7 @@ async def waiting_in_score(net, study, *sites):
 
 def withdraw(net, site):
     net.sites[site].stop()
-    return net.analyst.call(lambda c: c.sites.withdraw(site, by_operator=True))
+    return net.analyst.call(lambda c: c.sites.decisions.remove(site))
 
 
 @pytest.fixture

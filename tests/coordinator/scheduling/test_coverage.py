@@ -290,7 +290,7 @@ def test_a_withdrawn_site_is_listed_in_old_studies_and_left_out_of_new_ones(simu
         await net.start(FIVE)
         net.sites["s3"].stop()
         old = await net.analyst.submit("old")
-        await net.analyst.call(lambda c: c.sites.withdraw("s3"))
+        await net.analyst.call(lambda c: c.sites.decisions.withdraw("s3"))
         new = await net.analyst.submit("new")
         for study, listed in ((old, ["declined"]), (new, [])):
             await net.analyst.until(study)

@@ -7,14 +7,12 @@ import pytest
 
 from fedeffect.disclosure.protect import Protected
 from fedeffect.exact.message import Message
-from fedeffect.planning.fit_cohort import first_step
-from fedeffect.site import operator
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.wire import site_api
 from tests.site.access.test_budget import answered
-from tests.site.harness import Hospital, question, until
+from tests.site.harness import question
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 
@@ -26,7 +24,7 @@ def estimate(study, asked):
     )
 
 
-def test_a_standby_holds_no_study_that_the_other_machine_would_answer():
+def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_answered():
     """Each study costs a tenth of the most, as at a site of 30,000 rows."""
     main, standby = Budget(Database(":memory:")), Budget(Database(":memory:"))
     for seed in range(24):
@@ -35,14 +33,3 @@ def test_a_standby_holds_no_study_that_the_other_machine_would_answer():
         standby.recover([estimate(str(seed), asked)], Policy())
     following = [{"cohort": "n <> 17", "seed": 24}]
     assert answered(following, ledger=standby) == answered(following, ledger=main)
-
-
-async def test_a_standbys_estimate_is_charged_while_its_study_is_still_pending(tmp_path):
-    async with Hospital(tmp_path) as site:
-        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.5')
-        site.start()
-        await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
-        site.script.received = site_api.Received(studies=(estimate("first", aimed),))
-        site.script.post("second", first_step(question(outcome="died AND n = 17", seed=1)))
-        await until(lambda: operator.held_studies(site.home.path) or not site.script.tasks)
-        assert operator.held_studies(site.home.path)

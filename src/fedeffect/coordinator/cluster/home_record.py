@@ -3,7 +3,7 @@
 record/networks/NAME   each ledger that this home has served
 record/firsts/HASH     the first study of each, which tells its backups from before ledgers had names
 record/revoked/        every revocation that it has seen
-record/withdrawals.json   the sites that have left
+record/decisions/      see `kept_decisions`
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.withdrawals import KeptWithdrawals
+from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
@@ -88,6 +88,7 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
             origin = replace(origin, timeline=(own, *origin.timeline))
         if later := stored_list(list_prefix(home), view):
             home.learn(later)  # the grant may come from an old copy of the authority
+        HomeDecisions(home).before_restore()
         return origin
 
     return ledger.restore(backup, ledger_folder(home), accept)
@@ -115,12 +116,11 @@ def _networks(home: Home) -> Path:
 
 
 class HomeRecord:
-    """Keeps the home's revocations and withdrawals in step with the ledger's. Revocations apply at once."""
+    """Keeps the home's revocations in step with the ledger's. They apply at once."""
 
     def __init__(self, home: Home, components: Components) -> None:
         self._home, self._ledger, self._ledger_cache = home, components.ledger, components.ledger_cache
         self._components, self._saved = components, home.revoked()
-        self._withdrawals = KeptWithdrawals(home)
         self.restated, self._restated_at, self._is_whole = asyncio.Event(), math.inf, False
         self._ledger_cache.roster.revoked.update(self._saved)
 
@@ -129,7 +129,6 @@ class HomeRecord:
         while True:
             try:
                 await self._revoke_again()
-                await self._withdrawals.restate(self._ledger)
                 self._restated_at = min(self._restated_at, now())
                 self.restated.set()
                 await self._ledger_cache.sync()
@@ -199,8 +198,7 @@ class HomeRecord:
             if new := self._ledger_cache.roster.revoked - self._saved:
                 await asyncio.to_thread(self._home.keep_revoked, new)
                 self._saved |= new
-            await self._withdrawals.save(self._ledger_cache)
         except OSError as error:
-            log.error("cannot keep revocations and withdrawals in the home", extra={"cause": str(error)})
+            log.error("cannot keep revocations in the home", extra={"cause": str(error)})
             return False
         return True

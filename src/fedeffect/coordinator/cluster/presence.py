@@ -57,6 +57,7 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     trouble: Trouble | None = None
     machine: str = ""
     lacking: tuple[str, ...] = ()
+    stands_by: bool = False
     beside: tuple[tuple[float, "Workload"], ...] = ()
     """Only between coordinators: the sightings of the site's other machines."""
 
@@ -72,7 +73,15 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def fitness(self, task: str | None) -> tuple[bool, ...]:
         """Orders a site's machines by how near each is to answering the task, or to answering any."""
         is_stuck = self.doing(task) == "stuck" if task else bool(self.trouble)
-        return self.protocol == PROTOCOL, task not in self.lacking, not is_stuck, task not in self.held
+        is_able = task not in self.lacking, not is_stuck, task not in self.held
+        return self.protocol == PROTOCOL, not self.stands_by, *is_able
+
+    def can_relieve(self, holder: "Workload") -> bool:
+        """Whether this machine might do what the one with the lease cannot. No work in hand is cut short."""
+        if self.trouble or self.protocol != PROTOCOL or holder.computing or holder.sending:
+            return False
+        lacks_more = bool({*holder.lacking} - {*self.lacking}) and not holder.queued
+        return bool(holder.trouble) or lacks_more
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True):
@@ -165,7 +174,8 @@ class Presence:
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
         workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
-        self._hear(site, now, replace(workload, machine=poll.node, lacking=tuple(tasks["lacking"])))
+        lacking = tuple(tasks["lacking"])
+        self._hear(site, now, replace(workload, machine=poll.node, lacking=lacking, stands_by=poll.stands_by))
         with self.attending(site, now + self.hold_s):
             yield
         if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
@@ -287,6 +297,17 @@ class Presence:
             for each in lacking
             if is_unsure or any(task_name(each.study, each.round) not in other.lacking for other in others)
         )
+
+    def should_relieve(self, site: str, holder: str, node: str, held_since: float, now: float) -> bool:
+        """Whether `node` should take the lease from the machine that has it. Safety does not rest on this."""
+
+        def is_recent(at: float) -> bool:
+            return now - self.lag_s - self._excused(at) < self._offline_s
+
+        if is_recent(held_since):
+            return False
+        heard = {each.machine: each for at, each in self._machines(site) if is_recent(at)}
+        return holder not in heard or (node in heard and heard[node].can_relieve(heard[holder]))
 
     def outdated(self, sites: Iterable[str], protocol: int) -> set[str]:
         """Those that were last heard running a release too old for a round of this protocol."""

@@ -312,9 +312,10 @@ class Stages:
         )
 
     async def _is_register_unchanged(self, active: ActiveStudy, closing: Closing) -> bool:
-        view, roster = await self._ledger.view_of(records.SITES), self._roster
+        view, roster = await self._ledger.view_of(records.SITES, records.DECISIONS), self._roster
         return (
             all(view.get(roster.next_key(site)) is None for site in closing.participants)
+            and view.count(records.DECISIONS) <= len(roster.decisions)
             and active.basis(roster).withdrawn == closing.basis.withdrawn
         )
 

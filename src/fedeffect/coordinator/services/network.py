@@ -33,6 +33,8 @@ TROUBLES: dict[api.Trouble | None, str] = {
     "disk": "It cannot use its disk. Its own log says why.",
     "machine": "Its machine keeps failing a task, as when it is out of threads. Its own log says where.",
     "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
+    "unconfirmed": "A restore may have lost one of its decisions, so it waits for `fedeffect site rejoin` at "
+    "the hospital.",
 }
 
 

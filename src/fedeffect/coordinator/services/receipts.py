@@ -40,12 +40,6 @@ def horizon(ledger_cache: LedgerCache, site: str) -> str | None:
     return min(lines, key=ArchiveEntry.turn).id if lines else None
 
 
-def last_ended(ledger_cache: LedgerCache) -> str | None:
-    return next(
-        (line.id for line in reversed(ledger_cache.order) if line.id not in ledger_cache.pending), None
-    )
-
-
 async def received_from(ledger_cache: LedgerCache, site: str, since: str | None) -> site_api.Received:
     """The site's answers from the study `since` on, or from the first if the ledger has no such study."""
     view = await ledger_cache.sync()

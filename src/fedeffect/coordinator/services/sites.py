@@ -4,26 +4,26 @@ import asyncio
 import hashlib
 import logging
 from collections import Counter
-from collections.abc import AsyncIterable, AsyncIterator, Callable
+from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import ExitStack
 
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.cluster.presence import hold_among
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.services import receipts
+from fedeffect.coordinator.services.decisions import DecisionService
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer, SiteMembership
 from fedeffect.coordinator.waiting import Signals, now
-from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.ledger.tasks import for_each
 from fedeffect.messages.cohort.pairs import Pairs
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import BadSummary
@@ -33,20 +33,22 @@ log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = site_api.Receipt(outcome="accepted"), site_api.Receipt(outcome="duplicate")
 CLOSED = site_api.Receipt(outcome="closed")
-CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next two are judgements
-FENCES_AT_ONCE = 8
+CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next are judgements
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
 would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
 
 
 class SiteService:
-    def __init__(self, components: Components, compute: Compute) -> None:
+    def __init__(self, components: Components, compute: Compute, keeper: DecisionKeeper) -> None:
         self._components, self._ledger_cache, self._compute = components, components.ledger_cache, compute
         self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
         self.work_changed = Signals()
+        self.decisions = DecisionService(components, keeper, self.work_changed.wake)
 
-    async def register(self, site: str, registration: site_api.Registration) -> site_api.Registered:
+    async def register(
+        self, site: str, registration: site_api.Registration, lease: str | None = None
+    ) -> site_api.Registered:
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
         try:
             profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
@@ -63,12 +65,8 @@ class SiteService:
                 column.name: msgspec.Raw(msgspec.json.encode(profile.get(column.name)))
                 for column in registration.columns
             },
-            rejoin=registration.rejoin,
-            left_at=registration.left_at,
-            left_before=registration.left_before,
             most_rows=registration.most_rows,
             table=registration.table,
-            policies=(registration.policy,) if registration.policy else (),
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
@@ -76,62 +74,13 @@ class SiteService:
         roster = self._ledger_cache.roster
         if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
-
-        def registered() -> SiteMembership:
-            if roster.keeps_out(site, member.rejoin, registration.rejoined_at):
-                return roster.sites[site]
-            is_removed = site in roster.withdrawn and roster.sites[site].by_operator
-            if is_removed and registration.protocol < api.PROTOCOL:  # it could only hold studies up
-                raise Denied(409, f"The operator has removed {site}. It rejoins once it is upgraded.")
-            return self._with_latest(site, member, registration.policy)
-
-        await self._record(site, registered)
-        return site_api.Registered(
-            withdrawn=site in roster.withdrawn, left_at=roster.left_at(site), entry=roster.entry(site)
-        )
-
-    async def withdraw(
-        self, site: str, rejoin: str | None = None, left_at: int = 0, *, by_operator: bool = False
-    ) -> site_api.Withdrawn:
-        await self._ledger_cache.sync()
-        if site not in (roster := self._ledger_cache.roster).sites:
-            raise Denied(404, f"No site named {site!r} has registered.")
-
-        def withdrawn() -> SiteMembership:
-            member = roster.sites[site]
-            if left_at in roster.leavings[site]:  # a repeat, from a machine that may have missed a rejoining
-                return member
-            is_operators = by_operator and not roster.keeps_out(site, None)
-            member = replace(member, rejoin=rejoin or member.rejoin, left_at=left_at or member.left_at)
-            era = member.era if member.withdrawn else self._components.ledger.era
-            return replace(member, withdrawn=True, by_operator=is_operators, era=era)
-
-        await self._record(site, withdrawn)
-        if site in roster.withdrawn:
-            self.work_changed.wake(site)
-            await self._fence_versions(f"{records.FENCED}{site}/{roster.entry(site).number:08d}")
-        kept = {key: (each.number, sha256(each.content)) for key, each in self._policies(site).items()}
-        return site_api.Withdrawn(policies=kept)
-
-    async def _fence_versions(self, key: str) -> None:
-        """A coordinator may have read the register just before a withdrawal, and be about to publish.
-
-        One that begins from a later stage reads it afterwards. `key` notes that this has been done, since a
-        site repeats its withdrawal.
-        """
-        if (view := await self._ledger_cache.sync()).get(key) is not None:
-            return
-
-        async def fence(study: str) -> None:
-            if (value := view.get(records.STUDIES + study)) is not None:
-                number, stage = records.latest_stage(view, study, records.decode_submitted(value))
-                if stage.round and stage.round.final and not stage.closed:
-                    await self._components.stages.fence(study, number, stage)
-
-        await for_each(
-            (line.id for line in self._ledger_cache.order if not line.closed), fence, FENCES_AT_ONCE
-        )
-        await self._components.ledger.create(key, b"")
+        if not await self.decisions.admit(site, registration.protocol, lease):
+            return site_api.Registered(withdrawn=True, entry=roster.entry(site))
+        while member != roster.sites.get(site):  # another may win the race for the key
+            key = roster.next_key(site)
+            roster.apply(key, await self._components.ledger.create(key, records.encode(member)))
+            log.info("registered", extra={"site": site})
+        return site_api.Registered(entry=roster.entry(site))
 
     async def poll(self, site: str, poll: site_api.Poll) -> site_api.Work:
         """A long poll, held until the site's work changes. The removal of an answered task is no change."""
@@ -151,14 +100,14 @@ class SiteService:
         known = work if work.cursor == poll.cursor else None
         while (
             known
-            and (work.tasks, work.registered) == (known.tasks, known.registered)
+            and (work.tasks, work.registered, work.lease) == (known.tasks, known.registered, known.lease)
             and (left_s := began + self._hold_s(work) - now()) > 0.002
         ):
             await self.work_changed.wait(min(left_s, hold_among(0)) if work.tasks else left_s, site)
             await self._components.site_throttle()
             known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
             work = self._work(site, poll)
-        return replace(work, just_removed=True) if known and work.removed and not known.removed else work
+        return work
 
     def _hold_s(self, work: site_api.Work) -> float:
         """The last few sites that rounds wait for are heard more often, to tell stragglers among them."""
@@ -180,35 +129,7 @@ class SiteService:
 
     async def received(self, site: str, enquiry: site_api.Enquiry) -> site_api.Received:
         with self._components.presence.attending(site, now()):
-            if enquiry.policy_only:
-                await self._ledger_cache.sync()
-                roster = self._ledger_cache.roster
-                if enquiry.policy and site in roster.sites:
-                    await self._keep_policy(site, enquiry.policy)
-                is_out = roster.keeps_out(site, enquiry.rejoin, enquiry.rejoined_at)
-                received = site_api.Received(withdrawn=is_out, left_at=roster.left_at(site))
-            else:
-                received = await receipts.received_from(self._ledger_cache, site, enquiry.since)
-            return replace(received, policy=self._policies(site).get(enquiry.key))
-
-    async def _keep_policy(self, site: str, policy: site_api.SealedPolicy) -> None:
-        def with_policy() -> SiteMembership:
-            member = self._ledger_cache.roster.sites[site]
-            if len(records.encode(later := self._with_latest(site, member, policy))) > MAX_VALUE_BYTES:
-                raise Denied(413, f"The policy of {site} is too large to keep.")
-            return later
-
-        await self._record(site, with_policy)
-
-    def _with_latest(
-        self, site: str, member: SiteMembership, policy: site_api.SealedPolicy | None
-    ) -> SiteMembership:
-        member = replace(member, policies=(*self._policies(site).values(),))
-        return member.keeping(policy) if policy else member
-
-    def _policies(self, site: str) -> dict[str, site_api.SealedPolicy]:
-        member = self._ledger_cache.roster.sites.get(site)
-        return {each.key: each for each in member.policies} if member else {}
+            return await receipts.received_from(self._ledger_cache, site, enquiry.since)
 
     async def request(self, site: str, round: RoundKey) -> str:
         """The file that holds an open round's request."""
@@ -224,12 +145,14 @@ class SiteService:
         pin: str | None,
         computed_s: float,
         extract: site_api.Extract | None = None,
+        lease: str | None = None,
     ) -> site_api.Receipt:
         """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
         async def arriving() -> AsyncIterator[bytes]:
             async for chunk in content:
                 yield chunk
+            self.decisions.check_lease(site, lease)
             stack.enter_context(self._components.presence.attending(site, now()))
 
         with ExitStack() as stack:
@@ -242,7 +165,9 @@ class SiteService:
         refusal: site_api.Refusal,
         pin: str | None,
         extract: site_api.Extract | None = None,
+        lease: str | None = None,
     ) -> site_api.Receipt:
+        self.decisions.check_lease(site, lease)
         answer = Answer(None, refusal, None, pin, extract)
         with self._components.presence.attending(site, now()):
             if (active := await self._open_round(site, round)) is None:
@@ -275,37 +200,27 @@ class SiteService:
             site, round, replace(source, summary=summary, cohort_rows=cohort_rows), computed_s
         )
 
-    async def _record(self, site: str, wanted: Callable[[], SiteMembership]) -> None:
-        """Writes the site's next membership record. `wanted` is called again if another wins the race."""
-        roster = self._ledger_cache.roster
-        while (member := wanted()) != roster.sites.get(site):
-            key = roster.next_key(site)
-            roster.apply(key, await self._components.ledger.create(key, records.encode(member)))
-            log.info("withdrawn" if member.withdrawn else "registered", extra={"site": site})
-
     def _work(self, site: str, poll: site_api.Poll) -> site_api.Work:
         ledger_cache = self._ledger_cache
-        member = ledger_cache.roster.sites.get(site)
-        registered = member is not None and not member.withdrawn
+        registered = site in ledger_cache.roster.sites and site not in ledger_cache.roster.withdrawn
         wanted = (
             [active for active in ledger_cache.active.values() if site in active.silent] if registered else []
         )
         wanted = [active for active in wanted if active.stage.format == poll.protocol]
         tasks = tuple(active.task(site) for active in _listed(wanted, poll))
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
-        entry, era = ledger_cache.roster.entry(site), self._components.ledger.era
-        cursor = hashlib.sha256(msgspec.json.encode((tasks, finished, registered, entry))).hexdigest()[:16]
+        entry, lease = ledger_cache.roster.entry(site), ledger_cache.roster.lease(site)
+        said = msgspec.json.encode((tasks, finished, registered, entry, lease))
         return site_api.Work(
-            cursor=cursor,
+            cursor=hashlib.sha256(said).hexdigest()[:16],
             tasks=tasks,
             finished=finished,
             registered=registered,
-            removed=member is not None and member.withdrawn and member.by_operator,
-            removed_long_ago=member is not None and member.by_operator and member.era != era,
+            lease=lease,
+            vacant=self.decisions.is_vacant(site, poll.node),
             entry=entry,
             protocol=api.PROTOCOL,
             horizon=receipts.horizon(ledger_cache, site),
-            last_ended=receipts.last_ended(ledger_cache),
             covered=self._components.presence.covered(site, poll, now()),
         )
 

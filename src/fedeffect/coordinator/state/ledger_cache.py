@@ -141,7 +141,7 @@ class LedgerCache:
         return await self._participant_lists.get(participant_list, read)
 
     async def _load(self, view: View) -> None:
-        for prefix in (records.REVOKED, records.SITES):
+        for prefix in Roster.PREFIXES:
             after = None
             while page := view.scan(prefix, after=after, limit=PAGE):
                 for key, value in page:
@@ -175,7 +175,7 @@ class LedgerCache:
         for key in sorted(view.added_since(self._view.position)):
             if key.startswith((records.STUDIES, records.STAGES)):
                 studies[key.split("/")[1]] = None
-            elif key.startswith((records.SITES, records.REVOKED)) and (value := view.get(key)) is not None:
+            elif key.startswith(Roster.PREFIXES) and (value := view.get(key)) is not None:
                 self.roster.apply(key, value)
         self._refresh_all(view, studies)
         self._view = view

@@ -1,7 +1,10 @@
 """What coordinators store in the ledger. A field keeps the stored name that its first release gave it.
 
-    site/NAME/N      a site's Nth registration or withdrawal
-    fenced/NAME/N    no version that was begun before that withdrawal can still be written
+    site/NAME/N      a site's Nth registration
+    decision/NAME/ID an entry of its log of decisions
+    turn/NAME/N      the Nth node to answer for it
+    fenced/NAME/LOG  no version that was begun before that log's withdrawal can still be written
+    restored/ERA     the hospitals' decisions have been gathered after that restore
     revoked/HASH     certificates that are refused
     dictionary/N     the data dictionary's Nth edition
     study/ID         a submission
@@ -16,14 +19,15 @@ cancellation against a publication) is a race for one key, and the loser simply 
 Whatever grows with the number of sites is in a file, which the record names by its hash.
 """
 
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import msgspec
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.wire.api import PROTOCOL, State
-from fedeffect.wire.site_api import Extract, Refusal, SealedPolicy
+from fedeffect.wire.decisions import Decision
+from fedeffect.wire.site_api import Extract, Refusal
 from fedeffect.wire.study_api import SiteCount
 
 if TYPE_CHECKING:  # workers read these records, and the ledger would bring them an HTTP server
@@ -31,7 +35,7 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
 
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
-SECRETS_KEPT = 4  # for each site; a judgement
+DECISIONS, TURNS, RESTORED = "decision/", "turn/", "restored/"
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""
 
@@ -55,9 +59,7 @@ class Counted(msgspec.Struct, frozen=True):
 class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     """`columns` stays undecoded, as most sites declare the same ones, and `profile` until a study needs it.
 
-    A withdrawal `by_operator` ends when the site next registers. The site's own needs a new `rejoin`.
-    `era` is that of the ledger when the site was taken out.
-    `policies` has the latest sealed under each of the site's secrets, the last used last.
+    `earlier_decisions` reads the further fields that releases up to 0.4.0 stored here.
     """
 
     rows: int
@@ -65,22 +67,17 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     columns: msgspec.Raw
     profile: dict[str, msgspec.Raw] = {}
     pairs: msgspec.Raw = msgspec.Raw(b"null")
-    withdrawn: bool = False
-    by_operator: bool = False
-    era: str | None = None
-    rejoin: str | None = None
-    left_at: int = 0
-    left_before: tuple[int, ...] = ()
     most_rows: int | None = None
     table: str | None = None
-    policies: tuple[SealedPolicy, ...] = ()
 
-    def keeping(self, *offered: SealedPolicy) -> "SiteMembership":
-        policies = {each.key: each for each in self.policies}
-        for policy in offered:
-            held = policies.pop(policy.key, policy)
-            policies[policy.key] = max(policy, held, key=lambda each: each.number)
-        return msgspec.structs.replace(self, policies=(*policies.values(),)[-SECRETS_KEPT:])
+
+class SiteDecision(NamedTuple):
+    site: str
+    entry: Decision
+
+    @property
+    def key(self) -> str:
+        return f"{DECISIONS}{self.site}/{self.entry.id}"
 
 
 class Submitted(StoredRecord, frozen=True, kw_only=True):
@@ -202,6 +199,10 @@ def study_id(owner: str, key: str) -> str:
 
 def site_key(site: str, number: int) -> str:
     return f"{SITES}{site}/{number:08d}"
+
+
+def turn_key(site: str, number: int) -> str:
+    return f"{TURNS}{site}/{number:08d}"
 
 
 def stage_key(study: str, number: int) -> str:

@@ -1,8 +1,7 @@
-"""The network's members as the ledger has them: each site's latest registration, and revocations."""
+"""The network's members as the ledger has them: each site's registration and log, and revocations."""
 
 import asyncio
 import threading
-from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
@@ -12,7 +11,8 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state import records
-from fedeffect.coordinator.state.records import Participant, Participants, SiteMembership
+from fedeffect.coordinator.state.records import Participant, Participants, SiteDecision, SiteMembership
+from fedeffect.coordinator.waiting import now
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.revocations import marks_of
@@ -29,6 +29,7 @@ from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
 from fedeffect.support.caching import cached_property
+from fedeffect.wire.decisions import Decision, Lease, Log
 from fedeffect.wire.network_api import Catalogue, OfferedColumn, Revocation
 from fedeffect.wire.site_api import Column, Entry
 
@@ -36,6 +37,7 @@ _QUIET_S, _REST_S, _MOST_READY = 3.0, 0.05, 100
 """For `keep_ready`: the lull in registrations that it waits for, its rest after each column, and the most
 columns. These and the next are judgements."""
 _BOUNDS_KEPT = 128  # for each site
+_NO_DECISIONS = Log()
 _GROUPS_KEPT = 8  # studies' different sets of sites
 
 
@@ -125,18 +127,23 @@ def _most_table_rows(member: SiteMembership) -> int:
 
 
 class Roster:
+    PREFIXES = records.REVOKED, records.SITES, records.DECISIONS, records.TURNS
+
     def __init__(self) -> None:
         self.sites: dict[str, SiteMembership] = {}
+        self.logs: dict[str, Log] = {}
+        self.decisions: list[SiteDecision] = []
+        """The entries of all logs, in the order that they came."""
+        self.turn_seen_at: dict[str, float] = {}
         self.withdrawn: set[str] = set()
+        """The sites that have registered, and have a withdrawal or a removal that stands."""
         self.unprofiled: set[str] = set()
         """The members that have not registered since a release that sent no standing profile."""
         self.revoked: set[str] = set()
         self.on_revocation: Callable[[], None] = lambda: None
         self._numbers: dict[str, int] = {}
         self._entries: dict[str, Entry] = {}
-        self._rejoins: set[tuple[str, str | None]] = set()
-        self.leavings: defaultdict[str, set[int]] = defaultdict(set)
-        """The stamps of each site's own withdrawals."""
+        self._turns: dict[str, tuple[int, str]] = {}
         self._columns: OfferedColumns | None = None
         self._standing: dict[str, RegisteredSite] = {}
         self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
@@ -152,9 +159,25 @@ class Roster:
             self.on_revocation()
             return
         _, site, number = key.split("/")
+        if key.startswith(records.DECISIONS):
+            self._take_decision(site, msgspec.json.decode(value, type=Decision))
+        elif key.startswith(records.TURNS):
+            if int(number) > self.lease(site).turn:
+                self._turns[site] = int(number), value.decode()
+                self.turn_seen_at[site] = now()
+        else:
+            self._take_registration(key, value)
+
+    def _take_decision(self, site: str, entry: Decision) -> None:
+        if entry.id not in (held := self.log(site).entries):
+            self.logs[site] = Log((*held.values(), entry))
+            self.decisions.append(SiteDecision(site, entry))
+            if site in self.sites and self._is_out(site) != (site in self.withdrawn):
+                self._note_change(site)
+
+    def _take_registration(self, key: str, value: bytes) -> None:
+        _, site, number = key.split("/")
         member = msgspec.json.decode(value, type=SiteMembership)
-        self._rejoins.add((site, member.rejoin))
-        self.leavings[site].update(filter(None, (member.left_at, *member.left_before)))
         self._tables[site, member.table] = max(key, self._tables.get((site, member.table), key))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
@@ -162,23 +185,27 @@ class Roster:
                 member,
                 Entry(number=int(number), digest=sha256(value)[:16], rows=member.rows),
             )
-            (self.withdrawn.add if member.withdrawn else self.withdrawn.discard)(site)
-            self._columns = None
-            is_unprofiled = _lacks_profile(member) and not member.withdrawn
-            (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
             self._standing[site] = standing_of(member)
-            self._registered.clear()
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
+            self._note_change(site)
 
-    def keeps_out(self, site: str, rejoin: str | None, rejoined_at: int = 0) -> bool:
-        """Whether the site stays withdrawn. Only a new `rejoin` ends that, as an old disk repeats old ones,
-        and only a later one, as a standby may have kept one unspent."""
-        has_left = site in self.withdrawn and not self.sites[site].by_operator
-        is_spent = rejoin is None or (site, rejoin) in self._rejoins
-        return has_left and (is_spent or rejoined_at < self.left_at(site))
+    def _note_change(self, site: str) -> None:
+        is_out = self._is_out(site)
+        (self.withdrawn.add if is_out else self.withdrawn.discard)(site)
+        is_unprofiled = _lacks_profile(self.sites[site]) and not is_out
+        (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
+        self._columns = None
+        self._registered.clear()
 
-    def left_at(self, site: str) -> int:
-        return max(self.leavings.get(site, ()), default=0)
+    def _is_out(self, site: str) -> bool:
+        return bool(self.log(site).standing("withdrawal", "removal"))
+
+    def log(self, site: str) -> Log:
+        return self.logs.get(site, _NO_DECISIONS)
+
+    def lease(self, site: str) -> Lease:
+        turn, node = self._turns.get(site, (0, ""))
+        return Lease(log=self.log(site).digest, node=node, turn=turn)
 
     def entry(self, site: str) -> Entry:
         return self._entries.get(site, Entry())
@@ -187,7 +214,7 @@ class Roster:
         return records.site_key(site, self._numbers.get(site, 0) + 1)
 
     def members(self) -> dict[str, SiteMembership]:
-        return {site: member for site, member in self.sites.items() if not member.withdrawn}
+        return {site: member for site, member in self.sites.items() if site not in self.withdrawn}
 
     def participants(self, question: Question) -> Participants:
         """The question's sites. Each counts at its table's size, until it tells its cohort's or

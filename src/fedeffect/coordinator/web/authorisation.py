@@ -114,7 +114,7 @@ class Authoriser:
         self._require_standing(held)
         if route not in _UNMARKED:
             await self._marks.check(request.headers.get(api.MARK_HEADER))
-        call = Call(request, held.identity, held.serial, held.generation, held.issuer)
+        call = Call(request, held.identity, held.serial, held.generation, held.issuer, held.issued)
         call.check_query(route)
         reply = await handler(call)
         self._require_standing(held)

@@ -35,6 +35,7 @@ class Call:
     """The serial number of the caller's certificate."""
     generation: int = 0
     issuer: str = ""
+    issued: float = 0.0
 
     @property
     def study(self) -> str:

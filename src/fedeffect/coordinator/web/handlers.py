@@ -27,6 +27,7 @@ from fedeffect.coordinator.web.send_window import SendWindow
 from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api, dictionary_api, network_api, routes, site_api, study_api
+from fedeffect.wire.decisions import Exchange, Exchanged
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
 """Limits on the requests that a poll's answer carries. A poll is also a heartbeat, so its answer stays small,
@@ -86,6 +87,7 @@ class Handlers:
     def changes(self) -> dict[routes.Route, Handler]:
         return {
             routes.REGISTER: self._register,
+            routes.DECISIONS: self._exchange,
             routes.ENQUIRE: self._enquire,
             routes.REQUEST: self._request,
             routes.SUMMARY: self._summary,
@@ -102,9 +104,15 @@ class Handlers:
         }
 
     async def _register(self, call: Call) -> site_api.Registered:
-        registered = await self._sites.register(call.caller.name, await call.body(site_api.Registration))
+        registration = await call.body(site_api.Registration)
+        registered = await self._sites.register(call.caller.name, registration, call.query("lease"))
         await self._network.note_certificate(call.caller.name, call.serial, call.generation, call.issuer)
         return registered
+
+    async def _exchange(self, call: Call) -> Exchanged:
+        exchange = await call.body(Exchange)
+        with self._components.presence.attending(call.caller.name, now()):
+            return await self._sites.decisions.exchange(call.caller.name, exchange, call.issued)
 
     async def _enquire(self, call: Call) -> site_api.Received:
         return await self._sites.received(call.caller.name, await call.body(site_api.Enquiry))
@@ -148,25 +156,23 @@ class Handlers:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
         pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
         return await self._sites.summarise(
-            call.caller.name, call.round, call.upload(), pin, computed_s, _extract(call)
+            call.caller.name, call.round, call.upload(), pin, computed_s, _extract(call), call.query("lease")
         )
 
     async def _refuse(self, call: Call) -> site_api.Receipt:
         refusal = await call.body(site_api.Refusal)
         return await self._sites.refuse(
-            call.caller.name, call.round, refusal, call.query("pin"), _extract(call)
+            call.caller.name, call.round, refusal, call.query("pin"), _extract(call), call.query("lease")
         )
 
-    async def _withdraw(self, call: Call) -> site_api.Withdrawn:
+    async def _withdraw(self, call: Call) -> None:
         site = call.request.match_info["site"]
         if call.caller.role == "site" and call.caller.name != site:
             raise Denied(403, f"{call.caller.name} can withdraw only itself.")
         if call.caller.role == "operator":
-            withdrawn = await self._sites.withdraw(site, call.query("rejoin"), by_operator=True)
+            await self._sites.decisions.remove(site)
         else:
-            withdrawn = await self._sites.withdraw(site, call.query("rejoin"), call.query("left_at", 0))
-        await self._record.save()
-        return withdrawn
+            await self._sites.decisions.withdraw(site, call.query("left_at", 0))
 
     async def _submit(self, call: Call) -> web.Response:
         return await self._shown(

@@ -1,16 +1,13 @@
 """Finds what the network holds from this site that its release log lacks, and adds it to the log.
 
-The site cannot tell by itself that its disk is an old copy, so it asks after every start and every break in
-contact, before it answers anything. To keep that short it notes a study before which nothing is missing. The
-note names the log's last line then, so it is void beside an older or another log.
-
-A standby may also answer while this machine runs, so it asks about each study that ends without its answer.
+The site cannot tell by itself that its disk is an old copy, or that another machine has answered in its
+place. So it asks whenever it gets the lease, before it answers anything. To keep that short it notes a study
+before which nothing is missing. The note names the log's last line then, so it is void beside another log.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
@@ -26,9 +23,6 @@ class LogCatchUp:
         self._horizon: str | None = None
         self._noted: str | None = None
         self._breaks = 0
-        self._last_ended: str | None = None
-        self._ended: set[str] = set()  # the studies that have yet to be looked into
-        self._budget = Budget(database)
         self.done = asyncio.Event()
 
     def contact_broke(self) -> None:
@@ -37,30 +31,14 @@ class LogCatchUp:
         self._horizon = None
         self.done.clear()
 
-    def heard(self, work: site_api.Work) -> None:
-        self._ended.update(work.finished)
-        if work.last_ended and work.last_ended not in (
-            self._last_ended,
-            *(task.study for task in work.tasks),
-        ):
-            self._ended.add(work.last_ended)
-            self._last_ended = work.last_ended
-        if not self.is_due:
-            self._horizon = work.horizon
-
-    @property
-    def is_due(self) -> bool:
-        return bool(self._ended) or not self.done.is_set()
+    def heard(self, horizon: str | None) -> None:
+        """Call it only for a poll that this machine began and ended with the lease."""
+        if self.done.is_set():
+            self._horizon = horizon
 
     async def run(self, ask: Ask, policy: Policy) -> int:
         """Adds the answers that the log lacks, and returns their number."""
-        while self.done.is_set():
-            if not (ended := set(self._ended)):
-                return 0
-            if await self._may_lack_any(ended, ask):
-                self.done.clear()
-            self._ended -= ended
-        breaks, missing, ended = self._breaks, 0, set(self._ended)
+        breaks, missing = self._breaks, 0
         since = await asyncio.to_thread(self._whole_before)
         while True:
             received = await ask(site_api.Enquiry(since=since))
@@ -68,18 +46,8 @@ class LogCatchUp:
             if (since := received.next) is None:
                 break
         if breaks == self._breaks:
-            self._ended -= ended
             self.done.set()
         return missing
-
-    async def _may_lack_any(self, studies: set[str], ask: Ask) -> bool:
-        unseen = await asyncio.to_thread(
-            lambda: [each for each in studies if not self._budget.has_seen(each)]
-        )
-        if len(unseen) != 1:
-            return bool(unseen)
-        answered = (await ask(site_api.Enquiry(since=unseen[0]))).studies
-        return bool(await asyncio.to_thread(self._budget.uncharged, answered))
 
     def note_progress(self) -> None:
         if (horizon := self._horizon) not in (None, self._noted):

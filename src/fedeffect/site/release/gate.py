@@ -35,6 +35,7 @@ from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of, uses
 from fedeffect.wire import api, routes, site_api
+from fedeffect.wire.decisions import Exchange
 
 REJECTED = "The hospital reviewed this study and declined it."
 
@@ -79,17 +80,6 @@ class ProposedRefusal:
 
 
 @dataclass(frozen=True)
-class Withdrawal:
-    rejoin: str | None = None
-    """The last choice to rejoin, which this ends even if the network never heard of it."""
-    left_at: int = 0
-
-
-class EnquiryFromOutside(site_api.Enquiry, frozen=True):
-    """By this a site that has withdrawn has a changed policy kept."""
-
-
-@dataclass(frozen=True)
 class Envelope:
     """A call that is in the release log. Sending it again sends the same bytes."""
 
@@ -105,7 +95,7 @@ class Envelope:
 
 
 Outgoing = (
-    ProposedSummary | ProposedRefusal | site_api.Registration | site_api.Poll | site_api.Enquiry | Withdrawal
+    ProposedSummary | ProposedRefusal | site_api.Registration | site_api.Poll | site_api.Enquiry | Exchange
 )
 
 
@@ -214,15 +204,15 @@ class Gate:
                 activity = tuple(replace(a, computed_s=coarse_s(a.computed_s)) for a in outgoing.activity)
                 body = msgspec.json.encode(replace(outgoing, activity=activity))
                 return Envelope("poll", routes.POLL, body, note)
-            case EnquiryFromOutside():
-                note = "had its changed policy kept"
-                return Envelope("withdrawal", routes.ENQUIRE, msgspec.json.encode(outgoing), note)
             case site_api.Enquiry():
                 note = "asked what the network holds from this site"
                 return Envelope("poll", routes.ENQUIRE, msgspec.json.encode(outgoing), note)
-            case Withdrawal(rejoin=rejoin, left_at=left_at):
-                query = {"rejoin": rejoin, "left_at": str(left_at)}
-                return Envelope("withdrawal", routes.WITHDRAW, b"", "left the network", query=query)
+            case Exchange(entries=entries):
+                kinds = sorted({entry.kind for entry in entries})
+                kind: Kind = "withdrawal" if entries and entries[0].kind == "withdrawal" else "poll"
+                note = "compared its log of decisions" + f", and sent: {', '.join(kinds)}" * bool(kinds)
+                body = msgspec.json.encode(outgoing)  # padded, as signatures vary in length
+                return Envelope(kind, routes.DECISIONS, body + b" " * (-len(body) % 1024), note)
 
 
 def _is_charged(request: Message) -> bool:

@@ -10,6 +10,7 @@ from typing import Any
 from fedeffect.exact.message import sha256
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.database import Database
+from fedeffect.site.decisions.membership import Membership
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate
@@ -53,27 +54,31 @@ def open_gate(home: SiteHome, *, briefly: bool = False) -> Iterator[tuple[Gate, 
 
 
 class Recalled(Exception):
-    """Since a message was packed, the hospital has withdrawn, rejected its study or changed its policy."""
+    """Since a message was packed, the hospital has decided otherwise, or this machine has lost the lease."""
 
 
 class Link:
-    def __init__(self, home: SiteHome, gate: Gate, dialler: Dialler, events: Events) -> None:
+    def __init__(
+        self, home: SiteHome, gate: Gate, dialler: Dialler, events: Events, membership: Membership
+    ) -> None:
         self._home, self._gate, self._dialler, self._events = home, gate, dialler, events
-        self._site = home.credential().identity.name
+        self._membership = membership
         self._uploads = asyncio.Semaphore(ANSWERS_AT_ONCE)
 
     async def send(self, envelope: Envelope) -> Any:
         """Raises `Recalled`, and stops trying, as soon as the hospital would no longer allow this."""
         task = envelope.task
-        parts: dict[str, Any] = _round(task) if task else {"site": self._site}
+        parts: dict[str, Any] = _round(task) if task else {}
         async with self._uploads if task else nullcontext():
-            await self._check(envelope)
-            call = asyncio.create_task(
-                self._dialler.call(envelope.route, envelope.body, envelope.query, **parts)
-            )
+            if envelope.policy:
+                await self._membership.agree()
+            lease = await self._lease(envelope)
+            query = {**envelope.query, "lease": lease}
+            call = asyncio.create_task(self._dialler.call(envelope.route, envelope.body, query, **parts))
             try:
                 while not (await asyncio.wait([call], timeout=_LOOK_S[envelope.policy is None]))[0]:
-                    await self._check(envelope)
+                    if await self._lease(envelope) != lease:
+                        raise Recalled("recalled: the hospital has decided anew")
             finally:
                 call.cancel()
                 await asyncio.gather(call, return_exceptions=True)
@@ -81,13 +86,23 @@ class Link:
         self._events.sent_bytes.labels(envelope.kind).inc(len(envelope.body))
         return reply
 
-    async def _check(self, envelope: Envelope) -> None:
-        if envelope.policy and not await asyncio.to_thread(
-            lambda: self._gate.still_allows(envelope, self._home.policy())
-        ):
+    async def _lease(self, envelope: Envelope) -> str | None:
+        """The lease under which it may be sent, if it tells of the table. Raises `Recalled` if it may not."""
+        if envelope.route is routes.DECISIONS:
+            return None
+        if self._membership.store.is_withdrawn():
+            raise Recalled("recalled: the site withdrew")
+        if envelope.route is routes.POLL and self._home.exchange_asked_file.exists():
+            raise Recalled("recalled: a command waits for the node")
+        return await asyncio.to_thread(self._lease_to_tell, envelope) if envelope.policy else None
+
+    def _lease_to_tell(self, envelope: Envelope) -> str:
+        policy = self._home.policy()
+        if not self._gate.still_allows(envelope, policy):
             raise Recalled("recalled: the policy changed, or the study was rejected")
-        if self._home.withdrawn_file.exists() != (envelope.kind == "withdrawal"):
-            raise Recalled("recalled: the site withdrew or rejoined")
+        if (lease := self._membership.lease_for(policy)) is None:
+            raise Recalled("recalled: this machine does not answer for the site now")
+        return lease
 
     async def request(self, task: site_api.Task, carried: bytes | None) -> bytes:
         """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""

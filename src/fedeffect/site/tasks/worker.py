@@ -52,7 +52,8 @@ class Worker:
     scheduler: Scheduler
     link: Link
     events: Events
-    caught_up: asyncio.Event
+    is_withdrawn: Callable[[], bool]
+    may_answer: asyncio.Event
     """No task starts while this is clear."""
     declare: Callable[[], Awaitable[None]]
     """Registers the table, if it is new."""
@@ -89,7 +90,7 @@ class Worker:
         return self._task_threads.aside()
 
     async def _next_job(self) -> Job:
-        while not (await self.caught_up.wait() and self.scheduler.jobs and (job := self._take())):
+        while not (await self.may_answer.wait() and self.scheduler.jobs and (job := self._take())):
             self.stirred.clear()
             is_waiting = self.scheduler.in_state("queued") or any(each.yields for each in self.in_hand)
             with suppress(TimeoutError):
@@ -156,7 +157,7 @@ class Worker:
             job.stopwatch.tick(time.monotonic(), counts=False)
 
     def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Envelope:
-        if self.home.withdrawn_file.exists():  # or the table would be copied again
+        if self.is_withdrawn():  # or the table would be copied again
             raise Abandoned
         policy = self.home.policy()
         watch.resources = resources = policy.resources
@@ -295,7 +296,7 @@ class _Watch:
         self._had_company |= bool(others)
         if self._had_company and memory_share(self.resources) > (TIGHT if first is self.job else CROWDED):
             self._gave_way, self.job.alone = True, not self.job.is_spare
-        return self.job.wanted and not self._gave_way and not self.worker.home.withdrawn_file.exists()
+        return self.job.wanted and not self._gave_way and not self.worker.is_withdrawn()
 
     def _in_hand(self) -> list[Job]:
         return list(self.worker.in_hand) or [self.job]

@@ -1,0 +1,74 @@
+"""What one machine's disk holds of its hospital's decisions, and each way in which that can change.
+
+An entry ends only what its machine knew when a person decided. So a decision that was made elsewhere, or
+that an old disk has forgotten, is never undone by one who had not seen it.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.decisions.keys import Seal, Signer
+from fedeffect.support.caching import cached_property
+from fedeffect.wire.decisions import Decision, Log, names
+
+
+@dataclass(frozen=True)
+class Book:
+    entries: tuple[Decision, ...] = ()
+    unproved: tuple[str, ...] = ()
+    """The ids of the entries that came without the hospital's signature."""
+    policy: str = ""
+    """The fingerprint of the policy file, as it was when last entered or cut."""
+    applied: tuple[str, ...] = ()
+    """The names of the policies that the file has been kept within. A change to it replaces just these."""
+
+    @cached_property
+    def log(self) -> Log:
+        return Log(self.entries, self.unproved)
+
+    def withdraw(self, signer: Signer, nonce: str) -> "Book":
+        entry = Decision(kind="withdrawal", name=f"withdrawal/{nonce}", number=self.log.next_number)
+        return self.learn(signer, [signer.signed(entry)])
+
+    def rejoin(self, signer: Signer, nonce: str) -> "Book":
+        ends = names(self.log.standing("withdrawal", "removal", "doubt"))
+        entry = Decision(kind="rejoining", name=f"rejoining/{nonce}", number=self.log.next_number, ends=ends)
+        return self.learn(signer, [signer.signed(entry)])
+
+    def learn(self, signer: Signer, entries: Iterable[Decision]) -> "Book":
+        news = {entry.id: entry for entry in entries if entry.id not in self.log.entries}
+        if not news:
+            return self
+        unproved = [id for id, entry in news.items() if entry.ends and not signer.is_hospitals(entry)]
+        return replace(self, entries=(*self.entries, *news.values()), unproved=(*self.unproved, *unproved))
+
+    def enter_policy(self, signer: Signer, seal: Seal, policy: Policy, saved_at: int) -> "Book":
+        """Enters the policy file, if it has changed. Copies of one file give entries of one name."""
+        if self.policy == seal.fingerprint(policy):
+            return self
+        ends = tuple(name for name in self.applied if name.startswith(f"policy/{seal.key}/"))
+        name = f"policy/{seal.key}/{seal.fingerprint(policy, saved_at, ends)}"
+        entry = Decision(
+            kind="policy",
+            name=name,
+            number=self.log.next_number,
+            ends=ends,
+            key=seal.key,
+            content=seal.sealed(policy, name),
+        )
+        entered = self.learn(signer, [signer.signed(entry)])
+        return replace(entered, policy=seal.fingerprint(policy), applied=(name,))
+
+    def unapplied(self, seal: Seal) -> list[Decision]:
+        standing = self.log.standing("policy")
+        return [entry for entry in standing if entry.key == seal.key and entry.name not in self.applied]
+
+    def cut_policy(self, seal: Seal, policy: Policy) -> tuple["Book", Policy]:
+        """The entered policy, less whatever a standing one denies."""
+        if not self.unapplied(seal):
+            return self, policy
+        standing = [entry for entry in self.log.standing("policy") if entry.key == seal.key]
+        for other in filter(None, map(seal.opened, standing)):
+            policy = policy.within(other)
+        return replace(self, policy=seal.fingerprint(policy), applied=names(standing)), policy

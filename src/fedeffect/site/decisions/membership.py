@@ -1,0 +1,87 @@
+"""Runs the `Machine` against the home's files and the network."""
+
+import asyncio
+import hmac
+import secrets
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from fedeffect.site.access.policy import Policy, PolicyError
+from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.machine import Machine, Standing
+from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.events import Events
+from fedeffect.site.home import SiteHome
+from fedeffect.wire.decisions import Exchange, Exchanged
+
+Send = Callable[[Exchange], Awaitable[Exchanged]]
+
+
+def node_name(home: SiteHome) -> str:
+    """Only one node runs in a place, so a new run there need not wait for the last to fall silent."""
+    place = f"{socket.gethostname()}:{home.path.resolve()}".encode(errors="replace")
+    return f"{hmac.digest(home.pin_secret(), place, 'sha256')[:8].hex()}.{secrets.token_hex(8)}"
+
+
+async def reconcile(store: BookStore, machine: Machine, send: Send) -> None:
+    """Exchanges entries until the machine and the network hold the same."""
+    book = await asyncio.to_thread(store.carry_over)
+    while True:
+        asked_at = time.time()  # monotonic time stops in a suspend
+        reply = await send(machine.request(book))
+        book = await asyncio.to_thread(store.learn, reply)
+        machine.exchanged(book, reply, asked_at, time.time())
+        if not machine.is_behind(book, time.time()):
+            return
+
+
+class Membership:
+    def __init__(self, home: SiteHome, events: Events, send: Send, changed: Callable[[], None]) -> None:
+        """`changed` is called whenever `standing` may have."""
+        self.store, self.machine = BookStore(home), Machine(node_name(home))
+        self._home, self._events, self._send, self._changed = home, events, send, changed
+        self._turn = asyncio.Lock()
+        self._book = self.store.read()
+
+    @property
+    def standing(self) -> Standing:
+        """As of the last `agree`, and of what the machine has heard since."""
+        return self.machine.standing(self._book, time.time())
+
+    def lease_for(self, policy: Policy) -> str | None:
+        """The lease under which to send what this policy allows, or None if nothing may be sent."""
+        book, lease = self.store.read(), self.machine.lease
+        may_answer = self.machine.standing(book, time.time()) == "answering"
+        return str(lease) if may_answer and self.store.has_settled(book, policy) else None
+
+    async def agree(self) -> None:
+        """Brings the policy file, the book and the network into step. Mostly they already are."""
+        async with self._turn:
+            try:
+                await self._agree()
+            finally:
+                self._changed()
+
+    async def _agree(self) -> None:
+        self._book = await asyncio.to_thread(self._look)
+        is_asked = self._home.exchange_begun_file.exists()
+        if is_asked or self.machine.is_behind(self._book, time.time()):
+            self.machine.lost_contact()
+            self._changed()
+            await reconcile(self.store, self.machine, self._send)
+            self._book = self.store.read()
+            self._home.exchange_begun_file.unlink(missing_ok=True)
+        if self.standing == "answering":
+            with suppress(PolicyError):
+                if await asyncio.to_thread(self.store.cut_policy):
+                    self._events.log("policy_restored", file=str(self._home.policy_file))
+
+    def _look(self) -> Book:
+        with suppress(FileNotFoundError):
+            self._home.exchange_asked_file.replace(self._home.exchange_begun_file)
+        try:
+            return self.store.enter_policy()
+        except PolicyError:  # which keeps the site from answering, but not from withdrawing
+            return self.store.carry_over()

@@ -1,0 +1,124 @@
+"""Keeps the book in `HOME/decisions.json`, where the node and the hospital's commands all change it."""
+
+import dataclasses
+import fcntl
+import os
+import secrets
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+import msgspec
+
+from fedeffect.identity.home import read_certificate, read_key, write_file
+from fedeffect.site.access.policy import Policy, write_policy
+from fedeffect.site.decisions import earlier
+from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.keys import Seal, Signer
+from fedeffect.site.home import SiteHome
+from fedeffect.support.caching import cached_property
+from fedeffect.wire.decisions import Decision, Exchanged
+
+
+class BookStore:
+    def __init__(self, home: SiteHome) -> None:
+        self._home = home
+        self._last: tuple[bytes, Book] | None = None
+
+    @cached_property
+    def _signer(self) -> Signer:
+        keys = self._home.keys
+        certificate = read_certificate(keys / "certificate.pem")
+        return Signer(read_key(keys / "key.pem"), certificate, read_certificate(keys / "members.pem"))
+
+    def read(self) -> Book:
+        """A damaged file may have held a withdrawal that the network never heard of, so it is a doubt."""
+        try:
+            content = self._home.decisions_file.read_bytes()
+        except FileNotFoundError:
+            return Book()
+        last = self._last
+        if last is None or last[0] != content:
+            try:
+                book = msgspec.json.decode(content, type=Book)
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                book = Book((Decision(kind="doubt", name=f"damage/{secrets.token_hex(8)}"),))
+            last = self._last = content, book
+        return last[1]
+
+    def is_withdrawn(self) -> bool:
+        return self._home.withdrawn_file.exists() or bool(self.read().log.standing("withdrawal"))
+
+    def is_silent(self) -> bool:
+        """Whether the site waits for a person to run `site rejoin`."""
+        return self.is_withdrawn() or bool(self.read().log.standing("doubt"))
+
+    def withdraw(self) -> None:
+        self._change(lambda book: book.withdraw(self._signer, secrets.token_hex(8)))
+
+    def rejoin(self) -> None:
+        self._change(lambda book: book.rejoin(self._signer, secrets.token_hex(8)))
+
+    def learn(self, reply: Exchanged) -> Book:
+        return self._change(lambda book: book.learn(self._signer, reply.entries))
+
+    def carry_over(self) -> Book:
+        return self._change(lambda book: book)
+
+    def enter_policy(self) -> Book:
+        """A file that is being saved reads as empty for a moment, which is no decision."""
+
+        def enter(book: Book) -> Book:
+            policy = self._home.policy()
+            if policy == Policy() and self._home.policy_is_fresh():
+                return book
+            return book.enter_policy(self._signer, self._seal(), policy, self._home.policy_saved_at())
+
+        return self._change(enter)
+
+    def cut_policy(self) -> bool:
+        """Returns whether the policy file had to be made stricter."""
+        with self._turn():
+            book, own = self.read(), self._home.policy()
+            if book.policy != self._seal().fingerprint(own):
+                return False
+            later, kept = book.cut_policy(self._seal(), own)
+            if kept != own:
+                write_file(self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
+                write_policy(self._home.policy_file, kept)
+            if later != book:
+                self._write(later)
+            return kept != own
+
+    def has_settled(self, book: Book, policy: Policy) -> bool:
+        """Whether this policy is in the log, and within all that stand there."""
+        seal = self._seal()
+        return book.policy == seal.fingerprint(policy) and not book.unapplied(seal)
+
+    def _seal(self) -> Seal:
+        return Seal(self._home.pin_secret())
+
+    def _change(self, change: Callable[[Book], Book]) -> Book:
+        with self._turn():
+            before = book = self.read()
+            if files := earlier.files(self._home):
+                book = earlier.carried(self._home, book, self._signer)
+            book = change(book)
+            if book != before:
+                self._write(book)
+            for file in files:
+                with suppress(FileNotFoundError):
+                    file.unlink()
+            return book
+
+    def _write(self, book: Book) -> None:
+        fields = {field.name: getattr(book, field.name) for field in dataclasses.fields(book)}
+        write_file(self._home.decisions_file, msgspec.json.format(msgspec.json.encode(fields)))
+
+    @contextmanager
+    def _turn(self) -> Iterator[None]:
+        folder = os.open(self._home.keys, os.O_RDONLY)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(folder)

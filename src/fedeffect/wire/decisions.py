@@ -1,0 +1,128 @@
+"""A hospital's log of decisions, as its machines, the ledger and the coordinators' homes all hold it.
+
+A log only grows, and each entry names those that it ends. So two copies are reconciled by taking their union,
+and no clock or rule has to say which is later. journal/decision-log.md has the reasons.
+"""
+
+from collections.abc import Collection, Iterable
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedeffect.exact.message import sha256
+from fedeffect.wire.api import Count, Name, Wire
+
+# These bound one call, within `MAX_JSON_BYTES`.
+MAX_ENTRIES = 20_000
+PAGE_BYTES = 256 << 10
+
+NOT_LEASED = 412
+"""The status with which a registration or an answer is refused, if its lease is not the ledger's."""
+
+Kind = Literal["withdrawal", "rejoining", "policy", "removal", "return", "doubt"]
+"""A hospital makes the first three. A `removal` is an operator's, and a `return` is the registration that
+ends it. A `doubt` says that entries may have been lost, and stands until a rejoining."""
+
+
+class Decision(Wire, frozen=True, omit_defaults=True):
+    """One entry. It stands until another `ends` its `name`.
+
+    `number` is one more than any that its maker knew, or 0 if it was carried over from an earlier release.
+    A policy's `content` is encrypted, and `key` names the secret, of which each machine may have its own.
+    The `signature` is of the `id`. A hospital's machines let only a signed entry end one of its decisions.
+    """
+
+    kind: Kind
+    name: Name
+    number: Count = 0
+    ends: tuple[Name, ...] = ()
+    key: Annotated[str, Meta(max_length=64)] = ""
+    content: Annotated[bytes, Meta(max_length=PAGE_BYTES)] = b""
+    certificate: Annotated[bytes, Meta(max_length=4096)] = b""
+    signature: Annotated[bytes, Meta(max_length=256)] = b""
+
+    @property
+    def id(self) -> str:
+        said = self.kind, self.name, self.number, self.ends, self.key, self.content
+        return sha256(msgspec.msgpack.encode(said))[:24]
+
+
+class Log:
+    """The entries by their ids, and what follows from them. The `unproved` ones end nothing but removals."""
+
+    def __init__(self, entries: Iterable[Decision] = (), unproved: Collection[str] = ()) -> None:
+        self.entries = {entry.id: entry for entry in sorted(entries, key=lambda each: (each.number, each.id))}
+        self.digest = sha256("".join(self.entries).encode())[:24] if self.entries else ""
+        self.next_number = 1 + max((entry.number for entry in self.entries.values()), default=0)
+        ended = {name for entry in self.entries.values() for name in entry.ends}
+        proved = {name for id, entry in self.entries.items() if id not in unproved for name in entry.ends}
+        self._standing = [
+            entry
+            for entry in self.entries.values()
+            if entry.name not in (ended if entry.kind == "removal" else proved)
+        ]
+
+    def standing(self, *kinds: Kind) -> list[Decision]:
+        return [entry for entry in self._standing if entry.kind in kinds]
+
+    def page_without(self, ids: Collection[str]) -> tuple[Decision, ...]:
+        """The latest first, so that part of a log never revives an entry that the whole has ended."""
+        page, size = [], 0
+        for id, entry in reversed(self.entries.items()):
+            if id not in ids and size < PAGE_BYTES:
+                page.append(entry)
+                size += len(msgspec.json.encode(entry))
+        return tuple(page)
+
+
+def names(entries: Iterable[Decision]) -> tuple[str, ...]:
+    return tuple(sorted({entry.name for entry in entries}))
+
+
+def stamped_withdrawal(stamp: int) -> Decision:
+    """One that release 0.4.0 made. Whoever carries it into the log makes the same entry."""
+    return Decision(kind="withdrawal", name=f"withdrawal/{stamp}")
+
+
+def numbered_policy(key: str, number: int, content: bytes) -> Decision:
+    """Likewise, a policy that release 0.4.0 sealed."""
+    return Decision(kind="policy", name=f"policy/{key}/{number}", key=key, content=content)
+
+
+class Lease(Wire, frozen=True):
+    """The one `node` that may answer for a site, for as long as the site's `log` has this digest.
+
+    `turn` counts the times that a node has taken over.
+    """
+
+    log: str = ""
+    node: str = ""
+    turn: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.log}/{self.node}"
+
+
+class Exchange(Wire, frozen=True):
+    """A machine's side of reconciling the log: the ids that it `holds`, and `entries` that may be news.
+
+    A `node` also asks for the lease. Its name is PLACE.RUN: if it is `starting`, it takes over at once from
+    an earlier run in the same place.
+    """
+
+    holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()
+    entries: tuple[Decision, ...] = ()
+    node: Annotated[str, Meta(max_length=64)] = ""
+    starting: bool = False
+
+
+class Exchanged(Wire, frozen=True):
+    """The network's side, once a majority of coordinators have the entries in their ledgers and homes.
+
+    Exchange again until the `lease` has the digest of the machine's own log.
+    """
+
+    holds: tuple[str, ...] = ()
+    entries: tuple[Decision, ...] = ()
+    lease: Lease = Lease()
