@@ -16,7 +16,7 @@ from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
 from fedeffect.messages.learner.stages.request import square
 from fedeffect.messages.learner.terms import Term
 
-KEEP = 16.0
+KEEP = 10.0
 """The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
 WEAK = 4.0
 """A term that earns under so many times that is one that a study of a quarter the size would have missed."""
@@ -38,7 +38,9 @@ class Quadratic:
         """A gradient with variance H + S, where H is the curvature, is worth H (H + S)^-1 H."""
         used = _used(models, m)
         curvature = square(groups.sum("curvature")[m]) * np.outer(used, used)
-        noise = groups.noise("gradient")[m] + noise_ridge(groups.noise("curvature")[m, 0], len(used))
+        noise = np.maximum(
+            groups.noise("gradient")[m], noise_ridge(groups.noise("curvature")[m, 0], len(used))
+        )
         sides = np.column_stack([curvature, groups.sum("gradient")[m] * used])
         half = linalg.solve_lower(positive_factor(curvature, noise), sides)
         worth = linalg.matmul(half[:, :-1].T, half)
@@ -100,10 +102,14 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
     return groups
 
 
-def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> SharedModels:
-    """The models after the step, with at most `room` learned terms. The last `offered` are new."""
+def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tuple[SharedModels, float]:
+    """The models after the step, and what the choice of terms gained.
+
+    The last `offered` of the learned terms are new, and at most `room` are kept.
+    """
     quadratics = [Quadratic.of(models, m, groups) for m in range(len(models.coefficients))]
-    kept, strong = _chosen(models, quadratics[GUIDES], offered, room)
+    choice = Choice.of(models, quadratics[GUIDES], offered, room)
+    kept = choice.kept
     weights = groups.sum("means")
     information = np.maximum(weights[:, INTERCEPT], 2 * np.sqrt(groups.noise("means")[:, INTERCEPT]) + 1e-3)
     means = weights / information[:, None] * models.shared
@@ -117,34 +123,40 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> Sh
         return coefficients[kept]
 
     is_kept = kept[len(models.fixed) :].tolist()
-    return replace(
+    after = replace(
         models,
         rows=max(round(groups.trusted_rows), 1),
         learned=tuple(term for term, stays in zip(models.learned, is_kept, strict=True) if stays),
         coefficients=np.array([centred(m, kept) for m in range(len(quadratics))]),
-        coarse=np.array([centred(m, strong) for m in range(len(quadratics[GUIDES]))]),
+        coarse=np.array([centred(m, choice.strong) for m in range(len(quadratics[GUIDES]))]),
         mean_squares=(groups.sum("squares") / information[OUTCOME]).clip(1e-4, 4.0)[kept],
         centres=centres,
         information=information / max(groups.trusted_rows, 1.0),
         freedom=quadratics[OUTCOME].freedom(kept),
     )
+    return after, choice.gain
 
 
-def _chosen(
-    models: SharedModels, guides: list[Quadratic], offered: int, room: int
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """The terms to keep, and those of them that are not weak."""
-    fixed = np.ones(len(models.fixed), bool)
-    if not models.learned:
-        return fixed, fixed
-    matrices = np.array([guide.matrix for guide in guides])
-    search = Stepwise(matrices, np.array([guide.target for guide in guides]), len(fixed))
-    for term in range(len(models.learned) - offered):
-        search.toggle(term)
-    costs = KEEP * floats([0.6 if _is_simple(term) else 1.0 for term in models.learned])
-    kept = search.select(costs, room)
-    strong = search.select(np.where(kept, WEAK * costs, np.inf), room)
-    return np.append(fixed, kept), np.append(fixed, strong)
+@dataclass(frozen=True)
+class Choice:
+    kept: NDArray[np.bool_]
+    strong: NDArray[np.bool_]  # kept, and not weak
+    gain: float  # in chi-squared, net of the costs of the terms that came and went
+
+    @classmethod
+    def of(cls, models: SharedModels, guides: list[Quadratic], offered: int, room: int) -> "Choice":
+        fixed = np.ones(len(models.fixed), bool)
+        if not models.learned:
+            return cls(fixed, fixed, 0.0)
+        matrices = np.array([guide.matrix for guide in guides])
+        search = Stepwise(matrices, np.array([guide.target for guide in guides]), len(fixed))
+        for term in range(len(models.learned) - offered):
+            search.toggle(term)
+        costs = KEEP * floats([0.6 if _is_simple(term) else 1.0 for term in models.learned])
+        gain = search.select(costs, room)
+        kept = np.append(fixed, search.kept)
+        search.select(np.where(search.kept, WEAK * costs, np.inf), room)
+        return cls(kept, np.append(fixed, search.kept), gain)
 
 
 def _is_simple(term: Term) -> bool:

@@ -15,7 +15,7 @@ from fedeffect.messages.learner.stages.problem import GUIDES
 from fedeffect.messages.learner.stages.survey import Histograms, Survey, step
 from fedeffect.messages.learner.terms import REACH, Atom, Term, column, is_cut, opposite, product
 
-_OFFER = 8.0  # the least chi-squared, added over both guides
+_OFFER = 7.0  # the least chi-squared, added over both guides
 _MOST_WAVES = 12
 _PHASES = np.arange(32) / 64  # in turns
 

@@ -31,11 +31,13 @@ from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, Stage
 from fedeffect.messages.learner.terms import DesignColumns, Term, unpack
 from fedeffect.messages.sums import ARMS, Total
 
+_PROGRESS = 20.0  # the chi-squared that a cycle of the search must gain for another to follow
 _ROWS_TO_PROPOSE = 10_000  # at one site
 _SEARCHED_ROWS = 2_000_000
 """Over all sites, until the terms are settled. The last fit and the balancing read more."""
 
-_SEARCH: tuple[Stage, ...] = ("survey", "fit", "survey", "fit", "survey", "fit")
+_CYCLE: tuple[Stage, ...] = ("survey", "fit")
+_SEARCH = _CYCLE * 5
 _BALANCING: tuple[Stage, ...] = ("imbalance", "multiply", "multiply")
 _NO_DIRECTIONS = np.zeros((0, 0))
 
@@ -147,7 +149,7 @@ def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
         groups = newton.vetted(asked, groups)
     if not groups.trusted_rows:
         return state, _withdrawing(asked, state.offered)
-    models = newton.stepped(asked, groups, state.offered, _room(state))
+    models, gain = newton.stepped(asked, groups, state.offered, _room(state))
     models = replace(models, treated_share=groups.treated_share)
     if state.is_fitted:
         models = variation.tuned(asked, models, groups)
@@ -155,20 +157,18 @@ def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
         models = replace(models, own_variances=variation.own_variances(models))
     judged = zip(groups.totals, groups.trust.tolist(), strict=True)
     trust = dict(state.trust) | {site: trust for group, trust in judged for site in group.sites}
-    plan = state.plan
-    offers = asked.learned[len(asked.learned) - state.offered :]
-    if state.is_fitted and _follows_survey(state) and not set(offers) & set(models.learned):
-        plan = (
-            _BALANCING
-            if state.request.rows >= min(max(state.sizes.values(), default=0), SITE_ROWS)
-            else ("fit", *_BALANCING)
-        )
     doubted = tuple(sorted(pair for pair in trust.items() if pair[1] < 1))
-    return replace(state, plan=plan, is_fitted=True, trust=doubted), models
+    return replace(state, plan=_plan_after_fit(state, gain), is_fitted=True, trust=doubted), models
 
 
-def _follows_survey(state: State) -> bool:
-    return state.plan.count("survey") < _SEARCH.count("survey") and state.plan[:1] != _BALANCING[:1]
+def _plan_after_fit(state: State, gain: float) -> tuple[Stage, ...]:
+    """The search ends when a survey's offers gain little. The last fit is then only needed for more rows."""
+    has_surveyed = state.plan.count("survey") < _SEARCH.count("survey")
+    if gain >= _PROGRESS or not (state.is_fitted and has_surveyed and "fit" in state.plan):
+        return state.plan
+    if state.request.rows < SITE_ROWS:
+        return "fit", *_BALANCING
+    return _BALANCING
 
 
 def _with_proposals(

@@ -1,7 +1,6 @@
 """Stepwise selection of terms for the two guiding models at once, on their quadratics."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, total
@@ -37,17 +36,20 @@ class Stepwise:
         self._swept[:, term, term] = -1 / pivot[:, 0]
         self.kept[term] = not self.kept[term]
 
-    def select(self, costs: Floats, room: int) -> NDArray[np.bool_]:
-        """Drops and adds terms until each that is kept is worth its cost, and no other is."""
+    def select(self, costs: Floats, room: int) -> float:
+        """Drops and adds terms until just those are kept that are worth their costs. Gives the net gain."""
+        gained = 0.0
         for _ in range(2 * len(costs)):
             gains = self.chi_squares - costs
             inside = np.where(self.kept, gains, np.inf)
             outside = np.where(self.kept, -np.inf, gains)
             spare = room - int(np.count_nonzero(self.kept))
             if inside.min() < 0 or spare < 0:
+                gained -= inside.min()
                 self.toggle(int(inside.argmin()))
             elif outside.max() > (0 if spare else inside.min()):
+                gained += outside.max()
                 self.toggle(int(outside.argmax()))
             else:
                 break
-        return self.kept.copy()
+        return float(gained)

@@ -30,9 +30,9 @@ PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 SITE_ROWS = 400_000
 """The most rows that a site fits on, which bounds its memory. Every row is scored."""
 
-_GRADIENT = 0.5
-_CURVATURE = COUNT_NOISE
-_SURVEY = COUNT_NOISE
+_GRADIENT = 1.0
+_CURVATURE = 1.0
+_SURVEY = 1.0
 _BALANCE = 0.5
 
 
@@ -155,7 +155,7 @@ def _survey(survey: Survey) -> list[Part]:
     information = survey.models.information[GUIDES, None]
     cells = sum(each.cells * len(each.parents) for each in survey.histograms)
     return [
-        _part("cell residuals", (2, cells), _SURVEY * np.sqrt(information)),
+        _part("cell residuals", (2, cells), _SURVEY * residuals),
         _part("cell information", (2, cells), _SURVEY * information),
         _part("waves", (2, 2 * len(survey.frequencies)), _SURVEY * residuals),
     ]
