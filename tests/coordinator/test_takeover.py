@@ -6,6 +6,7 @@ import json
 import pytest
 
 from fedeffect.coordinator.state import records
+from tests.coordinator.toy import summary_of
 from tests.simulation.loop import now
 
 THREE = {name: {"rows": 1000, "took_s": 0.5} for name in ("s1", "s2", "s3")}
@@ -46,6 +47,21 @@ def test_a_study_resumes_within_two_seconds_with_the_same_answer(simulated, faul
         asyncio.get_running_loop().call_later(after_s, fault, driver)
         assert await duration_s(net, study) < usual_s + 2.5
         assert await net.analyst.result(study) == await net.analyst.result(undisturbed)
+
+
+@pytest.mark.parametrize("fault", [crash, pause])
+def test_an_answer_is_not_asked_for_again_if_its_coordinator_fails_as_it_accepts_it(simulated, fault):
+    @simulated
+    async def _(net):
+        await net.start(THREE)
+        (site := net.sites["s1"]).stop()
+        await net.analyst.submit("k")
+        while not (tasks := (await site.work()).tasks):
+            await asyncio.sleep(0.01)
+        await site.send(tasks[0], summary_of("s1", tasks[0].request, 1000))
+        fault(net.world.machines[site.reaches.pop(0)])
+        await asyncio.sleep(1.5)
+        assert tasks[0].round not in {task.round for task in (await site.work()).tasks}
 
 
 @pytest.mark.parametrize("fault", [fill, stall])

@@ -106,6 +106,32 @@ def test_a_site_that_withdraws_while_a_dry_run_is_counted_is_not_in_it(simulated
         ] == "declined"
 
 
+def test_a_dry_run_that_has_read_the_register_does_not_count_a_site_that_then_withdraws(
+    simulated, monkeypatch
+):
+    writing, write = [], Stages.write
+
+    async def slowly(self, study, after, stage, summaries=None):
+        if stage.result and not writing:
+            writing.append(study)
+            await asyncio.sleep(0.5)
+        return await write(self, study, after, stage, summaries)
+
+    monkeypatch.setattr(Stages, "write", slowly)
+
+    @simulated
+    async def _(net):
+        writing.clear()
+        await net.start(FIVE)
+        study = await net.analyst.submit("k", dry_run=True)
+        while not writing:
+            await asyncio.sleep(0.01)
+        await withdraw(net, "s1")
+        assert (await net.analyst.until(study)).state == "published"
+        counted = {each["site"]: each["status"] for each in (await net.analyst.result(study))["sites"]}
+        assert counted == dict.fromkeys(FIVE, "included") | {"s1": "declined"}
+
+
 def test_a_silent_site_counts_at_its_latest_table(simulated):
     @simulated
     async def _(net):

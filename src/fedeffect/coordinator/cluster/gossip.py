@@ -107,6 +107,8 @@ class Gossip:
         self._heard: dict[str, tuple[float, tuple[str, ...]]] = {}
         self._outboxes: dict[str, deque[_Ballot]] = {}
         self._posted = Signals()
+        self._agreed_to: list[tuple[float, str, AnswerEntry]] = []
+        """The others' recent claims that this coordinator has accepted: when, and whose."""
         self._mesh.serve(Ask, self.news)
         self._mesh.serve(Claim, self.claim)
 
@@ -131,25 +133,40 @@ class Gossip:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.canvass(self.name))
             group.create_task(self._recover(is_over))
+            group.create_task(self._adopt(is_over))
             await self._mesh.with_each(lambda: self.others, keep_in_touch)
 
     async def _recover(self, is_over: Callable[[RoundKey], bool]) -> None:
         """Settles the answers that were claimed before a power cut, so that no others take their place."""
         store, tries = self._answer_store, 0
-
-        async def finish(entry: AnswerEntry) -> None:
-            with suppress(Unavailable):
-                if await self.agree(entry):
-                    store.settle(entry)
-
         while tries < RECOVERY_TRIES and (
             left := [e for e in store.recovered if store.is_unsettled(e) and not is_over(e.round)]
         ):
             if self.ready:
-                await asyncio.gather(*map(finish, left))
+                await asyncio.gather(*map(self._finish, left))
                 tries += 1
             await asyncio.sleep(BEAT_S)
         store.let_go()
+
+    async def _adopt(self, is_over: Callable[[RoundKey], bool]) -> None:
+        """Settles the claims of a coordinator that fell silent before it could tell their outcome."""
+        while True:
+            await asyncio.sleep(BEAT_S)
+            self._agreed_to = [
+                (at, holder, entry)
+                for at, holder, entry in self._agreed_to
+                if now() - at < CLAIM_S
+                and self._answer_store.is_unsettled(entry)
+                and not is_over(entry.round)
+            ]
+            alive = self.alive()
+            orphans = [entry for _, holder, entry in self._agreed_to if holder not in alive]
+            await asyncio.gather(*map(self._finish, orphans))
+
+    async def _finish(self, entry: AnswerEntry) -> None:
+        with suppress(Unavailable):
+            if await self.agree(entry):
+                self._answer_store.settle(entry)
 
     def alive(self) -> list[str]:
         """This coordinator, and the others that have just said that they are ready."""
@@ -224,7 +241,10 @@ class Gossip:
             summary not in lacking and self._answer_store.claim(entry, now())
             for entry, summary in zip(claim.entries, summaries, strict=True)
         ]
-        await self._answer_store.secure([*compress(claim.entries, votes)])
+        accepted = [*compress(claim.entries, votes)]
+        await self._answer_store.secure(accepted)
+        if claim.holder != self.name:
+            self._agreed_to += [(now(), claim.holder, entry) for entry in accepted]
         return votes
 
     async def agree(self, entry: AnswerEntry) -> bool:
