@@ -43,6 +43,7 @@ SECTIONS = {
         "site": Entry("site", "Run a hospital's node; check its table; see and approve releases."),
         "coordinator": Entry("coordinator", "Run a coordinator; back it up and restore it."),
         "network": Entry("network", "Create a network, and admit or revoke its members."),
+        "concepts": Entry("studies", "Find the ids of OMOP concepts by name."),
         "dictionary": Entry("dictionary", "Draft, publish and read what the columns mean."),
         "enrol": Entry("enrol", "Get or renew this machine's certificate."),
         "status": Entry("studies", "Show the health of the coordinators and the sites."),

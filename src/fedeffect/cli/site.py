@@ -93,14 +93,18 @@ def held(home: Path, as_json: bool) -> None:
         asked = {key: value for key, value in plain.items() if value not in (None, (), {})}
         if not study.question.seed:
             del asked["seed"]
-        for section in asked.keys() & {"follow_up", "proxies"}:
+        for section in asked.keys() & {"follow_up", "proxies", "new_users", "entry"}:
             asked[section] = {key: value for key, value in asked[section].items() if value is not None}
+        for lookback in asked.get("lookbacks", {}).values():
+            if lookback["unit"] is None:
+                del lookback["unit"]
         heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
         if study.question.fit_cohort == "":
             heading += "\nIts models are fitted on every row of the table."
         if study.over_budget:
             heading += "\nWith this analyst's other recent studies, it could single out a patient."
-        show(text(heading, "bold"), tomli_w.dumps(asked))
+        words = operator.in_words(home, study.question) if study.question.is_omop else []
+        show(text(heading, "bold"), *words, tomli_w.dumps(asked))
     return note(
         "Answer with `fedeffect site approve ID` or `reject ID`." if studies else "No study is waiting."
     )

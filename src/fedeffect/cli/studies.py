@@ -17,6 +17,7 @@ from fedeffect.client import Client, Unreachable
 from fedeffect.console import wording
 from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
+from fedeffect.wire import routes
 from fedeffect.wire.api import State
 
 MOST_PENDING = 10  # the oldest pending studies that `status` lists
@@ -182,6 +183,20 @@ def columns(home: Path, as_json: bool) -> None:
         return options.print_json(offered)
     rows = ([c.name, ", ".join(c.kinds), count(c.sites), some_of(c.missing_at, 4)] for c in offered)
     return show(table(["Column", "Holds", ">Sites", "Not offered by"], rows))
+
+
+@click.command()
+@click.argument("words", nargs=-1)
+@options.home
+@options.as_json
+def concepts(words: tuple[str, ...], home: Path, as_json: bool) -> None:
+    """Find OMOP concepts by name, among those that are common at some hospital."""
+    with Client(home) as client:
+        found = client.call(routes.CONCEPTS, query={"search": " ".join(words)}).concepts
+    if as_json:
+        return options.print_json(found)
+    rows = ([str(c.id), c.name, c.domain, count(c.patients), count(c.sites)] for c in found)
+    return show(table(["Id", "Concept", "Domain", ">Patients, about", ">Sites"], rows))
 
 
 @click.command()

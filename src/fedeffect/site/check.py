@@ -3,19 +3,19 @@
 import re
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
+from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
+from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
@@ -30,14 +30,6 @@ sample."""
 _CODES_FOR_MISSING = (-9999, -999, -99, 99, 999, 9999, 99999)
 
 
-class Finding(msgspec.Struct, frozen=True):
-    """An `error` stops the site from taking part; a `warning` may spoil or expose its part."""
-
-    severity: Literal["error", "warning", "note"]
-    column: str | None
-    message: str
-
-
 def check_table(path: Path) -> list[Finding]:
     """Reads the source afresh into a scratch folder, so it is safe beside a running node."""
     home = SiteHome(path)
@@ -46,6 +38,10 @@ def check_table(path: Path) -> list[Finding]:
         if home.secret_file.exists():
             home.pin_secret()
         with check_folder(home) as scratch:
+            if is_omop(source):
+                from fedeffect.site.omop.check import check_omop  # which loads DuckDB
+
+                return check_omop(source, policy, scratch)
             table = Snapshots(scratch, source, threads(policy.resources)).current()
             return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]
     except TableError as error:

@@ -11,18 +11,20 @@ from typing import Any
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.check import Finding, check_table
+from fedeffect.site.check import check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.site.decisions.membership import reconcile
 from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.link import AlreadyRunning, open_gate
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
+from fedeffect.study.model import Question
 from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire.decisions import Exchange
 from fedeffect.wire.dial import Dialler, Rejected, Unreachable
@@ -37,6 +39,7 @@ __all__ = [
     "approve",
     "check_table",
     "held_studies",
+    "in_words",
     "reject",
     "rejoin",
     "release_log",
@@ -77,6 +80,13 @@ def released_bytes(home: Path, sha256: str) -> bytes:
 def held_studies(home: Path) -> list[HeldStudy]:
     with _database(home) as database:
         return Approvals(database).held()
+
+
+def in_words(home: Path, question: Question) -> list[str]:
+    """Sentences that say what a study of OMOP tables asks, with its concepts' names."""
+    from fedeffect.site.omop import wording  # which loads DuckDB
+
+    return wording.in_words(_site(home), question)
 
 
 def approve(home: Path, study: str) -> None:

@@ -23,6 +23,20 @@ class Catalogue(Wire, frozen=True):
     columns: tuple[OfferedColumn, ...]
 
 
+class Concept(Wire, frozen=True):
+    """About so many `patients` have this OMOP concept or a descendant, at `sites` where it is common."""
+
+    id: int
+    name: str
+    domain: str
+    patients: int
+    sites: int
+
+
+class Concepts(Wire, frozen=True):
+    concepts: tuple[Concept, ...]
+
+
 class SiteHealth(Wire, frozen=True):
     """A site's state. `silent_s` and `protocol` are null if no running coordinator has heard from it.
 

@@ -13,7 +13,17 @@ from fedeffect.identity.addresses import Network
 from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, State
 from fedeffect.wire.decisions import Exchange, Exchanged
 from fedeffect.wire.dictionary_api import Draft, Edition, Proposal
-from fedeffect.wire.network_api import Catalogue, Change, Exports, Health, Revocation, Revoked, Sites, Tidings
+from fedeffect.wire.network_api import (
+    Catalogue,
+    Change,
+    Concepts,
+    Exports,
+    Health,
+    Revocation,
+    Revoked,
+    Sites,
+    Tidings,
+)
 from fedeffect.wire.site_api import (
     Enquiry,
     Poll,
@@ -94,6 +104,8 @@ SUBMIT_SERIES = Route("submit_series", "POST", "/v1/series", ("analyst",),
 SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
                     "The comparison of a series' studies, each at its latest version.", None, Series)
 COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
+CONCEPTS = Route("concepts", "GET", "/v1/concepts", _READERS, "The common OMOP concepts that match a search.",
+                 None, Concepts, ("search",))
 SITES = Route("sites", "GET", "/v1/sites", _READERS, "Each site's size and health.", None, Sites)
 DICTIONARY = Route("dictionary", "GET", "/v1/dictionary", _READERS, "The data dictionary's latest edition.",
                    None, Edition)
@@ -123,6 +135,7 @@ METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prom
 ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value, Route))
 
 QUERY: dict[str, tuple[Any, str]] = {
+    "search": (Annotated[str, Meta(max_length=200)], "Words that a concept's id, name and domain must hold."),
     "pin": (Annotated[str, Meta(max_length=64)], "Stands for the version of the table behind this answer."),
     "lease": (
         Annotated[str, Meta(max_length=128)],

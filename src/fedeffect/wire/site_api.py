@@ -39,6 +39,7 @@ class Registration(Wire, frozen=True):
 
     `profile` is the standing profile: each column over the whole table, as far as a fixed room allows.
     `pairs` is its counts of rows that meet two conditions. The table has from `rows` to `most_rows`.
+    A site of OMOP tables has no columns. Its rows are its people, and `concepts` counts its common concepts.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
     A site that an operator removed is refused until its `protocol` is at least the coordinators'.
     """
@@ -47,6 +48,7 @@ class Registration(Wire, frozen=True):
     columns: Annotated[tuple[Column, ...], Meta(max_length=MAX_COLUMNS)]
     profile: dict[Name, Any] = msgspec.field(default_factory=dict)
     pairs: Any = None
+    concepts: Any = None
     extract_date: Annotated[str, Meta(max_length=40)] | None = None
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None

@@ -1,5 +1,6 @@
 """What readers and operators can ask about the network itself."""
 
+import asyncio
 import logging
 from importlib.metadata import version
 from typing import Literal
@@ -7,6 +8,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services import concepts
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
@@ -46,6 +48,10 @@ class NetworkService:
     async def columns(self) -> network_api.Catalogue:
         await self._ledger_cache.sync()
         return self._ledger_cache.roster.columns.catalogue
+
+    async def concepts(self, words: str) -> network_api.Concepts:
+        await self._ledger_cache.sync()
+        return await asyncio.to_thread(concepts.search, self._ledger_cache.roster.members(), words)
 
     async def sites(self) -> network_api.Sites:
         revoked = self._revoked_sites(await self._ledger_cache.sync())

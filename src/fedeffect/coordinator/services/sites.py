@@ -24,6 +24,7 @@ from fedeffect.coordinator.state.records import Answer, SiteMembership
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from fedeffect.messages.cohort.pairs import Pairs
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import BadSummary
@@ -54,6 +55,7 @@ class SiteService:
             profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
             if pairs := msgspec.convert(registration.pairs, Pairs | None):
                 pairs.counts()
+            concepts = msgspec.convert(registration.concepts, ConceptCounts | None)
         except (msgspec.ValidationError, ValueError) as error:
             raise Denied(400, f"The standing profile of {site} is not well formed: {error}") from None
         member = SiteMembership(
@@ -67,6 +69,7 @@ class SiteService:
             },
             most_rows=registration.most_rows,
             table=registration.table,
+            concepts=msgspec.Raw(msgspec.json.encode(concepts)),
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:
             raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")

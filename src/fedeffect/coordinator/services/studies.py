@@ -220,6 +220,13 @@ class StudyService:
         if not roster.members():
             raise Denied(409, "No site has joined the network yet.")
         check_sites(study, roster.members(), roster.withdrawn)
+        kinds = {member.is_omop for site, member in roster.members().items() if study.includes(site)}
+        if study.is_omop and True not in kinds:
+            raise StudyError("The study defines its cohort over OMOP tables, but none of its sites has any.")
+        if not study.is_omop and False not in kinds:
+            raise StudyError(
+                "The sites hold OMOP tables, so a study needs a [new_users] or an [entry] section."
+            )
         if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
         columns, question = roster.columns, study.question()

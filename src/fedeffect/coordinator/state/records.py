@@ -25,6 +25,7 @@ import msgspec
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from fedeffect.wire.api import PROTOCOL, State
 from fedeffect.wire.decisions import Decision
 from fedeffect.wire.site_api import Extract, Refusal
@@ -69,6 +70,14 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     pairs: msgspec.Raw = msgspec.Raw(b"null")
     most_rows: int | None = None
     table: str | None = None
+    concepts: msgspec.Raw = msgspec.Raw(b"null")
+
+    @property
+    def is_omop(self) -> bool:
+        return self.concepts != msgspec.Raw(b"null")
+
+    def concept_counts(self) -> ConceptCounts | None:
+        return msgspec.json.decode(self.concepts, type=ConceptCounts | None)
 
 
 class SiteDecision(NamedTuple):

@@ -26,6 +26,7 @@ from fedeffect.planning.cohort.bound import most_rows
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
+from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
 from fedeffect.support.caching import cached_property
@@ -124,6 +125,16 @@ def _lacks_profile(member: SiteMembership) -> bool:
 def _most_table_rows(member: SiteMembership) -> int:
     """Releases up to 0.3.0 registered only a count that was rounded down."""
     return member.rows + SMALLEST_CELL - 1 if member.most_rows is None else member.most_rows
+
+
+def _bounded_by_concepts(
+    design: Design, members: Mapping[str, SiteMembership], wholes: Participants
+) -> Participants:
+    bounded = {}
+    for site, whole in wholes.items():
+        counts = members[site].concept_counts()
+        bounded[site] = replace(whole, rows=counts.most_rows(design, whole.rows)) if counts else whole
+    return bounded
 
 
 class Roster:
@@ -249,6 +260,9 @@ class Roster:
         """
         registered = self.among(participants)
         wholes = {site: self.uncounted(site, participants[site], earlier.get(site)) for site in sites}
+        if question.is_omop:
+            members = {site: earlier.get(site) or self.sites[site] for site in sites}
+            return partial(_bounded_by_concepts, design_of(question), members, wholes)
         latest = {site: (self._standing[site], self.sites[site].pairs, self._bounds[site]) for site in sites}
         for site in earlier.keys() & latest.keys():
             latest[site] = standing_of(earlier[site]), earlier[site].pairs, LRUCache(1)

@@ -71,6 +71,7 @@ class Handlers:
             routes.DEFINITION: self._definition,
             routes.ESTIMATE: self._estimate,
             routes.EXPORTS: lambda call: self._studies.exports(call.study),
+            routes.CONCEPTS: lambda call: self._network.concepts(call.query("search") or ""),
             routes.COLUMNS: lambda _: self._network.columns(),
             routes.DICTIONARY: lambda _: self._dictionary.show(),
             routes.DRAFT: lambda _: self._dictionary.draft(),

@@ -67,6 +67,7 @@ CONCEPT = CdmTable(
         "concept": Field("concept_id", "id"),
         "name": Field("concept_name", "text", True),
         "domain": Field("domain_id", "text", True),
+        "kind": Field("concept_class_id", "text", True),
         "standard": Field("standard_concept", "text", True),
     },
     is_vocabulary=True,

@@ -32,22 +32,22 @@ class Engine:
         self._runner = runner
 
     def run(self, query: str, **parameters: object) -> None:
-        self._watched(lambda: self._connection.execute(query, parameters))
+        self.watched(lambda: self._connection.execute(query, parameters))
 
     def rows(self, query: str, **parameters: object) -> list[tuple[Any, ...]]:
         self.run(query, **parameters)
-        return self._watched(self._connection.fetchall)
+        return self.watched(self._connection.fetchall)
 
     def arrays(self, query: str, **parameters: object) -> dict[str, NDArray[Any]]:
         """A blank number is NaN."""
         return _as_arrays(
-            self._watched(lambda: self._connection.sql(query, params=parameters).to_arrow_table())
+            self.watched(lambda: self._connection.sql(query, params=parameters).to_arrow_table())
         )
 
     def batches(self, query: str, rows: int) -> Iterator[dict[str, NDArray[Any]]]:
         """No other query may run until the last is read."""
-        reader: Any = self._watched(lambda: self._connection.sql(query).to_arrow_reader(rows))
-        batch = self._watched(lambda: next(reader, None))  # which waits for any sorting
+        reader: Any = self.watched(lambda: self._connection.sql(query).to_arrow_reader(rows))
+        batch = self.watched(lambda: next(reader, None))  # which waits for any sorting
         while batch is not None:
             checkpoints.check()
             yield _as_arrays(batch)
@@ -65,15 +65,15 @@ class Engine:
         )
         self._connection.unregister("given")
 
-    def _watched(self, work: Callable[[], T]) -> T:
-        """A query that is no longer wanted is interrupted."""
+    def watched(self, work: Callable[[], T], interrupt: Callable[[], None] | None = None) -> T:
+        """Interrupts the work if it is no longer wanted. By default the work is a query of this engine."""
         result = self._runner.submit(work)
         try:
             while not wait([result], _LOOK_EVERY_S).done:
                 checkpoints.check()
         finally:
             while not result.done():
-                self._connection.interrupt()
+                (interrupt or self._connection.interrupt)()
                 wait([result], _LOOK_EVERY_S)
         return result.result()
 

@@ -7,7 +7,9 @@ from pathlib import Path
 from fedeffect.data.omop import folder, sources
 from fedeffect.data.omop.engine import Engine, engine
 from fedeffect.data.omop.manifest import Allowance
+from fedeffect.data.omop.postgres import SchemaStore
 from fedeffect.data.omop.tables import FileStore, Tables
+from fedeffect.data.sources import postgres
 from fedeffect.data.sources.files import existing
 from fedeffect.data.sources.source import Source, TableError
 
@@ -15,6 +17,10 @@ from fedeffect.data.sources.source import Source, TableError
 @contextmanager
 def opened(source: Source, allowance: Allowance, spill: Path) -> Iterator[tuple[Engine, Tables]]:
     """Raises TableError if the tables changed meanwhile, so that nothing is made from two versions."""
+    if source.postgres:
+        with postgres.read_only(source) as cursor, engine(allowance, spill) as running:
+            yield running, Tables(SchemaStore(running, cursor, source))
+        return
     path = existing(source)
     before = sources.state(source)
     files = {name: [file.resolve() for file in parts] for name, parts in folder.table_files(path).items()}

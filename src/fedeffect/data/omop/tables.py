@@ -41,23 +41,27 @@ class Tables:
         types = self._store.types(table)
         return types is not None and (field is None or table.fields[field].column in types)
 
+    def fields(self, table: CdmTable) -> str:
+        """The list that selects them. Raises TableError if the table lacks a column that it must have."""
+        types = self._store.types(table)
+        selected = []
+        for name, field in table.fields.items():
+            stored = (types or {}).get(field.column)
+            if types is not None and stored is None and not field.is_optional:
+                raise TableError(f"The table {table.name} has no column {field.column}.")
+            selected.append(f"{_typed(table, field, stored)} AS {name}")
+        return ", ".join(selected)
+
     def read(self, table: CdmTable, among: Among | None = None) -> str:
         """A subquery with the table's fields. A table that is absent has no rows."""
-        types = self._store.types(table)
-        if types is None:
-            blanks = ", ".join(f"NULL::{_TYPES[each.kind]} AS {name}" for name, each in table.fields.items())
-            return f"(SELECT {blanks} WHERE false)"
-        fields = (
-            f"{_typed(table, each, types.get(each.column))} AS {name}" for name, each in table.fields.items()
-        )
-        return f"(SELECT {', '.join(fields)} FROM {self._store.relation(table, among)})"
+        if not self.has(table):
+            return f"(SELECT {self.fields(table)} WHERE false)"
+        return f"(SELECT {self.fields(table)} FROM {self._store.relation(table, among)})"
 
 
 def _typed(table: CdmTable, field: Field, stored: str | None) -> str:
     column, wanted = field.column, _TYPES[field.kind]
     if stored is None:
-        if not field.is_optional:
-            raise TableError(f"The table {table.name} has no column {column}.")
         return f"NULL::{wanted}"
     if field.kind == "text":
         return f"nullif(trim({column}::VARCHAR), '')"

@@ -40,7 +40,7 @@ _HASH = "hashtextextended(ROW(q.*)::text, 0)"
 # The times are judgements. A site does nothing else while it waits, so it soon gives up, and tries again.
 _TIMEOUTS = ("connect_timeout=10", "keepalives_idle=20", "keepalives_interval=5", "keepalives_count=3")
 _SET_UP = (
-    "SET TRANSACTION READ ONLY",
+    "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
     "SET LOCAL lock_timeout = '1s'",
     # SQL_ASCII is bytes of no stated encoding. The server would refuse the query for one that is not UTF-8.
     "SELECT set_config('client_encoding', CASE current_setting('server_encoding') "
@@ -61,7 +61,7 @@ def read_batches(
 
     `sign` is then given their `checksum`. One statement yields both, so no change can come between them.
     """
-    with _cursor(source) as cursor:
+    with read_only(source) as cursor:
         names, types = _columns(cursor, source)
         columns = []
         for at, (name, (kind, category)) in enumerate(zip(names, types, strict=True)):
@@ -80,11 +80,18 @@ def read_batches(
 
 def checksum(source: Source) -> object:
     """A checksum of the query's rows, in any order, with its columns' names and types."""
-    with _cursor(source) as cursor:
+    with read_only(source) as cursor:
         names, types = _columns(cursor, source)
         cursor.execute(f"SELECT count(*), sum({_HASH})::text FROM {_numbered(source, names)}")
         rows, total = cursor.fetchone()
         return [names, types, rows, int(total or 0) % 2**64]
+
+
+def last_write(source: Source) -> str:
+    """A value that changes with every write to the server."""
+    with read_only(source) as cursor:
+        cursor.execute("SELECT txid_current_snapshot()::text")
+        return cursor.fetchone()[0]
 
 
 def cancel() -> None:
@@ -135,7 +142,7 @@ def _types(cursor: Any, rows: str, columns: list[str]) -> list[tuple[str, str]]:
 
 
 @contextmanager
-def _cursor(source: Source) -> Iterator[Any]:
+def read_only(source: Source) -> Iterator[Any]:
     driver = optional("adbc_driver_postgresql.dbapi", "postgres")
     try:
         with (

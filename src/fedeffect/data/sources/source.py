@@ -30,11 +30,14 @@ class TableLocked(TableError):
 
 
 class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Either `path`, or `postgres` with `query`. Every setting but `columns` uses the network's names."""
+    """Either `path`, or `postgres` with `query` or `schema`. All but `columns` use the network's names."""
 
     path: str | None = None
     postgres: str | None = None
     query: str | None = None
+    schema: str | None = None
+    """Of OMOP tables. Those of the vocabulary may be in a `vocabulary_schema` of their own."""
+    vocabulary_schema: str | None = None
     extract_date: datetime.date | None = None
 
     encoding: str = "utf-8"
@@ -59,8 +62,13 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     """For each column, the factor that converts it to the network's units."""
 
     def __post_init__(self) -> None:
-        if (self.postgres is None) != (self.query is None) or (self.path and self.postgres):
-            raise ValueError("Give either `path`, or both `postgres` and `query`")
+        selections = (self.query is not None) + (self.schema is not None)
+        if selections != (self.postgres is not None) or (self.path and self.postgres):
+            raise ValueError(
+                "Give either `path`, or both `postgres` and `query` (or `schema`, for OMOP tables)"
+            )
+        if self.vocabulary_schema and not self.schema:
+            raise ValueError("`vocabulary_schema` needs `schema`")
         if self.decimal not in (".", ","):
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:

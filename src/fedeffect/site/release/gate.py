@@ -21,6 +21,7 @@ from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.outgoing import outgoing as protected_for_release
 from fedeffect.exact.message import Message, canonical_json
+from fedeffect.messages.cohort import concept_counts
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.summaries import check_summary, summary_bytes
@@ -227,7 +228,12 @@ def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
 
 
 def denied_use(question: Question, policy: Policy) -> str | None:
-    """Why the policy does not allow the question's columns, if it does not."""
+    """Why the policy does not allow the question's columns, if it does not.
+
+    What a concept set stands for is known only once its cohort is compiled, which applies the rest.
+    """
+    if question.is_omop:
+        return None if policy.omop_access().domains else "The site's policy allows no domain of OMOP tables."
     for role, column in uses(question):
         if role not in policy.columns.roles(column):
             return f"The site's policy does not allow the column {column!r} in the role {role!r}."
@@ -282,6 +288,9 @@ def _padded_offer(offer: site_api.Registration) -> bytes:
     More rows make more levels common enough to name, so levels get a fixed room, or go unnamed. The standing
     profile has a fixed room too, which its shortest entries fill first, and its pairs last.
     """
+    if offer.concepts is not None:
+        longest = replace(offer, rows=_LONGEST_COUNT, most_rows=_LONGEST_COUNT, concepts=None)
+        return _padded(offer, longest, concept_counts.ROOM_BYTES)
     profile, pairs, offer = offer.profile, offer.pairs, replace(offer, profile={}, pairs=None)
     bare = replace(offer, columns=tuple(replace(c, levels=(), complete=False) for c in offer.columns))
     room = min(_LEVEL_BYTES_A_COLUMN * len(offer.columns), _LEVEL_BYTES)

@@ -1,0 +1,93 @@
+"""OMOP tables in a PostgreSQL schema. One read-only transaction copies just the rows that a query needs."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.tables import Among
+from fedeffect.data.sources.source import Source, TableError
+
+_CATALOGUE = """
+    SELECT relname::text, attname::text, typname::text
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        JOIN pg_attribute ON attrelid = pg_class.oid JOIN pg_type ON pg_type.oid = atttypid
+    WHERE nspname = $1 AND relkind IN ('r', 'v', 'm', 'p', 'f') AND attnum > 0 AND NOT attisdropped"""
+"""Unlike information_schema it lists tables that the role may not read, so none passes for absent."""
+
+_WHOLE = ("int2", "int4", "int8")
+_DATED = ("date", "timestamp", "timestamptz")
+
+
+class _Column(NamedTuple):
+    name: str  # quoted
+    kind: str
+
+    @property
+    def copied(self) -> tuple[str, str]:
+        """How the server gives it, and DuckDB's type for that."""
+        if self.kind in _DATED:
+            return f"CASE WHEN isfinite({self.name}) THEN {self.name}::date END", "DATE"
+        if self.kind in _WHOLE:
+            return f"{self.name}::int8", "BIGINT"
+        return f"{self.name}::text", "VARCHAR"
+
+
+class SchemaStore:
+    def __init__(self, engine: Engine, cursor: Any, source: Source) -> None:
+        self._engine = engine
+        self._cursor = cursor
+        self._names: dict[str, str] = {}
+        self._columns: dict[str, dict[str, _Column]] = {}
+        cursor.execute("SET LOCAL DateStyle = ISO")
+        assert source.schema is not None
+        self._list(source.schema, [table for table in cdm.TABLES if not table.is_vocabulary])
+        self._list(
+            source.vocabulary_schema or source.schema, [table for table in cdm.TABLES if table.is_vocabulary]
+        )
+        needed = [
+            (source.schema, cdm.PERSON),
+            (source.schema, cdm.PERIOD),
+            (source.vocabulary_schema, cdm.CONCEPT),
+        ]
+        for schema, table in needed:
+            if schema and table.name not in self._names:
+                raise TableError(f"The PostgreSQL schema {schema!r} has no table {table.name}.")
+
+    def types(self, table: cdm.CdmTable) -> Mapping[str, str] | None:
+        if table.name not in self._columns:
+            return None
+        return {name: column.copied[1] for name, column in self._columns[table.name].items()}
+
+    def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
+        """Tables of events are read one at a time, so each takes the place of the last."""
+        copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
+        columns = self._columns[table.name]
+        read = [field.column for field in table.fields.values() if field.column in columns]
+        selected = [f"{columns[name].copied[0]} AS {name}" for name in read] or ["1 AS one"]
+        query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
+        if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
+            [(ids,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({among.query}) ids(id)")
+            query += f" WHERE {key.name} IN (SELECT unnest('{{{ids or ''}}}'::int8[]))"
+        self._engine.run(f"DROP TABLE IF EXISTS {copy}")
+        self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
+        reader = self._cursor.fetch_record_batch()
+        batch = reader.schema.empty_table()
+        while batch is not None:
+            self._engine.append(copy, batch)
+            batch = self._engine.watched(lambda: next(reader, None), self._cursor.adbc_cancel)
+        return copy
+
+    def _list(self, schema: str, tables: list[cdm.CdmTable]) -> None:
+        self._cursor.execute(_CATALOGUE, (schema,))
+        wanted = {table.name for table in tables}
+        for table, column, kind in self._cursor.fetchall():
+            if table.lower() in wanted:
+                name = f"{_quoted(schema)}.{_quoted(table)}"
+                if self._names.setdefault(table.lower(), name) != name:
+                    raise TableError(f"The PostgreSQL schema {schema!r} has the table {table.lower()} twice.")
+                self._columns.setdefault(table.lower(), {})[column.lower()] = _Column(_quoted(column), kind)
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'

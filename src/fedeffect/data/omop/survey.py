@@ -1,0 +1,185 @@
+"""Looks over a site's OMOP tables as a whole, through a random sample of its people."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.patients import merged
+from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.sources.source import TableError
+from fedeffect.study.omop.events import HISTORY_DOMAINS
+
+SAMPLED_PEOPLE = 50_000
+"""A judgement: enough to count a concept that one patient in 1,000 has, and few enough to take seconds."""
+
+_SAMPLED = Among("person", "SELECT person FROM sampled")
+_IN_SAMPLE = f"person IN ({_SAMPLED.query})"
+_PARTS = 8  # of the sample, counted in turn so that the pairs of patients and ancestors fit in memory
+_MANY_UNMAPPED = 0.1  # a judgement
+_HISTORY_TABLES = {cdm.EVENTS[domain].name for domain in HISTORY_DOMAINS}
+_DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date
+
+
+class Sample(NamedTuple):
+    people: int
+    sampled: int
+
+
+class Counted(NamedTuple):
+    id: int
+    name: str
+    domain: str
+    is_ingredient: bool
+    patients: int  # in the sample, with a record of it or of a descendant
+
+
+class Inventory(NamedTuple):
+    sample: Sample
+    concepts: list[Counted]
+    is_whole: bool  # the policy hides no record
+
+
+class Fault(NamedTuple):
+    table: str
+    message: str
+    is_serious: bool = True
+
+
+def draw_sample(engine: Engine, tables: Tables) -> Sample:
+    """Leaves the tables `people` and `sampled`. Raises TableError if any table lacks a column."""
+    for table in cdm.TABLES:
+        tables.fields(table)
+    engine.run(
+        f"""CREATE TEMP TABLE people AS SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}
+            WHERE person IS NOT NULL;
+        CREATE TEMP TABLE sampled AS FROM people ORDER BY hash(person), person LIMIT {SAMPLED_PEOPLE}"""
+    )
+    [(people,)] = engine.rows("SELECT count(*) FROM people")
+    if not people:
+        raise TableError("The table person has no rows.")
+    return Sample(people, min(people, SAMPLED_PEOPLE))
+
+
+def inventory(engine: Engine, tables: Tables, access: Access) -> Inventory:
+    """A barred concept is left out, with its descendants and its ancestors, whose counts would show it."""
+    sample = draw_sample(engine, tables)
+    engine.put("listed", {"id": access.barred})
+    engine.run("CREATE TEMP TABLE held (person BIGINT, concept BIGINT)")
+    present = [domain for domain, table in cdm.EVENTS.items() if tables.has(table)]
+    for domain in set(present).intersection(access.domains):
+        records = tables.read(cdm.EVENTS[domain], _SAMPLED)
+        engine.run(f"INSERT INTO held SELECT DISTINCT person, concept FROM {records} WHERE {_IN_SAMPLE}")
+    among = Among("descendant", "SELECT concept FROM held UNION SELECT id FROM listed")
+    engine.run(
+        f"""CREATE TEMP TABLE lineage AS SELECT ancestor, descendant FROM {tables.read(cdm.ANCESTOR, among)}
+            WHERE descendant IN ({among.query})
+            UNION SELECT concept, concept FROM ({among.query});
+        CREATE TEMP TABLE hidden AS SELECT DISTINCT ancestor FROM lineage
+            WHERE descendant IN (SELECT descendant FROM lineage WHERE ancestor IN (FROM listed));
+        CREATE TEMP TABLE counts (concept BIGINT, patients BIGINT)"""
+    )
+    for part in range(_PARTS):
+        engine.run(
+            f"""INSERT INTO counts SELECT ancestor, count(DISTINCT person)
+            FROM held JOIN lineage ON concept = descendant
+            WHERE hash(person) % {_PARTS} = {part} AND concept <> 0 AND ancestor NOT IN (FROM hidden)
+            GROUP BY ancestor"""
+        )
+    described = tables.read(cdm.CONCEPT, Among("concept", "SELECT DISTINCT concept FROM counts"))
+    counted = engine.rows(
+        f"""SELECT concept, coalesce(min(name), ''), coalesce(min(domain), ''),
+            coalesce(bool_or(kind = 'Ingredient'), false), min(patients)
+        FROM (SELECT concept, sum(patients) AS patients FROM counts GROUP BY concept)
+            LEFT JOIN {described} USING (concept)
+        GROUP BY concept ORDER BY concept"""
+    )
+    is_whole = not access.barred and set(present) <= set(access.domains)
+    return Inventory(sample, [Counted(*row) for row in counted], is_whole)
+
+
+def names_of(engine: Engine, tables: Tables, concepts: list[int]) -> dict[int, str]:
+    """For those that the vocabulary has. A name may be empty."""
+    engine.put("asked", {"concept": concepts})
+    among = Among("concept", "SELECT concept FROM asked")
+    described = tables.read(cdm.CONCEPT, among)
+    found = engine.rows(
+        f"SELECT concept, coalesce(name, '') FROM {described} WHERE concept IN ({among.query})"
+    )
+    engine.run("DROP TABLE asked")
+    return dict(found)
+
+
+def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
+    """What may spoil a study, and what the compiler settles by a rule. The sample must have been drawn."""
+    missing = {
+        cdm.DEATH.name: "Nobody counts as having died.",
+        cdm.CONCEPT.name: "A study's concept ids cannot be checked.",
+        cdm.ANCESTOR.name: "Each concept stands for itself alone, so a drug's products will not match it.",
+        **{cdm.EVENTS[domain].name: "Studies cannot adjust for it." for domain in HISTORY_DOMAINS},
+    }
+    for table in cdm.TABLES:
+        if table.name in missing and not tables.has(table):
+            yield Fault(table.name, f"There is no such table. {missing[table.name]}")
+    yield from _of_periods(engine, tables)
+    engine.run(f"CREATE TEMP TABLE deaths AS FROM {tables.read(cdm.DEATH, _SAMPLED)} WHERE {_IN_SAMPLE}")
+    [(conflicts,)] = engine.rows(
+        "SELECT count(*) FROM (FROM deaths SELECT 1 GROUP BY person HAVING min(day) < max(day))"
+    )
+    if conflicts:
+        yield Fault(
+            cdm.DEATH.name, f"People with several dates of death: {conflicts:,}. The earliest is used."
+        )
+    for domain in access.domains:
+        if tables.has(cdm.EVENTS[domain]):
+            yield from _of_events(engine, tables, cdm.EVENTS[domain])
+
+
+def _of_periods(engine: Engine, tables: Tables) -> Iterator[Fault]:
+    engine.run(f"CREATE TEMP TABLE periods AS FROM {tables.read(cdm.PERIOD)}")
+    sound = f"FROM periods WHERE {_IN_SAMPLE} AND first_day <= last_day"
+    [(strangers, unobserved, joined)] = engine.rows(
+        f"""SELECT (SELECT count(*) FROM periods ANTI JOIN people USING (person)),
+            (SELECT count(*) FROM sampled ANTI JOIN ({sound}) USING (person)),
+            (SELECT count(*) {sound}) - (SELECT count(*) FROM ({merged(sound, "0")}))"""
+    )
+    name = cdm.PERIOD.name
+    if strangers:
+        yield Fault(name, f"Rows of people who are not in person, which are left out: {strangers:,}.")
+    if unobserved:
+        yield Fault(name, f"People with no period, who are in no study: {unobserved:,}.")
+    if joined:
+        yield Fault(
+            name, f"Periods that overlap or touch another, and are merged with it: {joined:,}.", False
+        )
+
+
+def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[Fault]:
+    is_open = "coalesce(last_day < day, true)" if "supply" in table.fields else "false"
+    has_supply = "supply > 0" if "supply" in table.fields else "false"
+    has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
+    [(records, unmapped, undated, posthumous, open_ended, supplied, unitless)] = engine.rows(
+        f"""SELECT count(*), count(*) FILTER (coalesce(concept, 0) = 0), count(*) FILTER (day IS NULL),
+            count(DISTINCT person) FILTER (day > death + {_DAYS_AFTER_DEATH}), count(*) FILTER ({is_open}),
+            count(*) FILTER ({is_open} AND {has_supply}), count(*) FILTER ({has_no_unit})
+        FROM {tables.read(table, _SAMPLED)}
+            LEFT JOIN (SELECT person, min(day) AS death FROM deaths GROUP BY person) USING (person)
+        WHERE {_IN_SAMPLE}"""
+    )
+    if not records:
+        yield Fault(table.name, "It has no record of any of these people.", table.name in _HISTORY_TABLES)
+    if unmapped:
+        message = f"{unmapped / records:.1%} of {records:,} records have concept 0, which no study can match."
+        yield Fault(table.name, message, unmapped >= _MANY_UNMAPPED * records)
+    if undated:
+        yield Fault(table.name, f"Records with no date, which are left out: {undated:,}.")
+    if posthumous:
+        message = f"People with records over {_DAYS_AFTER_DEATH} days after their death: {posthumous:,}."
+        yield Fault(table.name, f"{message} Follow-up ends at death, so check those dates.")
+    if open_ended:
+        message = f"Exposures with no usable end date: {open_ended:,}. Of those, {supplied:,} last for their"
+        yield Fault(table.name, f"{message} days' supply, and the rest for one day.", False)
+    if unitless:
+        message = f"Values with no unit, which are never pooled with others: {unitless:,}."
+        yield Fault(table.name, message, False)

@@ -1,0 +1,41 @@
+"""`site check` for a source of OMOP tables. Nothing here leaves the site."""
+
+from pathlib import Path
+
+from fedeffect.data.omop import survey, vocabulary
+from fedeffect.data.omop.opening import opened
+from fedeffect.data.sources.source import Source
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.findings import Finding
+from fedeffect.site.omop.cohorts import allowance
+
+
+def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
+    access = policy.omop_access()
+    with opened(source, allowance(policy.resources), scratch) as (engine, tables):
+        sample = survey.draw_sample(engine, tables)
+        vocabulary_version, _ = vocabulary.versions(engine, tables)
+        barred = survey.names_of(engine, tables, list(access.barred))
+        faults = list(survey.faults(engine, tables, access))
+    overview = (
+        f"The OMOP tables have {sample.people:,} people. Vocabulary: {vocabulary_version or 'not stated'}."
+    )
+    if sample.sampled < sample.people:
+        overview += f" Their records were checked for a random {sample.sampled:,}."
+    findings = [Finding("note", None, overview)]
+    if not access.domains:
+        findings.append(
+            Finding("error", None, "No domain is allowed. List some under [omop] in policy.toml.")
+        )
+    for concept in access.barred:
+        if concept in barred:
+            findings.append(
+                Finding("note", None, f"{concept} {barred[concept]} is barred, with its descendants.")
+            )
+        else:
+            findings.append(
+                Finding("error", None, f"policy.toml bars {concept}, which is not in the vocabulary.")
+            )
+    return findings + [
+        Finding("warning" if each.is_serious else "note", each.table, each.message) for each in faults
+    ]

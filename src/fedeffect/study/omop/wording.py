@@ -1,0 +1,33 @@
+"""A design as a paper's methods would state it."""
+
+from collections.abc import Iterator
+
+from fedeffect.study.model import Question
+from fedeffect.study.omop.design import design_of
+
+
+def design_in_words(question: Question) -> Iterator[str]:
+    design = design_of(question)
+    index = design.index
+    first, second = design.arms
+    if design.entry:
+        yield (
+            f"Day 0 is a patient's first record of {first}. Those given {second} by day {design.landmark} "
+            "are compared with the rest, among those still at risk after that day."
+        )
+    else:
+        yield f"New users of {first} are compared with new users of {second}. Day 0 is the first exposure."
+    period = (
+        f", with day 0 from {index.study_period[0]} to {index.study_period[1]}" if index.study_period else ""
+    )
+    yield f"Patients need {index.prior_observation_days} days of prior observation{period}."
+    yield (
+        f"The outcome is a first {design.outcomes[0]} after day {design.landmark}. Follow-up ends at day "
+        f"{design.horizon}, at death, or when observation ends."
+    )
+    if design.new_users and (rule := design.new_users.on_treatment):
+        switch = ", or on starting the other drug" if rule.censor_at_switch else ""
+        yield (
+            f"It also ends {rule.lag_days} days after treatment stops, allowing gaps of {rule.gap_days} "
+            f"days{switch}."
+        )

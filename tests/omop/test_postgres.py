@@ -1,0 +1,78 @@
+"""Runs against a real PostgreSQL server, and skips where none is installed."""
+
+import pytest
+
+from fedeffect.data.omop import compiler
+from fedeffect.data.sources.source import Source, TableError
+from fedeffect.site import operator
+from fedeffect.site.access.policy import open_policy
+from fedeffect.site.omop.cohorts import Cohorts
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.parse import parse_study
+from tests.omop import hospitals
+from tests.omop import records as cdm
+from tests.site.tables.test_postgres import dbapi, execute, pytestmark, server
+
+__all__ = ["pytestmark", "server"]
+
+VOCABULARY = ("concept", "concept_ancestor", "vocabulary")
+
+
+def loaded(server, schema, database):
+    """A source that reads the tables as a role that may only select. The vocabulary has its own schema."""
+    words = f"{schema}_words"
+    execute(server, f'CREATE SCHEMA "{schema}"', f'CREATE SCHEMA "{words}"', f'CREATE ROLE "{schema}" LOGIN')
+    with dbapi.connect(server, autocommit=True) as connection, connection.cursor() as cursor:
+        for name in cdm.COLUMNS:
+            cursor.adbc_ingest(
+                name, database.table(name), db_schema_name=words if name in VOCABULARY else schema
+            )
+    grants = "USAGE ON SCHEMA", "SELECT ON ALL TABLES IN SCHEMA"
+    execute(server, *(f'GRANT {grant} "{schema}", "{words}" TO "{schema}"' for grant in grants))
+    return Source(postgres=server.replace("test@", f"{schema}@"), schema=schema, vocabulary_schema=words)
+
+
+def test_a_schema_gives_the_same_cohort_as_files(server, tmp_path):
+    database, _ = hospitals.hospital(0, 300)
+    source = loaded(server, "Same", database)
+    execute(
+        server,
+        'ALTER TABLE "Same".person ALTER person_id TYPE numeric(38, 0), ALTER year_of_birth TYPE int2',
+        'ALTER TABLE "Same".measurement ALTER value_as_number TYPE numeric',
+        'ALTER TABLE "Same".measurement ALTER measurement_date TYPE timestamp',
+        'ALTER TABLE "Same".drug_exposure ALTER drug_concept_id TYPE text',
+        'ALTER TABLE "Same".condition_occurrence RENAME person_id TO "PERSON_ID"',
+        'ALTER TABLE "Same".condition_occurrence RENAME TO "CONDITION_OCCURRENCE"',
+    )
+    document = hospitals.STUDY | cdm.study(
+        new_users={"on_treatment": {}}, concepts=hospitals.STUDY["concepts"]
+    )
+    assert (
+        cdm.compiled(source, tmp_path, document).version == cdm.compiled(database, tmp_path, document).version
+    )
+    operator.SiteHome(tmp_path).configure(source, open_policy())
+    assert "have 300 people" in operator.check_table(tmp_path)[0].message
+
+
+def test_a_compilation_sees_one_moment_and_the_next_sees_the_change(server, tmp_path, monkeypatch):
+    source = loaded(server, "moment", cdm.Database().patient(1, (cdm.TARGET, 0)))
+    find_patients = compiler.find_patients
+
+    def meanwhile(*arguments):
+        execute(server, f"INSERT INTO moment.condition_occurrence VALUES (1, {cdm.BLEED}, '2000-01-05')")
+        return find_patients(*arguments)
+
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    with monkeypatch.context() as patched:
+        patched.setattr(compiler, "find_patients", meanwhile)
+        assert cdm.values(cohorts.compiled(design, open_policy()), 1, "bleed") == (0,)
+    assert cdm.values(cohorts.compiled(design, open_policy()), 1, "days_to_bleed") == (4,)
+
+
+def test_a_table_that_the_role_may_not_read_does_not_pass_for_empty(server, tmp_path):
+    source = loaded(server, "shut", cdm.Database().patient(1, (cdm.TARGET, 0), deaths=[5]))
+    execute(server, "REVOKE SELECT ON shut.death FROM shut")
+    with pytest.raises(TableError, match="permission denied for table death"):
+        cdm.compiled(source, tmp_path)
+    with pytest.raises(TableError, match="schema 'cmd' has no table person"):
+        cdm.compiled(Source(postgres=server, schema="cmd"), tmp_path)

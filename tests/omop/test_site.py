@@ -1,0 +1,199 @@
+"""One site of OMOP tables, with a scripted coordinator."""
+
+import asyncio
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fedeffect.data.sources.source import Source
+from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.concept_counts import ConceptCounts
+from fedeffect.planning.fit_cohort import first_step
+from fedeffect.site import operator
+from fedeffect.site.access.policy import Approval, ColumnRules, OmopRules, Policy, open_policy, write_policy
+from fedeffect.site.copies import cohorts_folder
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.parse import parse_study
+from tests.end_to_end.network import fedeffect
+from tests.omop import hospitals
+from tests.omop import records as cdm
+from tests.site.harness import Hospital, until
+
+ALLOWED = Policy(omop=OmopRules(domains=("condition", "drug", "measurement")))
+
+
+def question(**changes):
+    return parse_study(cdm.study(**changes)).question()
+
+
+@pytest.fixture
+async def site(tmp_path):
+    async with Hospital(tmp_path) as hospital:
+        hospital.tables = hospitals.hospital(0, 800)[0].write(tmp_path / "cdm")
+        hospital.home.configure(Source(path=str(hospital.tables)), ALLOWED)
+        yield hospital
+
+
+def offered(site):
+    body = site.script.sent("register")[-1].body
+    return msgspec.convert(msgspec.json.decode(body)["concepts"], ConceptCounts)
+
+
+async def test_a_study_keeps_its_cohort_through_a_refresh_a_restart_and_an_outage(site):
+    site.start()
+    rounds = await site.script.run("first", question())
+    (profile, begun), (score, scored) = rounds[0], rounds[-1]
+    assert scored.route == "summary"
+    pinned = await site.script.ask("second", profile)
+    site.kill()
+    shutil.rmtree(site.home.work_folder)
+    hospitals.hospital(1, 1200)[0].write(site.tables)
+    site.start()
+    later = await site.script.ask("third", profile)
+    assert (
+        Message.decode(later.body).arrays["rows"].sum()
+        > 1.3 * Message.decode(begun.body).arrays["rows"].sum()
+    )
+    (site.tables / "person.parquet").unlink()
+    assert (await site.script.ask("second", score, 9, pin=pinned.parts["pin"])).body == scored.body
+
+
+async def test_a_damaged_cohort_is_compiled_again_unless_its_tables_have_changed(site):
+    site.start()
+    pin = (await site.script.ask("study", first_step(question()))).parts["pin"]
+
+    def damage():
+        (file,) = cohorts_folder(site.home).glob("*/dense")
+        file.write_bytes(bytes(64) + file.read_bytes()[64:])
+
+    damage()
+    assert (await site.script.ask("study", first_step(question(seed=1)), 1, pin=pin)).route == "summary"
+    hospitals.hospital(1, 800)[0].write(site.tables)
+    damage()
+    lost = await site.script.ask("study", first_step(question(seed=2)), 2, pin=pin)
+    assert "no longer has the version" in lost.refusal.reason
+
+
+@pytest.mark.parametrize(
+    ("policy", "changes", "reason"),
+    [
+        (Policy(), {}, "allows no domain"),
+        (Policy(columns=ColumnRules(any=("*",), never=("hiv",))), {}, "allows no domain"),
+        (Policy(omop=OmopRules(("drug",))), {}, "does not allow the concept set 'bleed'"),
+        (
+            replace(open_policy(), omop=OmopRules(barred_concepts=(cdm.HIV,))),
+            {"concepts": {"ill": [cdm.AIDS]}, "negative_controls": ["ill"]},
+            "does not allow the concept set 'ill'",
+        ),
+    ],
+)
+async def test_a_site_declines_what_it_has_not_allowed(site, policy, changes, reason):
+    write_policy(site.home.policy_file, policy)
+    site.start()
+    refusal = (await site.script.ask("study", first_step(question(**changes)))).refusal
+    assert refusal.status == "declined" and reason in refusal.reason
+    assert {cdm.HIV, cdm.AIDS, cdm.DISEASE}.isdisjoint(each.id for each in offered(site).concepts)
+
+
+async def test_a_concept_that_is_barred_during_a_study_ends_the_site_s_part(site):
+    site.start()
+    step = first_step(question())
+    pin = (await site.script.ask("study", step)).parts["pin"]
+    write_policy(
+        site.home.policy_file, replace(ALLOWED, omop=replace(ALLOWED.omop, barred_concepts=(cdm.HIV,)))
+    )
+    assert (await site.script.ask("study", step, 1, pin=pin)).refusal.status == "declined"
+    assert (await site.script.ask("again", step)).route == "summary"
+
+
+async def test_a_registration_has_one_size_names_no_rare_concept_and_bounds_the_cohort(site):
+    write_policy(site.home.policy_file, open_policy())
+    site.start()
+    (small,) = await until(lambda: site.script.sent("register"))
+    database, _ = hospitals.hospital(1, 1500)
+    for person in range(2000, 5000):
+        database.patient(person, *[(cdm.SCAN, 0)] * (person < 2010))
+    site.kill()
+    database.write(site.tables)
+    site.start()
+    await until(lambda: len(site.script.sent("register")) > 1)
+    assert len(site.script.sent("register")[-1].body) == len(small.body)
+    assert cdm.SCAN not in {each.id for each in offered(site).concepts}
+    assert 1500 <= offered(site).most_rows(design_of(question()), 4500) <= 1570
+
+
+async def test_approval_shows_the_question_in_words_and_covers_every_round(site):
+    write_policy(site.home.policy_file, replace(ALLOWED, approval=Approval(hold=True)))
+    site.start()
+    asked = question(lookbacks={"ulcers": {"concepts": "ulcer", "take": "count"}}, cohort="ulcers < 2")
+    site.script.post("study", first_step(asked))
+    await until(lambda: site.home.database_file.exists() and operator.held_studies(site.home.path))
+    shown = fedeffect("site", "held", "--home", site.home.path).stdout
+    assert "New users of target are compared with new users of comparator." in shown
+    assert "bleed is Concept 21 (21), with descendants." in shown
+    assert not site.script.sent("summary")
+    operator.approve(site.home.path, "study")
+    assert (await site.script.run("study", asked))[-1][1].route == "summary"
+
+
+@pytest.mark.parametrize(("other_cohort", "is_held"), [("age > 0", False), ("age < 100", True)])
+async def test_the_budget_follows_a_patient_through_new_names_and_designs(site, other_cohort, is_held):
+    database, _ = hospitals.hospital(0, 300)
+    database.patient(999, (cdm.TARGET, 0), (cdm.BLEED, 9), born=1890)
+    database.write(site.tables)
+    write_policy(site.home.policy_file, replace(ALLOWED, approval=Approval(budget=1.5)))
+    site.start()
+
+    async def study_again_and_again():
+        for number in range(12):
+            name, cohort = f"bleed_{number}", other_cohort if number % 2 else "age > 0"
+            changes = {"concepts": {name: [cdm.BLEED]}, "follow_up": {"horizon": 300 + number}}
+            rounds = await site.script.run(name, question(outcome=name, cohort=cohort, **changes))
+            assert rounds[-1][1].route == "summary"
+
+    def held():
+        return operator.held_studies(site.home.path)
+
+    await until(lambda: site.script.registered)
+    studying = asyncio.create_task(study_again_and_again())
+    await until(lambda: studying.done() or held())
+    assert [each.over_budget for each in held()] == [True] * is_held
+    assert studying.cancel() if is_held else studying.exception() is None
+
+
+def test_site_check_reports_faults_of_quality(tmp_path):
+    database = cdm.Database()
+    database.patient(
+        1, (cdm.TARGET, 0, None, 30), (cdm.ULCER, 200), periods=[(-9, 5), (6, 300)], deaths=[9, 10]
+    )
+    database.patient(2, (cdm.TARGET, 0), (cdm.CREATININE, 0, 1.5), periods=[])
+    database.rows["condition_occurrence"] += [(2, 0, 1), (2, 0, 2), (2, cdm.ULCER, None)]
+    database.rows["observation_period"].append((3, 0, 1))
+    home = operator.SiteHome(tmp_path)
+    home.configure(Source(path=str(database.write(tmp_path / "cdm"))), Policy())
+    assert ("error", "No domain is allowed.") in [
+        (each.severity, each.message[:21]) for each in operator.check_table(tmp_path)
+    ]
+    write_policy(
+        home.policy_file, replace(ALLOWED, omop=replace(ALLOWED.omop, barred_concepts=(cdm.HIV, 999)))
+    )
+    found = "\n".join(
+        f"{each.severity} {each.column}: {each.message}" for each in operator.check_table(tmp_path)
+    )
+    for expected in (
+        "have 2 people. Vocabulary: v5.0 30-AUG-24",
+        "25 Concept 25 is barred",
+        "error None: policy.toml bars 999",
+        "warning condition_occurrence: 50.0% of 4 records have concept 0",
+        "Records with no date, which are left out: 1.",
+        "People with records over 60 days after their death: 1.",
+        "People with several dates of death: 1.",
+        "Periods that overlap or touch another, and are merged with it: 1.",
+        "People with no period, who are in no study: 1.",
+        "Rows of people who are not in person, which are left out: 1.",
+        "Exposures with no usable end date: 2. Of those, 1",
+        "Values with no unit, which are never pooled with others: 1.",
+    ):
+        assert expected in found
