@@ -95,7 +95,7 @@ def test_a_name_that_is_run_together_with_a_word_is_hidden():
     result = estimate(sites, warnings=("It is generally so in 'countyonly'.",))
     studies = {name: (Shown(shown(result, title=f"Countywide: {name}")), STUDY) for name in ("died, nomgh",)}
     body = pages.series_report(listed, studies, sites).partition("<body>")[2]
-    assert not re.search("county|mgh", body, re.IGNORECASE) and "strict" in body and "died, (hidden" in body
+    assert not re.search("county|mgh", body, re.IGNORECASE) and "strict" not in body and "(study 3)" in body
     html = report(result, title="Countywide")
     assert "county" not in html.lower() and "It is generally so" in html
 
@@ -106,4 +106,33 @@ def test_a_name_that_is_run_together_is_hidden_beside_another(name):
     listed = series(member(name, changes=("sites.exclude: county, mercy",)))
     studies = {name: (Shown(shown(estimate(sites), title=f"Deaths: {name}")), STUDY)}
     body = pages.series_report(listed, studies, sites).partition("<body>")[2]
-    assert "(hidden" in body and not re.search("county|mercy|mgh|lakeview|general", body, re.IGNORECASE)
+    assert "(study 1)" in body and not re.search("county|mercy|mgh|lakeview|general", body, re.IGNORECASE)
+
+
+@pytest.mark.parametrize("label", ["nonmercyreferrals", "allmghpatients", "nocountyOrMercy"])
+def test_a_name_inside_a_label_is_hidden_wherever_the_label_stands(label):
+    """As in the case hide_names_inside_a_label."""
+    subgroups = dict.fromkeys([label, "older_patients"], t.Subgroup(-0.045, -0.05, -0.04, 9, ()))
+    warning = f"Subgroup {label} leaves out 'county', which could not release it."
+    result = estimate(["mercy", "mgh", "county"], subgroups=subgroups, warnings=(warning,))
+    html = report(result, replace(STUDY, subgroups=dict.fromkeys(subgroups, "age > 70")))
+    assert not re.search("mercy|mgh|county", html, re.IGNORECASE)
+    assert "Subgroup (hidden 1) leaves out Site 3" in html and "older_patients" in html
+
+
+def test_a_nickname_is_never_printed_beside_the_site_that_a_study_chooses():
+    choice = SiteChoice(exclude=("county",))
+    study, result = replace(STUDY, sites=choice), estimate(["mercy", "kings", "north"], site_choice=choice)
+    assert "Infirmary" not in report(result, study, title="Without the Old Infirmary")
+    listed = series(member(), member("no Infirmary", changes=("sites.exclude: county",)), member("strict"))
+    studies = {"main": (Shown(shown(estimate(["mercy", "kings", "county"]))), STUDY)}
+    html = pages.series_report(listed, studies | {"no Infirmary": (Shown(shown(result)), study)}, [])
+    assert "Infirmary" not in html and "strict" in html
+
+
+def test_a_hospital_has_one_number_throughout_a_series():
+    main, choice = estimate(["mercy", "kings", "county", "north"]), SiteChoice(exclude=("mercy",))
+    warning = "It leaves out 'mercy', and 'county' is absent."
+    variant = estimate(["county", "kings", "north"], site_choice=choice, warnings=(warning,))
+    html = report(variant, replace(STUDY, sites=choice), siblings=[main, variant])
+    assert "It leaves out Site 1, and Site 3 is absent." in html

@@ -216,7 +216,6 @@ def test_warnings_call_things_what_the_page_calls_them():
         names=["north"],
         sums=[SimpleNamespace(rows=90)],
         everyone=SimpleNamespace(rows=90),
-        discordance=SimpleNamespace(unlike=[False]),
     )
     omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
     stored = (

@@ -54,4 +54,4 @@ def test_a_variants_own_report_hides_the_names_in_its_name(network, tmp_path):
     network.command(
         "report", series["members"][1]["study"], "--out", page := tmp_path / "r.html", "--hide-names"
     )
-    assert "(hidden 1)" in page.read_text() and "county" not in page.read_text().lower()
+    assert "leave out Site 2, Site 3" in page.read_text() and "county" not in page.read_text().lower()

@@ -13,6 +13,7 @@ from fedeffect.dictionary.lines import lines_of
 from fedeffect.dictionary.parse import read_dictionary
 from fedeffect.local.scratch import scratch_home
 from fedeffect.support import importing
+from fedeffect.support.disk import write_text
 from fedeffect.wire import routes
 
 
@@ -46,7 +47,7 @@ def draft(sites: Path | None, home: Path | None, out: Path | None) -> None:
     else:
         raise click.UsageError("Give either --sites or --home.")
     if out:
-        out.write_text(text, encoding="utf-8")
+        write_text(out, text)
     else:
         click.echo(text, nl=False)
 

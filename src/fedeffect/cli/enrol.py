@@ -15,6 +15,7 @@ from fedeffect.identity.home import Grant, Home, read_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.site.access.policy import POLICY_TEMPLATE
 from fedeffect.site.home import SiteHome
+from fedeffect.support.disk import write_text
 from fedeffect.wire.api import Role
 
 _NEXT = {
@@ -92,7 +93,7 @@ def _is_enrolled(member: Home) -> bool:
 
 
 def _write_request(member: Home, identity: Identity, out: Path) -> None:
-    out.write_text(member.request_enrolment(identity), encoding="utf-8")
+    write_text(out, member.request_enrolment(identity))
     note(
         f"Send {out} to the network's operator; it holds no secret. With the grant that comes back:\n"
         f"  fedeffect enrol accept GRANT --home {member.path}"

@@ -19,6 +19,7 @@ from fedeffect.client.result import Result
 from fedeffect.client.series import SeriesCalls
 from fedeffect.identity.home import Home
 from fedeffect.study.model import Study
+from fedeffect.support.disk import write_text
 from fedeffect.wire import api, network_api, routes, study_api
 from fedeffect.wire.dial import Body, Query, Unreachable
 
@@ -182,16 +183,17 @@ class Client:
         self, study: Named, out: File, *, version: int | None = None, hide_names: bool = False
     ) -> None:
         """Write the result page as one self-contained HTML file."""
+        from fedeffect.client.hiding import by_size, first_estimates
         from fedeffect.console.pages import report_page
 
         result = self.show(study, version=_version(study, version))
-        others = [site.site for site in self.sites()] if hide_names else []
-        series = result.status.series
-        members = self.call(routes.SHOW_SERIES, series=series).members if hide_names and series else ()
-        page = report_page(
-            result, self.definition(study), hide_names=hide_names, others=others, members=members
-        )
-        Path(out).expanduser().write_text(page, encoding="utf-8")
+        definition = self.definition(study)
+        if hide_names:
+            siblings = first_estimates(self, result.status.series) if result.status.series else []
+            page = report_page(result, definition, hide_names=True, others=by_size(self), siblings=siblings)
+        else:
+            page = report_page(result, definition)
+        write_text(Path(out).expanduser(), page)
 
     def predict(
         self, study: Named, profiles: "DataFrame", *, site: str | None = None, version: int | None = None

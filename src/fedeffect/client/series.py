@@ -15,6 +15,7 @@ import msgspec
 from fedeffect.client.result import Result, framed, notebook_module
 from fedeffect.study.parse import read_document
 from fedeffect.study.spelling import unknown
+from fedeffect.support.disk import write_text
 from fedeffect.wire import api, routes, study_api
 from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
@@ -146,13 +147,18 @@ class SeriesCalls:
 
     def report(self, series: str | SeriesResult, out: "File", *, hide_names: bool = False) -> None:
         """Write the comparison, and each study's methods and digest, as one self-contained HTML file."""
+        from fedeffect.client.hiding import by_size, first_estimates
         from fedeffect.console.pages import series_report
 
         shown = self._estimated(series)
         results = {name: result for name, result in shown.results.items() if result.has_estimate}
         studies = {name: (result, self._client.definition(result)) for name, result in results.items()}
-        hidden = [site.site for site in self._client.sites()] if hide_names else None
-        Path(out).expanduser().write_text(series_report(shown.status, studies, hidden), encoding="utf-8")
+        if hide_names:
+            siblings = first_estimates(self._client, shown.id)
+            page = series_report(shown.status, studies, by_size(self._client), siblings)
+        else:
+            page = series_report(shown.status, studies, None)
+        write_text(Path(out).expanduser(), page)
 
     def _status(self, series: str | SeriesResult) -> study_api.Series:
         return self._client.call(routes.SHOW_SERIES, series=series if isinstance(series, str) else series.id)

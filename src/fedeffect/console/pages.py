@@ -14,13 +14,14 @@ from typing import Any, get_args
 import jinja2
 import msgspec
 from markupsafe import Markup
+from msgspec.structs import replace
 
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console import charts, tables, wording
 from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
-from fedeffect.console.pseudonyms import Pseudonyms
+from fedeffect.console.pseudonyms import Pseudonyms, chooses_sites, without_labels_of_sites
 from fedeffect.study.model import Study
 from fedeffect.wire import api, network_api, study_api
 from fedeffect.wire.shown import Publication, Shown
@@ -90,16 +91,18 @@ def report_page(
     *,
     hide_names: bool = False,
     others: Sequence[str] = (),
-    members: Sequence[study_api.Member] = (),
+    siblings: Sequence[Estimate] = (),
 ) -> str:
     """The result page as a file that stands alone. Raises `NotPublished` if there is no estimate.
 
-    `others` are the network's sites, whose names are hidden even if they are not in the study.
-    `members` are those of its series, since a variant's name is in its title.
+    `others` are the network's sites by size, whose names are hidden even if they are not in the study.
+    `siblings` are the estimates of its series, by which the sites are numbered.
     """
     parts = (shown.status, study, shown.estimate, shown.publication)
     if hide_names:
-        parts = Pseudonyms(shown.estimate, others=others, members=members).apply(parts)
+        status = replace(shown.status, title="") if chooses_sites(study) else shown.status
+        pseudonyms = Pseudonyms([*siblings, shown.estimate], others, [study], [status.title])
+        parts = pseudonyms.apply((status, *parts[1:]))
     return _result(*parts, live=False, names_hidden=hide_names)
 
 
@@ -108,16 +111,25 @@ def series_page(series: study_api.Series, *, live: bool = True) -> str:
 
 
 def series_report(
-    series: study_api.Series, studies: Mapping[str, tuple[Shown, Study]], hidden: Sequence[str] | None
+    series: study_api.Series,
+    studies: Mapping[str, tuple[Shown, Study]],
+    hidden: Sequence[str] | None,
+    siblings: Sequence[Estimate] = (),
 ) -> str:
-    """A series' report, with each estimate's methods. To hide names, give every site's as `hidden`."""
+    """A series' report, with each estimate's methods. To hide names, give every site's as `hidden`.
+
+    That and `siblings` are as for `report_page`.
+    """
     parts = [
         (name, shown.status, study, shown.estimate, shown.publication)
         for name, (shown, study) in studies.items()
     ]
     if hidden is not None:
-        estimates = (shown.estimate for shown, _ in studies.values())
-        pseudonyms = Pseudonyms(*estimates, others=hidden, members=series.members)
+        definitions = [study for _, study in studies.values()]
+        series, names = without_labels_of_sites(series, definitions)
+        parts = [(names.get(part[0], part[0]), *part[1:]) for part in parts]
+        estimates = [*siblings, *(shown.estimate for shown, _ in studies.values())]
+        pseudonyms = Pseudonyms(estimates, hidden, definitions, [series.title, *names.values()])
         series, parts = pseudonyms.apply(series), [*map(pseudonyms.apply, parts)]
     written = [
         (name, status.study, study, methods(study, estimate, publication, status.missed_planning))

@@ -2,7 +2,7 @@
 
 import random
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from functools import cache
 from typing import Any, TypeVar
 
@@ -10,7 +10,8 @@ import msgspec
 
 from fedeffect.combining.estimate.types import Estimate, Omission
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
-from fedeffect.wire.study_api import Member
+from fedeffect.study.model import Study
+from fedeffect.wire.study_api import Series
 
 T = TypeVar("T")
 
@@ -20,16 +21,34 @@ _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
 _CODE_FIELDS |= {"series"}
 _NUMBER_FIELDS = {"in_full", "factors"}
-_SITE_LISTS = ("sites", "coverage")  # how a series' changes begin if they list sites
+_SITE_LISTS = ("sites", "coverage.required")  # how a series' changes begin if they list sites
 _LONG_NUMBER = 5  # digits; by judgement, a name with so many is no count, year or threshold
-_SELDOM_A_PART = 5  # letters; by judgement, a name with so many seldom begins or ends a word by chance
-_COMPOUND, _WORD = re.compile(r"\w+_\w+"), re.compile(r"\w+")
+_IN_A_LABEL, _IN_ANY_WORD = 3, 5
+"""The letters from which a name is sought inside a word of the analyst's labels, and inside any other of
+theirs. By judgement, shorter ones turn up by chance, as "east" does in "breast_cancer"."""
+_WORD = re.compile(r"\w+")
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 _ALIASES = re.compile(r"(Site|other site) \d+(, (Site|other site) \d+)+")
 
 
 def _in_order(aliases: Iterable[str]) -> list[str]:
     return sorted(aliases, key=lambda alias: (len(alias), alias))
+
+
+def chooses_sites(study: Study) -> bool:
+    """The label of such a study would stand beside its sites' numbers, and may name them by any nickname."""
+    return study.sites is not msgspec.UNSET or bool(study.coverage and study.coverage.required)
+
+
+def without_labels_of_sites(series: Series, studies: Sequence[Study]) -> tuple[Series, dict[str, str]]:
+    """The series, in which a variant that chooses sites goes by its place; and each member's name in it."""
+    names = {}
+    for place, member in enumerate(series.members, 1):
+        chooses = any(change.startswith(_SITE_LISTS) for change in member.changes)
+        names[member.name] = f"(study {place})" if chooses else member.name
+    members = tuple(msgspec.structs.replace(each, name=names[each.name]) for each in series.members)
+    title = "" if all(map(chooses_sites, studies)) else series.title
+    return msgspec.structs.replace(series, title=title, members=members), names
 
 
 class Pseudonyms:
@@ -39,16 +58,24 @@ class Pseudonyms:
     """
 
     def __init__(
-        self, *estimates: Estimate, others: Iterable[str] = (), members: Iterable[Member] = ()
+        self,
+        estimates: Sequence[Estimate],
+        others: Sequence[str],
+        studies: Sequence[Study],
+        labels: Iterable[str],
     ) -> None:
-        """`others` are sites that the estimates may not list, and `members` are those of a series."""
+        """A site's size is that in the first estimate to list it. The `others` keep their order.
+
+        `labels` are the analyst's own, beside those in the `studies`.
+        """
         sites = {site.site: site for estimate in reversed(estimates) for site in estimate.sites}
         by_size = sorted(sites.values(), key=lambda site: -(site.rows or site.expected_rows or 0))
         self._aliases = {site.site: f"Site {rank}" for rank, site in enumerate(by_size, start=1)}
         choices = (each.site_choice for each in estimates if each.site_choice is not msgspec.UNSET)
-        rest = {*others, *(name for choice in choices for name in choice.exclude)} - self._aliases.keys()
-        shuffled = random.SystemRandom().sample(sorted(rest), len(rest))
-        self._aliases |= {name: f"other site {number}" for number, name in enumerate(shuffled, start=1)}
+        gone = sorted({name for choice in choices for name in choice.exclude})
+        random.SystemRandom().shuffle(gone)
+        rest = [name for name in dict.fromkeys([*others, *gone]) if name not in self._aliases]
+        self._aliases |= {name: f"other site {number}" for number, name in enumerate(rest, start=1)}
         # An estimate's sentences quote each name. Unquoted, "7" or "a" is likelier a count or an article.
         sought = [
             name
@@ -56,14 +83,14 @@ class Pseudonyms:
             if len(letters(name)) >= (_LONG_NUMBER if letters(name).isdigit() else 2)
         ]
         self._spellings = Spellings(sought)
-        short = [letters(name) for name in sought if not is_distinctive(name)]
-        self._parts = tuple(name for name in short if len(name) >= _SELDOM_A_PART)
-        # A variant that chooses sites is shown beside their numbers, so no name is in its own by chance.
-        choosing = (each.name for each in members if any(c.startswith(_SITE_LISTS) for c in each.changes))
-        variants = " .,; ".join(choosing)
-        words = _WORD.findall(variants)
-        self._telling = {word for word in words if any(name in letters(word) for name in short)}
-        self._half_found = sorted(self._find_half_found(variants, short), key=len, reverse=True)
+        self._short = [letters(name) for name in sought if not is_distinctive(name)]
+        coined = [
+            *labels,
+            *(name for study in studies for name in (*study.subgroups, *(study.derived or ()))),
+        ]
+        written = _WORD.findall(msgspec.json.encode(studies).decode())
+        self._telling = {word for word in _WORD.findall(" ".join(coined)) if self._holds(word, _IN_A_LABEL)}
+        self._telling |= {word for word in written if self._holds(word, _IN_ANY_WORD)}
         names = "|".join(map(re.escape, sorted(self._aliases, key=len, reverse=True)))
         self._quoted = re.compile(f"'({names})'")
         self._listed = re.compile(rf"(?:^|(?<=[,.:] )|(?<=requires ))({names})(?=[,:;]|\.(?!\d)| and \d|$)")
@@ -108,32 +135,27 @@ class Pseudonyms:
             originals.append(text)
         return f"{hidden} ({place + 1})" if (place := originals.index(text)) else hidden
 
-    def _find_half_found(self, text: str, short: list[str]) -> Iterator[str]:
-        """Words such as "nocountyOrMercy", in which one name is marked off and another is not."""
-        masked = text
-        for start, stop, _ in self._spellings.find(text):
-            masked = masked[:start] + "_" * (stop - start) + masked[stop:]
-        for rest in _WORD.finditer(masked):
-            word = text[rest.start() : rest.end()]
-            if word != rest[0] and any(name in letters(rest[0]) for name in short):
-                yield word
+    def _holds(self, word: str, fewest: int) -> bool:
+        """Whether a short name is a part of the word, which is not just a name."""
+        found = [*self._spellings.find(word)]
+        if any(stop - start == len(word) for start, stop, _ in found):
+            return False
+        if "_" in word and not all(is_distinctive(name) for _, _, name in found):
+            return True
+        parts = [letters(part) for part in word.split("_")]
+        return any(len(name) >= fewest and name in part for name in self._short for part in parts)
 
-    def _compound(self, match: re.Match[str]) -> str:
+    def _words(self, text: str, *, are_theirs: bool) -> str:
         """Hides all of a word that holds a short name, as "Site 1_line" would give "central" away."""
-        word, found = match[0], [*self._spellings.find(match[0])]
-        if all(is_distinctive(name) or stop - start == len(word) for start, stop, name in found):
+
+        def hidden(match: re.Match[str]) -> str:
+            word = match[0]
+            is_searched = are_theirs or "_" in word
+            if word in self._telling or (is_searched and self._holds(word, _IN_ANY_WORD)):
+                return self._hidden_words.setdefault(word, f"(hidden {len(self._hidden_words) + 1})")
             return word
-        return self._hidden(word)
 
-    def _run_together(self, match: re.Match[str]) -> str:
-        """Hides a word such as "nocounty", in which nothing marks where the name begins."""
-        word, parts = match[0], [*map(letters, match[0].split("_"))]
-        holds = any(part.startswith(self._parts) or part.endswith(self._parts) for part in parts)
-        is_missed = (holds or word in self._telling) and not any(self._spellings.find(word))
-        return self._hidden(word) if is_missed else word
-
-    def _hidden(self, word: str) -> str:
-        return self._hidden_words.setdefault(word, f"(hidden {len(self._hidden_words) + 1})")
+        return _WORD.sub(hidden, text)
 
     def _bare(self, text: str, is_sentence: bool) -> str:
         """Hides the unquoted names in a text.
@@ -142,15 +164,12 @@ class Pseudonyms:
         as "it" for IT. That is not so within quotation marks, which hold the analyst's words, or in "country
         = it".
         """
-        for word in self._half_found:
-            text = text.replace(word, self._hidden(word))
-        text = _COMPOUND.sub(self._compound, text)
+        text = _QUOTATION.sub(lambda quoted: self._words(quoted[0], are_theirs=True), text)
+        text = self._words(text, are_theirs=not is_sentence)
         quotations = [match.span() for match in _QUOTATION.finditer(text)]
         for start, stop, name in reversed(list(self._spellings.find(text))):
             is_theirs = text.endswith("= ", 0, start) or any(low < start < high for low, high in quotations)
             if not is_sentence or is_theirs or is_distinctive(name) or text[start:stop] == name:
                 exact = self._aliases.get(text[start:stop])
                 text = text[:start] + (exact or self._aliases[name]) + text[stop:]
-        if is_sentence:
-            return _QUOTATION.sub(lambda quoted: _WORD.sub(self._run_together, quoted[0]), text)
-        return _WORD.sub(self._run_together, text)
+        return text

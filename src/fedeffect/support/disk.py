@@ -2,6 +2,10 @@
 
 import errno
 import os
+import secrets
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -30,3 +34,31 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def replacing(path: Path) -> Iterator[Path]:
+    """A place to write a user's file, which takes the place of `path` only once it is whole."""
+    if path.exists() and not path.is_file():  # such as a pipe, which holds nothing to lose
+        yield path
+        return
+    target = path.resolve()
+    scratch = target.with_name(f".fedeffect-{secrets.token_hex(8)}")
+    try:
+        scratch.touch()
+        if target.exists():
+            shutil.copymode(target, scratch)
+        yield scratch
+        sync_path(scratch)
+        scratch.replace(target)
+    except OSError as error:
+        if error.errno in NO_ROOM or error.filename == str(scratch):
+            error.filename = str(path)
+        raise
+    finally:
+        scratch.unlink(missing_ok=True)
+
+
+def write_text(path: Path, text: str) -> None:
+    with replacing(path) as scratch:
+        scratch.write_text(text, encoding="utf-8")

@@ -23,6 +23,7 @@ import msgspec
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.holders import trust_only
 from fedeffect.identity.home import Home
+from fedeffect.support.disk import replacing
 from fedeffect.wire.api import BEAT_S, MARK_HEADER
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
@@ -182,14 +183,9 @@ class Dialler:
         """Stream an answer to a file, which appears whole or not at all."""
 
         async def save(response: aiohttp.ClientResponse) -> None:
-            scratch = out.with_name(f".{out.name}.{random.getrandbits(32):x}")
-            try:
-                with scratch.open("wb") as file:
-                    async for chunk in response.content.iter_any():
-                        file.write(chunk)
-                scratch.replace(out)
-            finally:
-                scratch.unlink(missing_ok=True)
+            with replacing(out) as scratch, scratch.open("wb") as file:
+                async for chunk in response.content.iter_any():
+                    file.write(chunk)
 
         await self._race(route.method, route.url(**parts), None, query, save)
 

@@ -76,7 +76,6 @@ def _unassigned(network: Contributors) -> Iterator[str]:
 
 def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
     discordant = [site.site for site in sites if site.status == "discordant"]
-    unlike = network.named(network.discordance.unlike & ~network.apart)
     families = len({site.family for site in sites if site.family is not None})
     if discordant:
         yield (
@@ -90,7 +89,7 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
             f"The sites form {families} families with different effects for like patients. Nobody is "
             "replaced, and the headline averages over them: read each site's own effect."
         )
-    elif unlike:
+    elif unlike := network.named(network.discordance.unlike & ~network.apart):
         yield (
             f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
             "or hold too few patients, to overrule that, so the headline takes every site at face value."

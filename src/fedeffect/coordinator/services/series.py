@@ -4,6 +4,8 @@ That record is written first, and each member's id follows from it. So a submiss
 shows which members it lacks, and repeating it queues just those.
 """
 
+from collections import defaultdict
+from collections.abc import Iterator
 from functools import partial
 
 import msgspec
@@ -16,6 +18,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.model import Study, StudyError
+from fedeffect.study.roles import reads
 from fedeffect.study.series import SeriesMember, measure_of, parse_series
 from fedeffect.study.spelling import some_of
 from fedeffect.wire import api, study_api
@@ -110,7 +113,9 @@ class SeriesService:
         if (value := (view := await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
             raise Denied(404, f"There is no series {id!r}.")
         listed, members = msgspec.json.decode(value, type=_Listed), []
+        definitions = []
         for entry in listed.members:
+            definitions.append("")
             study = records.study_id(listed.owner, _key(id, entry.name))
             member = study_api.Member(
                 name=entry.name,
@@ -123,6 +128,7 @@ class SeriesService:
                 found = self._studies.found(view, study)
                 asked = msgspec.json.decode(found.submitted.study, type=Study)
                 member = msgspec.structs.replace(member, measure=measure_of(asked))
+                definitions[-1] = _outcome_formulas(asked)
                 stage = found.latest
                 figures = await self._read(stage.result, listed.dry_run) if stage.result else None
                 member = msgspec.structs.replace(
@@ -142,7 +148,7 @@ class SeriesService:
             key=listed.key,
             submitted=listed.time,
             dry_run=listed.dry_run,
-            members=tuple(members),
+            members=tuple(_told_apart(members, definitions)),
         )
 
     async def _check(self, owner: str, members: list[SeriesMember]) -> None:
@@ -164,6 +170,25 @@ class SeriesService:
 def _parsed(submission: study_api.Submission) -> tuple[list[SeriesMember], str]:
     members = parse_series(submission.study)
     return members, sha256(canonical_json({member.name: member.study for member in members}))
+
+
+def _outcome_formulas(study: Study) -> str:
+    behind = {name for role, name in reads(study.question()) if role == "outcome"}
+    return "; ".join(
+        f"{name} is {text}" for name, text in sorted((study.derived or {}).items()) if name in behind
+    )
+
+
+def _told_apart(members: list[study_api.Member], definitions: list[str]) -> Iterator[study_api.Member]:
+    """Outcomes that share a name but not a definition get a plot each, labelled with the definition."""
+    meanings = defaultdict(set)
+    for member, definition in zip(members, definitions, strict=True):
+        if member.state != "unsubmitted":
+            meanings[member.measure].add(definition)
+    for member, definition in zip(members, definitions, strict=True):
+        is_ambiguous = definition and len(meanings[member.measure]) > 1
+        label = f"{member.measure} ({definition})" if is_ambiguous else member.measure
+        yield msgspec.structs.replace(member, measure=label)
 
 
 def _key(series: str, name: str) -> str:
