@@ -101,7 +101,7 @@ def test_a_variant_with_nearly_all_the_rows_skips_the_rounds_that_fit_models(net
 def test_outcomes_that_share_a_name_are_labelled_by_their_definitions(network, tmp_path):
     """A series that release 0.3.0 stored can have one outcome's estimate under another's name."""
     outcome = STUDY["outcome"]
-    variants = {"turned": {"derived": {"y": f"{outcome} = 0"}}, "older": {"and": "age >= 60"}}
+    variants = {"turned": {"derived": {"y": f"{outcome} = 0"}}, "older": {"restrict": "age >= 60"}}
     file = write_study(tmp_path / "s.toml", outcome="y", derived={"y": f"{outcome} = 1"}, variants=variants)
     measures = {each["name"]: each["measure"] for each in network.json("submit", file, "--wait")["members"]}
     assert measures["main"] == measures["older"] == f"Risk difference in y (y is {outcome} = 1)"

@@ -29,8 +29,7 @@ def test_a_risk_far_outside_fails_the_study_and_is_not_clipped(risks):
 
 def test_an_interval_that_is_just_outside_is_brought_to_the_edge():
     finished = run(network(4000, 4000), **SURVIVAL)
-    first = -len(finished.estimate.survival.curve)
-    point = altered(finished, first, at.MEANS, (-0.04, 1.04)).survival.curve[0]
+    point = altered(finished, -1, at.MEANS, (-0.04, 1.04)).survival.curve[-1]
     assert point.control.low == point.control.estimate == 0 < point.control.high
     assert point.treated.low < point.treated.estimate == point.treated.high == 1
     assert point.difference.low < point.difference.estimate == point.difference.high == 1

@@ -21,6 +21,7 @@ from fedeffect.combining.estimate.modifier_curves import along_modifiers
 from fedeffect.combining.estimate.omissions import omissions
 from fedeffect.combining.estimate.profiles import Profiles, heterogeneity
 from fedeffect.combining.estimate.rates import rates
+from fedeffect.combining.estimate.same_patients import counting_once
 from fedeffect.combining.estimate.sensitivity import calibrate, negative_controls, sensitivity
 from fedeffect.combining.estimate.sites import site_entries
 from fedeffect.combining.estimate.subgroups import contrasts, subgroups
@@ -65,7 +66,7 @@ def combine(
     headline, consensus = _headline(network)
     profiles, weights = Profiles.of(network, headline), weights_of(network)
     sites = site_entries(network, weights, files, non_contributors)
-    checks = network_diagnostics(network.request, dict(zip(network.names, network.sums, strict=True)))
+    checks = network_diagnostics(network)
     calibrated = calibrate(network, headline)
     failed = {check.name for check in checks if check.verdict == "fail"}
     spans = "negative_controls" in failed
@@ -207,6 +208,7 @@ def _read(
         raise StudyError(f"No site can contribute. {min(reasons)}: {reasons[min(reasons)]}")
     kept = corrected(asked, kept)
     kept = with_measured_variance(asked, kept)
+    kept = counting_once(asked.encoding, kept)
     set_aside = [
         NonContributor(site=name, status="not_estimable", reason=reason, rows=sums[name].rows)
         for name, reason in reasons.items()

@@ -7,18 +7,20 @@ that readers learn to ignore.
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
 
 from fedeffect.combining.estimate import lacking
+from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.intervals import reach
 from fedeffect.combining.estimate.proxies import proxy_diagnostics
 from fedeffect.combining.estimate.tables import standardised_differences
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.combining.sums.types import SiteSums, Support
 from fedeffect.exact.maths import normal_quantile, total
+from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.balance_terms import balance_terms
 from fedeffect.messages.score.moments import Effect, pooled
@@ -35,6 +37,7 @@ FEW_EVENT_FREE = 0.05  # an arm with a smaller share of such patients has next t
 MOST_CONTROL_RATIO = 0.05
 """A negative control's effect, over its risk without treatment."""
 FALSE_ALARM = 0.01  # the level of a check's tests together, by Bonferroni's correction
+_SURE_EVENTS = 3.0  # standard deviations of the noise in a count
 _MOST_NAMED = 5
 _REMEDY = "Narrow the cohort, or read the effect for the overlap population instead."
 
@@ -43,17 +46,17 @@ Sites = Sequence[SiteSums]
 
 def site_diagnostics(request: ScoreRequest, site: SiteSums) -> tuple[Diagnostic, ...]:
     odd = some_of([repr(column) for column in site.checks.odd_columns], _MOST_NAMED)
-    return (*_shared(request, [site]), _coding(request, len(site.checks.odd_columns), f"column {odd}"))
+    return (*_shared(request, [site], ""), _coding(len(site.checks.odd_columns), f"column {odd}"))
 
 
-def network_diagnostics(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> tuple[Diagnostic, ...]:
-    odd = [
-        f"column {column!r} at {name!r}" for name, site in sites.items() for column in site.checks.odd_columns
-    ]
-    return (*_shared(request, list(sites.values())), _coding(request, len(odd), some_of(odd, _MOST_NAMED)))
+def network_diagnostics(network: Contributors) -> tuple[Diagnostic, ...]:
+    request, sites = network.request, zip(network.names, network.sums, strict=True)
+    odd = [f"column {column!r} at {name!r}" for name, site in sites for column in site.checks.odd_columns]
+    whose = " over all the sites that contributed" if network.discordant.any() else ""
+    return (*_shared(request, network.sums, whose), _coding(len(odd), some_of(odd, _MOST_NAMED)))
 
 
-def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
+def _shared(request: ScoreRequest, sites: Sites, whose: str) -> list[Diagnostic]:
     checks = [
         _balance(request, sites),
         *_support(request, sites),
@@ -64,7 +67,7 @@ def _shared(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     checks += [*lacking.diagnostic(sites), *_unobserved(request, sites)]
     checks += [_follow_up(request, sites)] if request.times else []
     checks += proxy_diagnostics(sites) if request.question.proxies else []
-    return checks + [_controls(request, sites)] * bool(request.question.negative_controls)
+    return checks + [_controls(request, sites, whose)] * bool(request.question.negative_controls)
 
 
 def _verdict(name: str, value: float, passes: bool, finding: str, consequence: str) -> Diagnostic:
@@ -292,7 +295,7 @@ def _follow_up(request: ScoreRequest, sites: Sites) -> Diagnostic:
     )
 
 
-def _pooled_controls(request: ScoreRequest, sites: Sites) -> dict[str, Effect]:
+def pooled_controls(request: ScoreRequest, sites: Sites) -> dict[str, Effect]:
     return {
         name: pooled(released)
         for name in request.question.negative_controls
@@ -300,20 +303,36 @@ def _pooled_controls(request: ScoreRequest, sites: Sites) -> dict[str, Effect]:
     }
 
 
-def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
+def can_show_bias(control: Effect) -> bool:
+    """Whether, in some arm, enough patients surely have the control and enough lack it."""
+    rarer = np.minimum(control.arms, 1 - control.arms) * control.weight
+    return bool((rarer > SMALLEST_CELL + _SURE_EVENTS * np.sqrt(np.diag(control.noise))).any())
+
+
+def _controls(request: ScoreRequest, sites: Sites, whose: str) -> Diagnostic:
     """Fails if a control's effect is material as well as significant, as in a huge study any trace is.
 
     Sites that lack no covariate are also judged by themselves, or the others' allowance could hide it.
+    `whose` follows a figure for all the sites, if the result's own is not that.
     """
-    effects, found = _pooled_controls(request, sites), dict[str, float]()
-    if not effects:
+    if not (released := pooled_controls(request, sites)):
         return _unevaluated("negative_controls")
+    effects = {name: effect for name, effect in released.items() if can_show_bias(effect)}
+    if not effects:
+        sentence = "Too few patients have the negative controls for them to show a bias."
+        return Diagnostic("negative_controls", None, "not_evaluated", sentence)
     quantile = 1 - FALSE_ALARM / (2 * len(effects))
-    complete = _pooled_controls(request, [site for site in sites if not (site.lack and site.lack.controls)])
-    for name, effect in (*effects.items(), *complete.items()):
-        if abs(effect.estimate) > max(reach(effect, quantile), MOST_CONTROL_RATIO * abs(effect.arms[0])):
-            found.setdefault(name, effect.estimate)
-    moved = [f"{name} ({estimate:+.2g})" for name, estimate in found.items()]
+
+    def is_moved(effect: Effect) -> bool:
+        return abs(effect.estimate) > max(reach(effect, quantile), MOST_CONTROL_RATIO * abs(effect.arms[0]))
+
+    complete = pooled_controls(request, [site for site in sites if not (site.lack and site.lack.controls)])
+    moved = []
+    for name, effect in effects.items():
+        if is_moved(effect):
+            moved.append(f"{name} ({effect.estimate:+.2g}{whose})")
+        elif name in complete and is_moved(complete[name]):
+            moved.append(f"{name} ({complete[name].estimate:+.2g} at the sites that lack no covariate)")
     return _verdict(
         "negative_controls",
         len(moved),
@@ -323,7 +342,7 @@ def _controls(request: ScoreRequest, sites: Sites) -> Diagnostic:
     )
 
 
-def _coding(request: ScoreRequest, count: int, where: str) -> Diagnostic:
+def _coding(count: int, where: str) -> Diagnostic:
     if not count:
         return Diagnostic(
             "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."

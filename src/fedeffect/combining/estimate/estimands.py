@@ -8,6 +8,7 @@ import numpy as np
 
 from fedeffect.combining.estimate.contributors import Contributors, Pick
 from fedeffect.combining.estimate.intervals import arm_interval, around, reach, spanning, stretched, within
+from fedeffect.combining.estimate.monotone import cumulative
 from fedeffect.combining.estimate.types import (
     Arm,
     Arms,
@@ -81,10 +82,27 @@ def survival(network: Contributors) -> Survival | None:
         return SurvivalPoint(float(time), *by_arm, network.limited(network.state(pick)))
 
     curve = tuple(point(index, time) for index, time in enumerate(network.request.times))
+    curve = _never_falling(curve)
     period = plan.horizon - (plan.landmark or 0.0)
     free = network.limited(network.state(lambda site: site.restricted_mean), period)
     lost = network.limited(network.state(lambda site: site.time_lost), period)
     return Survival(restricted_mean=free, curve=curve, time_lost=lost)
+
+
+def _never_falling(curve: tuple[SurvivalPoint, ...]) -> tuple[SurvivalPoint, ...]:
+    """The curve with each arm's risk made `cumulative`, and each difference moved with them."""
+    treated = [point.treated for point in curve if point.treated]
+    control = [point.control for point in curve if point.control]
+    if min(len(treated), len(control)) < len(curve):
+        return curve
+    points = []
+    for point, first, second in zip(curve, cumulative(treated), cumulative(control), strict=True):
+        difference = point.difference
+        if difference and (first, second) != (point.treated, point.control):
+            moved = first.estimate - second.estimate
+            difference = spanning(Interval(moved, moved, moved), difference)
+        points.append(SurvivalPoint(point.time, first, second, difference))
+    return tuple(points)
 
 
 def log_risk_ratio(effect: Effect) -> tuple[float, float] | None:

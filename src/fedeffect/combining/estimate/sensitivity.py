@@ -12,6 +12,7 @@ from operator import add
 import numpy as np
 
 from fedeffect.combining.estimate.contributors import Contributors, Pick
+from fedeffect.combining.estimate.diagnostics import can_show_bias
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED, everyone, log_risk_ratio
 from fedeffect.combining.estimate.intervals import around
 from fedeffect.combining.estimate.omissions import holds_much
@@ -106,7 +107,8 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
     # A control shows the bias of the sites that record it, which need not be that of the others.
     parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
     readings = [network.readings(part) for part in parts]
-    controls, main = [found[0] for found in readings if found], network.readings(network.part(everyone))[0]
+    controls = [found[0] for found in readings if found and can_show_bias(found[0])]
+    main = network.readings(network.part(everyone))[0]
     if len(controls) < FEWEST_CONTROLS:
         return None
     # The allowance for a lacking covariate, in standard errors. It does not average out over the controls.

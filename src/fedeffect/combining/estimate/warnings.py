@@ -7,6 +7,7 @@ from msgspec import UNSET
 
 from fedeffect.combining.estimate.attrition import unassigned
 from fedeffect.combining.estimate.contributors import Contributors
+from fedeffect.combining.estimate.diagnostics import can_show_bias, pooled_controls
 from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
 from fedeffect.combining.estimate.unadjusted_flags import unadjusted_allowance
@@ -31,11 +32,13 @@ def warnings(
         *_chosen(network),
         *_missing(network, sites),
         *_unassigned(network),
+        *_same_patients(network),
         *_disagreement(network, sites),
         *_apart(network),
         *_mirrored(network),
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_rare_flags(network),
+        *_empty_controls(network),
         *_calibration(spanned),
         *_failed_at_sites(network, sites, checks),
         *_withheld(network, subgroups),
@@ -71,6 +74,14 @@ def _unassigned(network: Contributors) -> Iterator[str]:
         yield (
             f"The treatment is blank for over a fifth of the cohort at {_names(sites)}. No figure or "
             f"range here speaks for such patients, who are {100 * share:.3g}% of the contributing sites'."
+        )
+
+
+def _same_patients(network: Contributors) -> Iterator[str]:
+    for names in sorted({site.same_patients for site in network.sums if site.same_patients}):
+        yield (
+            f"These sites seem to hold the very same patients: {_names(names)}. Intervals count them "
+            "once, but the rows and the estimate's weights count them at each site. Leave out all but one."
         )
 
 
@@ -141,6 +152,15 @@ def _rare_flags(network: Contributors) -> Iterator[str]:
             f"The interval allows {allowance:.2g} for flags that too few of a site's patients have to be "
             "adjusted for. To narrow it, join rare flags of one kind, or leave out those that cannot "
             "confound."
+        )
+
+
+def _empty_controls(network: Contributors) -> Iterator[str]:
+    controls = pooled_controls(network.request, network.sums)
+    if empty := [name for name, effect in controls.items() if not can_show_bias(effect)]:
+        yield (
+            f"Next to no patient has these negative controls, or next to all do: {_names(empty)}. They can "
+            "show no bias, so neither the check nor the calibration counts them. Check their codes."
         )
 
 

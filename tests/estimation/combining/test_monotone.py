@@ -1,0 +1,34 @@
+"""A cumulative risk never falls, as it did in the case risk_curve_falls."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from scipy.optimize import isotonic_regression
+
+from fedeffect.combining.estimate.monotone import non_decreasing
+from tests.estimation.pipeline.wards import run, wards
+
+
+def test_it_is_the_isotonic_regression_and_keeps_the_last_value():
+    for values in np.random.default_rng(0).normal(np.arange(10) / 4, size=(50, 10)):
+        expected = np.minimum(isotonic_regression(values[:-1]).x, values[-1])
+        assert non_decreasing(values.tolist()) == pytest.approx([*expected, values[-1]])
+        assert non_decreasing(rising := sorted(values.tolist())) == pytest.approx(rising, abs=1e-15)
+
+
+def test_a_level_risk_has_a_curve_that_never_falls_and_ends_at_the_arms_risk():
+    sites = wards(*[650] * 4)
+    for own in sites.values():
+        own["time"] = np.where(own["died"], 1 + np.arange(650) % 90, 400.0)
+    found = run(sites, outcome="died", outcome_type="survival", follow_up={"time": "time", "horizon": 365})
+    curve, arms = found.estimate.survival.curve, found.estimate.arms
+    for arm in ("treated", "control"):
+        risks = [getattr(point, arm) for point in curve]
+        assert risks[-1] == getattr(arms, arm).outcome
+        assert all(risk.low < risk.estimate < risk.high for risk in risks)
+        assert all(
+            a.estimate <= b.estimate and a.low <= b.low and a.high <= b.high for a, b in pairwise(risks)
+        )
+    for point in curve:
+        assert point.difference.estimate == pytest.approx(point.treated.estimate - point.control.estimate)
