@@ -23,4 +23,5 @@ def to_message(value: object, key: str) -> Message:
 
 
 def from_message(message: Message, key: str, kind: type[T]) -> T:
-    return msgspec.convert(message.meta[key], kind, dec_hook=lambda _, name: message.arrays[name])
+    """The arrays are copied, since the kernels need them aligned, and a message's need not be."""
+    return msgspec.convert(message.meta[key], kind, dec_hook=lambda _, name: message.arrays[name].copy())

@@ -112,7 +112,7 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     kept = choice.kept
     weights = groups.sum("means")
     information = np.maximum(weights[:, INTERCEPT], 2 * np.sqrt(groups.noise("means")[:, INTERCEPT]) + 1e-3)
-    means = weights / information[:, None] * models.shared
+    means = (weights / information[:, None]).clip(-4, 4) * models.shared
     means[:, INTERCEPT] = 1.0
     moved = linalg.dot(models.coefficients, means) + groups.sum("level") / information
     centres = np.where(models.logistic, moved.clip(-12, 12), moved)

@@ -9,6 +9,7 @@
 Any site may be missing from any round. If all are, the models stay as they were.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -52,7 +53,7 @@ class State:
     is_fitted: bool = False
     offered: int = 0  # how many of the request's learned terms, at their end, are only on offer
     waiting: tuple[Term, ...] = ()  # offers for the next fit
-    trust: tuple[tuple[str, float], ...] = ()  # of the sites that their last fit left in doubt
+    trust: tuple[tuple[str, float], ...] = ()  # of the sites that a fit has left in doubt
     solver: Solver | None = None
 
     def message(self) -> Message:
@@ -90,6 +91,8 @@ def advance(state: State, totals: Sequence[Total], open_parts: Mapping[str, Mess
     elif request.stage == "survey" and groups.trusted_rows:
         state = replace(state, waiting=(*state.waiting, *offers_of(request.survey, groups)))
         models = variation.tuned(models, models, groups)
+    elif request.stage == "survey":
+        state = replace(state, plan=state.plan[1:])  # the fit of its offers
     elif request.stage == "imbalance" and groups.trusted_rows:
         state = replace(state, solver=Solver.of(models, groups.agreeing_on("imbalance")))
     elif request.stage == "multiply" and groups.trusted_rows and state.solver:
@@ -126,12 +129,15 @@ def _final(state: State, models: SharedModels) -> SharedModels:
 
 
 def _groups(state: State, totals: Sequence[Total]) -> Groups:
-    """A fit judges each group afresh. In another round, a group has the trust of its least trusted site."""
+    """A group starts with its sites' mean trust.
+
+    Trust is never regained, since a corrupt site's own effects soon absorb what gave it away.
+    """
     request = state.request
     opened = [each for each in totals if len(each.sums) == len(request.layout.parts)]
     opened.sort(key=lambda each: sorted(each.sites))
-    doubts = {} if request.stage == "fit" else dict(state.trust)
-    trust = [min(doubts.get(site, 1.0) for site in each.sites) for each in opened]
+    doubts = dict(state.trust)
+    trust = [math.fsum(doubts.get(site, 1.0) for site in each.sites) / len(each.sites) for each in opened]
     return Groups(opened, floats([_rows_of(state, each) for each in opened]), floats(trust))
 
 
