@@ -32,10 +32,12 @@ def test_an_example_is_accepted(tmp_path, text):
     home, document = SiteHome(tmp_path), tomllib.loads(text)
     if "source" in document:
         home.settings_file.write_text(text)
-        assert home.source().path or home.source().query
-    elif document.keys() & {"release", "columns", "approval", "resources"}:
+        assert home.source().path or home.source().postgres
+    elif document.keys() & {"release", "columns", "approval", "resources", "omop"}:
         home.policy_file.write_text(text)
         assert home.policy().release.min_cell
+    elif "concepts" in document:
+        assert parse_study(document).is_omop
     elif is_series(document):
         assert len(parse_series(STUDY | document)) > 1
     else:

@@ -7,6 +7,7 @@ from msgspec import UNSET
 
 from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
 from fedeffect.study.model import Study
+from fedeffect.study.omop.wording import design_in_words
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Publication
 
@@ -42,6 +43,8 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
         f"as a {MEASURES[study.outcome_type]}{horizon}, in {plural(estimate.rows, 'patient record')}{cohort} "
         f"at {contributed:,} of the {whose} {plural(len(estimate.sites), 'hospital')}."
     )
+    if study.is_omop:
+        yield from design_in_words(study)
     if study.sites is not UNSET:
         yield (
             f"We chose only {some_of(study.sites.only, 20)} from the network."
@@ -63,6 +66,8 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
 def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
     adjusted = f"{plural(len(study.covariates), 'covariate')} ({some_of(study.covariates, 20)})"
     adjusted = adjusted if study.covariates else "no covariates"
+    if study.is_omop:
+        adjusted += " and the latest values of any common measurements"
     if study.proxies:
         yield (
             f"To allow for an unmeasured confounder we used doubly robust proximal inference, with "
@@ -94,6 +99,8 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
 
 
 def _record(estimate: "Estimate", publication: Publication) -> Iterator[str]:
+    if versions := sorted({each.vocabulary for each in (estimate.omop or {}).values() if each.vocabulary}):
+        yield f"The hospitals' OMOP vocabulary was {some_of(versions, 20)}."
     if dates := _extract_dates(estimate, publication):
         yield f"The hospitals' tables were extracted {dates}."
     yield (
