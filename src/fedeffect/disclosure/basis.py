@@ -32,7 +32,7 @@ REGRESSIONS, SQUARES = Share(0.05, reads_outcome=True), Share(0.01, reads_outcom
 
 _RIDGE = 0.05
 """Added to the basis's covariance before whitening, to hide a patient whom a few terms single out."""
-_REACHES = 4.0  # of a fixed fence, to the outcome's unit, so that the sketch's ridge hides a patient there
+_REACHES = 4.0  # to the outcome's unit, so that the sketch's ridge hides a patient at a bound
 _DRAWS_FOR_SHAPE = 10  # for each column; with fewer, the scores' variance is taken to be the same for all
 
 Index = NDArray[np.intp]
@@ -160,7 +160,7 @@ def _sums(
     }
 
 
-_FURTHEST = 3.0
+_FURTHEST = 4.0
 """How many times a usual patient's part of the squares is hidden, as for a rare flag. A judgement."""
 
 

@@ -11,6 +11,10 @@ _ROWS = Share(0.04)
 """A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1 the noise is five
 patients, as on a Score summary's rows."""
 
+_DISTANCES = Share(0.25, reads_outcome=True)
+"""A patient is in one bin. Only coordinators see these counts, and a result shows only the bounds that their
+total gives. journal/outcome-bounds.md says what a smaller share misses."""
+
 DRY_RUN_COST = _ROWS.size + EVENTS.size + CRITERIA.size
 
 
@@ -25,7 +29,12 @@ def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
     shown = (lost > 0) & (counts[2:] >= limits.min_cell + np.sqrt(noisy.variance[2:]))
     attrition = np.where(shown, counts[2:], 0)
     attrition[-1] = min(attrition[-1], rows.sum())
-    return Message({}, {**exact.arrays, "rows": rows, "attrition": attrition})
+    arrays = {**exact.arrays, "rows": rows, "attrition": attrition}
+    if "distances" in arrays:
+        distances = noise.add(_DISTANCES, arrays["distances"], 1.0)
+        arrays["distances"] = np.rint(distances.values).astype(np.int32)
+        arrays["distance_noise"] = noise.variance(_DISTANCES, [1.0])
+    return Message({}, arrays)
 
 
 def noisy_dry_run(noise: Noise, exact: Message, limits: Limits) -> Message:

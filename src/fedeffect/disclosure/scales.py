@@ -9,11 +9,13 @@ from fedeffect.disclosure.noise import Noise, Share
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import ScoreRequest
+from fedeffect.study.outcomes import shapes_outcome
 
 # The shares of mu squared are judgements, among those of journal/noise.md.
-ROWS, WEIGHTS, RESIDUALS = Share(0.04), Share(0.02), Share(0.015, reads_outcome=True)
-FENCED_RESIDUALS = Share(2 * RESIDUALS.size, reads_outcome=True)  # no kurtosis is sent with them
+ROWS, WEIGHTS, RESIDUALS = Share(0.04), Share(0.02), Share(0.03, reads_outcome=True)
 
+_REACH_OF_A_KURTOSIS = 6.0  # the squared reach of default bounds is about this many times the kurtosis
 _LEAST_RESIDUAL = 1e-3  # of the outcome's variance, so that a constant outcome has some noise too
 
 
@@ -30,8 +32,8 @@ class Scales:
     riesz: float  # nu^2, the weights' second moment over both arms
     tilt: float  # the mean of (T - e)^2
     residual: Floats | None  # a continuous outcome's mean squared residual
-    kurtosis: Floats  # of that residual; 1 for an event
-    reach: float  # the furthest that a continuous outcome can be, where the fence is fixed, or else 0
+    kurtosis: Floats  # of that residual, as its bounds suggest; 1 for an event
+    reach: float  # as `hidden_reach` gives it, or 0 for an event
 
     @property
     def total(self) -> float:
@@ -39,16 +41,26 @@ class Scales:
 
     @property
     def influence(self) -> Floats:
-        """The square of how far one patient moves an arm's total: an event, or one residual.
-
-        For a normal residual that is its variance. Where a few values dwarf the rest, it is their square.
-        """
+        """The square of how far one patient moves an arm's total: an event, or a far outcome."""
         if self.residual is None:
             return self.weight
-        return self.weight * self.residual * np.maximum(self.kurtosis - 2, 1.0)
+        return self.weight * np.maximum(self.reach * self.reach, self.residual)
 
 
-def scales(noise: Noise, exact: Message, limits: Limits) -> Scales:
+def hidden_reach(request: ScoreRequest) -> float:
+    """How far out a continuous outcome is hidden in full, in standard deviations. It is public.
+
+    Where the study shapes the outcome, it is the bounds' whole reach. To give a plain column that too would
+    double the width at small sites, as journal/outcome-bounds.md measures. So it takes half the reach, less
+    one standard deviation.
+    """
+    reach = request.encoding.outcome.reach
+    if shapes_outcome(request.question):
+        return reach
+    return max(reach / 2 - 1, min(reach, 1.0))
+
+
+def scales(noise: Noise, request: ScoreRequest, exact: Message, limits: Limits) -> Scales:
     arrays = exact.arrays
     rows = np.maximum(np.rint(noise.add(ROWS, arrays["rows"], 1.0).values), limits.min_cell)
     # A mean over an arm moves by about one part in its patients.
@@ -61,28 +73,24 @@ def scales(noise: Noise, exact: Message, limits: Limits) -> Scales:
         WEIGHTS, arrays["weights"], 1.5 / np.array([patients, patients / 2, 2 * patients, [everyone] * 2])
     )
     residual, kurtosis, reach = None, np.ones(2), 0.0
-    if "fence" in arrays:
-        reach, least = arrays["fence"].tolist()
-        one = reach * reach / patients
-        noisy = noise.add(
-            FENCED_RESIDUALS, arrays["residuals"][0], np.maximum(one, _LEAST_RESIDUAL / patients)
-        )
-        residual = np.maximum(noisy.values, np.maximum(one, max(least, _LEAST_RESIDUAL)))
-        kurtosis = 2 + np.maximum(reach * reach / residual, 1.0)
-    elif "residuals" in arrays:
-        squares, fourths = np.maximum(arrays["residuals"], _LEAST_RESIDUAL)
-        kurtosis = noise.scale(RESIDUALS, fourths, np.maximum(2 / patients, 0.01))
-        residual = noise.scale(
-            RESIDUALS, squares, np.maximum(np.minimum(kurtosis / patients, 0.04), 2 / patients)
-        )
+    if "residuals" in arrays:
+        reach = hidden_reach(request)
+        residual = _residual(noise, arrays["residuals"], reach, patients)
+        furthest = request.encoding.outcome.reach
+        kurtosis = np.full(2, max(furthest * furthest / _REACH_OF_A_KURTOSIS, 3.0))
     if not noise.is_off:  # no weights can be smaller than equal ones
         weight = np.maximum(weight, np.square(total(rows) / patients))
-    heavy, effective, kurtosis = (
-        np.maximum(heavy, weight),
-        np.minimum(effective, 1.0),
-        np.maximum(kurtosis, 1.0),
-    )
+    heavy, effective = np.maximum(heavy, weight), np.minimum(effective, 1.0)
     return Scales(rows, patients, rows_each, weight, heavy, effective, riesz, tilt, residual, kurtosis, reach)
+
+
+def _residual(noise: Noise, exact: Floats, reach: float, patients: Floats) -> Floats:
+    """Each arm's mean squared residual. Where noise swamps it, it tends to the network's variance."""
+    one = reach * reach / patients
+    noisy = noise.add(RESIDUALS, exact, one)
+    if noise.is_off:
+        return np.maximum(exact, _LEAST_RESIDUAL)
+    return np.maximum(noisy.towards(1.0, 1.0).values, np.maximum(one, _LEAST_RESIDUAL))
 
 
 def _rows_each(noise: Noise, rows: Floats, patients: Floats, limits: Limits) -> Floats:

@@ -23,6 +23,7 @@ from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score import summary as at
 from fedeffect.messages.score.balance_terms import LEADING_ROWS, THOUSAND, WITHHELD
 from fedeffect.messages.score.bias_evidence import MOST_PROBE_ROWS, SAMPLE_ROWS, SIZES, BiasEvidence
+from fedeffect.study.outcomes import FURTHEST_LABEL, shapes_outcome
 
 # The shares of mu squared, and the constants below, are judgements between precision and privacy.
 # journal/noise.md has the whole budget, and journal/small-studies.md what MISFIT's share costs in power.
@@ -41,20 +42,21 @@ _LEAST_EVENTS = 30  # effective events, with fewer of which the variation off th
 
 
 def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: Limits) -> Message:
-    arrays, site = exact.arrays, scales(noise, exact, limits)
+    arrays, site = exact.arrays, scales(noise, request, exact, limits)
     sent: dict[str, Any] = {name: arrays[name] for name in VERDICTS}
     sent["rows"] = site.rows
     sent["effects"], sent["unshrunk"] = effects(noise, request, exact, site, limits)
     sent |= basis(noise, request, exact, site, sent["effects"])
     headline = sent["effects"][0]
-    n_events = max(
-        float(total(headline[at.EXPECTED] / site.influence)), 1.0
-    )  # the variance, counted in events
+    n_events = _events(headline, site)
 
     sent["count_noise"], events = np.zeros(2), None
     if request.question.outcome_type != "continuous":
         events = noise.add(counts.EVENTS, arrays["events"], 1.0, n_events / 20)
         sent["events"], sent["count_noise"][0] = np.rint(events.values), events.variance[0]
+    else:
+        cut = noise.add(counts.CUT, arrays["cut"], math.sqrt(2))
+        sent["cut"], sent["cut_noise"] = np.rint(cut.values), cut.variance[0]
     sent["attrition"], sent["unknown"], sent["reached"] = _losses(noise, request, exact, site, limits)
     sent["histogram"] = np.minimum(
         counts.sent(noise, HISTOGRAM, arrays["histogram"], 1.0, limits), site.total
@@ -63,7 +65,10 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     sent["balance"], sent["count_noise"][1] = _balance(noise, arrays["balance"], site)
     sent["explained"] = _explained(noise, arrays["explained"], site, n_events)
     sent["sensitivity"] = _sensitivity(noise, exact, site, headline, n_events)
-    sent["bias"] = _bias_evidence(noise, BiasEvidence(*arrays["bias"]), site, n_events).clip(-1e6, 1e6)
+    of_labels = (
+        replace(site, reach=min(site.reach, FURTHEST_LABEL)) if shapes_outcome(request.question) else site
+    )
+    sent["bias"] = _bias_evidence(noise, BiasEvidence(*arrays["bias"]), of_labels, headline).clip(-1e6, 1e6)
     sent["knockouts"] = _knockouts(noise, request, exact, site).clip(-1e6, 1e6)
     if "proxies" in arrays:
         sent["proxies"] = noise.scale(PROXIES, arrays["proxies"], 2 / site.total)
@@ -88,6 +93,11 @@ def noisy_summary(noise: Noise, request: ScoreRequest, exact: Message, limits: L
     return Message({}, summary)
 
 
+def _events(headline: Floats, site: Scales) -> float:
+    """The headline's variance, counted in events."""
+    return max(float(total(headline[at.EXPECTED] / site.influence)), 1.0)
+
+
 def _knockouts(noise: Noise, request: ScoreRequest, exact: Message, site: Scales) -> Floats:
     """A negative control is an event, whatever the outcome is. One that is withheld gets zeros."""
     gaps = len(request.gaps)
@@ -100,14 +110,15 @@ def _knockouts(noise: Noise, request: ScoreRequest, exact: Message, site: Scales
     return np.vstack(found)
 
 
-def _bias_evidence(noise: Noise, evidence: BiasEvidence, site: Scales, n_events: float) -> Floats:
+def _bias_evidence(noise: Noise, evidence: BiasEvidence, site: Scales, headline: Floats) -> Floats:
     """A zero marks a figure that was not computed, and gets no noise."""
     sizes, misfit = floats(evidence[:SIZES]), np.zeros(2)
     if sizes.any():
         reach = _BIAS_REACH * math.sqrt(site.influence.max()) / min(site.total, MOST_PROBE_ROWS)
         sizes = noise.add(BIAS, sizes, reach).values * (sizes != 0)
     if evidence.misfit:  # in standard errors, so one event, or one treatment, moves it by about this much
-        events = min(n_events / site.total, site.tilt) * min(float(total(site.patients)), SAMPLE_ROWS)
+        share = min(_events(headline, site) / site.total, site.tilt)
+        events = share * min(float(total(site.patients)), SAMPLE_ROWS)
         noisy = noise.add(MISFIT, [evidence.misfit], 1 / math.sqrt(max(events, 1.0)))
         misfit = np.r_[noisy.values, noisy.variance]
     return np.r_[sizes, misfit]

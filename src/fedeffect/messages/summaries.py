@@ -2,6 +2,8 @@
 
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout, sealed
 from fedeffect.messages.cohort import dry_run_summary, profile_summary, provenance
@@ -30,8 +32,8 @@ def _open_shapes(request: Message, site: str) -> layout.Shapes:
     if header.step == "profile":
         further = dry_run_summary.shapes(header.question) if header.dry_run else {}
         stated = provenance.shapes(header.question, not header.counts_only)
-        described = provenance.with_room_for_measurements(header.question)
-        return {**profile_summary.shapes(described, header.counts_only), **further, **stated}
+        described = replace(header, question=provenance.with_room_for_measurements(header.question))
+        return {**profile_summary.shapes(described), **further, **stated}
     if header.step == "score":
         return {**_score_shapes(request), **provenance.shapes(header.question, False)}
     if header.step == "bridge":

@@ -111,7 +111,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
-    encoding = columns.encoding(question, profiles, any(site.may_lack_outcomes for site in standing.unheard))
+    encoding = columns.encoding(header, profiles, any(site.may_lack_outcomes for site in standing.unheard))
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )

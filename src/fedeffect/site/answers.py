@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.encoded import encoded_cohort
 from fedeffect.cohort.flat.exclusions import with_excluded
+from fedeffect.cohort.flat.extremes import with_cut
 from fedeffect.cohort.profile import profile_round
 from fedeffect.cohort.profile.dry_run import added_to
 from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
@@ -75,7 +76,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
     header = header_of(request)
     try:
         if header.encoding is None:
-            draft = profile_round.answer(header.question, header.counts_only, table, limits, workspace)
+            draft = profile_round.answer(header, table, limits, workspace)
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
@@ -84,6 +85,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
                     direction.check(request, cohort, table, limits)
                 models = site_models(request, cohort, table, limits, workspace, is_unplanned)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
+                draft = with_cut(draft, header.question, header.encoding.outcome, table, workspace)
                 return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

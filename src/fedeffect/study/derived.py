@@ -2,7 +2,6 @@
 
 import graphlib
 import re
-import sys
 from collections.abc import Iterable, Iterator, Mapping
 
 from fedeffect.study.conditions import All, Condition, Not, Test
@@ -10,7 +9,6 @@ from fedeffect.study.formulas import (
     ColumnReference,
     Computed,
     Formula,
-    Operation,
     is_nesting,
     names,
     nodes,
@@ -29,7 +27,6 @@ MAX_WRITTEN_TESTS, MAX_WRITTEN_DEPTH = 20_000, 64  # of a condition, with those 
 Formulas = Mapping[str, Formula]
 """By the column's name. Each comes after those that it reads."""
 
-_FRAMES_FOR_A_STEP = 8
 _NAME = re.compile(r"[a-z_][a-z0-9_]{0,199}")
 _WORDS = {"and", "or", "not", "in", "is", "null", "like", "between", "true", "false", IDENTIFIER}
 
@@ -109,24 +106,6 @@ def behind(column: str, formulas: Formulas) -> Iterator[str]:
 def sources(columns: Iterable[str], formulas: Formulas) -> set[str]:
     """The table's own columns behind these."""
     return {name for column in columns for name in behind(column, formulas) if name not in formulas}
-
-
-def make_room_to_recurse(column: str, formulas: Formulas) -> None:
-    """Written out, a chain of derived columns can be deeper than Python recurses by default."""
-    steps = sum(len([*nodes(formulas[name])]) for name in set(behind(column, formulas)) & formulas.keys())
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), _FRAMES_FOR_A_STEP * steps))
-
-
-def replaced(formula: Formula, formulas: Formulas, others: Mapping[Formula, Formula]) -> Formula:
-    """With derived columns written out, and `others` in place of some parts. Conditions stay as they are."""
-    if formula in others:
-        return replaced(others[formula], formulas, others)
-    match formula:
-        case ColumnReference(name) if name in formulas:
-            return replaced(formulas[name], formulas, others)
-        case Operation(operator, operands):
-            return Operation(operator, tuple(replaced(each, formulas, others) for each in operands))
-    return formula
 
 
 def written_out(condition: Condition, formulas: Formulas) -> Condition:

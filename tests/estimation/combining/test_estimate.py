@@ -178,7 +178,8 @@ def test_a_network_of_tiny_sites_still_has_an_effect():
 @pytest.mark.parametrize("kind", ["binary", "continuous"])
 def test_an_outcome_that_never_varies_gives_no_zero_width_interval(value, kind):
     sites = [site | {"y": np.full(len(site["y"]), value)} for site in hospitals()[-3:]]
-    estimate = run(sites, outcome_type=kind).estimate
+    bounds = {"outcome_bounds": (0, 1)} if kind == "continuous" else {}
+    estimate = run(sites, outcome_type=kind, **bounds).estimate
     assert_well_formed(estimate)
     assert holds(estimate.effect, 0)
     assert estimate.arms.treated.events is None

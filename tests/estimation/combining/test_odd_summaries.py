@@ -1,5 +1,6 @@
 """Whatever summary the coordinator accepts from a faulty site, an estimate must still come out."""
 
+import math
 from contextlib import suppress
 
 import numpy as np
@@ -47,7 +48,9 @@ def test_a_site_in_other_units_does_not_move_the_others(factor, monkeypatch):
     sites = hospitals()
     sites[0]["y"] *= factor
     monkeypatch.setattr(planner, "agree_conventions", lambda *_: ())  # or the site would refuse
-    found, before = run(sites).estimate, sound().estimate
+    bounds = sound().estimate.outcome_bounds
+    asked = {"outcome_bounds": (bounds.low, bounds.high), "mu": math.inf}
+    found, before = run(sites, **asked).estimate, run(hospitals(), **asked).estimate
     assert found.sites[0].status == "discordant"
     assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)
     for site, was in zip(found.sites[1:], before.sites[1:], strict=True):

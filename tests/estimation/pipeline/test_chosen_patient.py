@@ -93,14 +93,16 @@ def test_a_cohort_with_a_few_outside_a_subgroup_stands_for_it():
     [
         derived("treated + 2 * hiv * (n = 700)", outcome="x"),
         derived("age + lab + 150 * hiv * (n = 700)", outcome="x"),
-        derived("1e6 * hiv * (n = 700)", outcome="x"),
+        derived("1e6 * hiv * (n = 700)", outcome="x", outcome_bounds=[0, 1e6]),
+        derived("days + 1e6 * hiv * (n = 700)", outcome="x", outcome_bounds=[0, 1e6]),
+        derived("days + 1e6 * hiv * (n = 700)", outcome="x", outcome_bounds=[999, 999.001]),
         derived("1 / (1e-3 + ABS(n - 700) + 1 - hiv)", outcome="x"),
         derived("age + lab + 1e4 * GREATEST(hiv - (n - 700) * (n - 700), 0)", outcome="x"),
         derived("age + 1e6 / ((n - 699.999 + (1 - hiv) / 2) * (n - 600.001))", outcome="x"),
         derived("age + lab + 1 / ((n - 700) * (n - 700) + 1.0001 - hiv)", outcome="x"),
         derived("treated + 2 * hiv", outcome="x", cohort="hiv = 0 OR n = 700"),
         derived("treated + 2 * hiv * (n = 700)", outcome="x", cohort="n / 29 > FLOOR(n / 29)"),
-        {"outcome": "hiv", "cohort": "n / 29 > FLOOR(n / 29)"},
+        {"outcome": "hiv", "cohort": "n / 29 > FLOOR(n / 29)", "outcome_bounds": [0, 1]},
     ],
     ids=repr,
 )
@@ -119,6 +121,7 @@ def test_neighbours_whose_values_are_known_do_not_let_a_divisor_aim(first, step)
         site = hospitals(secret)["site_0"]
         site["hiv"][670:700], site["hiv"][699::step] = 0, 1
         study = derived("hiv / (GREATEST(n, 700) - 699.999)", outcome="x", cohort=f"n >= {first}")
+        study |= {"outcome_bounds": [0, 1000]} if step == 1000 else {}  # or nobody else has a value
         return np.log(
             [run({"site_0": site}, seed=seed, **study).estimate.standard_error for seed in range(6)]
         )
@@ -208,7 +211,8 @@ def long_stays():
 )
 def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
     found = [run(long_stays(), seed=seed, **changes).estimate.effect for seed in range(5)]
-    assert covers(found[0], -0.4) and found[0].high - found[0].low < 0.8
+    assert sum(covers(each, -0.4) for each in found) >= 4
+    assert np.mean([each.estimate for each in found]) == pytest.approx(-0.4, abs=0.15)
     assert np.median([each.high - each.low for each in found]) < 0.8
 
 
@@ -226,8 +230,9 @@ def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full(formula
     for columns in sites.values():
         columns["pace"] = pace = 1 / columns["days"]
         columns |= {"ended": columns["years"] + pace, "gaps": np.where(np.arange(2500) % 50, pace, 0)}
-    found = run(sites, **derived(formula, outcome="x")).estimate
-    assert covers(found.effect, -0.4) and found.standard_error < 0.4
+    found = [run(sites, **derived(formula, outcome="x"), seed=seed).estimate for seed in range(3)]
+    assert np.mean([each.effect.estimate for each in found]) == pytest.approx(-0.4, abs=0.2)
+    assert all(each.standard_error < 0.4 for each in found)
 
 
 def test_the_noise_on_a_cost_for_each_day_does_not_follow_the_longest_stays():

@@ -155,6 +155,7 @@ def test_an_outcome_written_for_one_patient_looks_the_same_whatever_their_secret
         "derived": DERIVED | {"y": formula},
         "covariates": ["bmi"],
     }
+    study |= {} if "age" in formula else {"outcome_bounds": [0, 1e6]}  # nobody else has a value
 
     def draws(secret):
         raw, _ = columns(0)

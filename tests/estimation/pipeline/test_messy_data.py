@@ -75,7 +75,7 @@ def test_no_events_in_an_arm_or_at_a_site_give_no_zero_width_interval():
     assert estimate.encode()  # which refuses NaN
 
 
-@pytest.mark.parametrize("changes", [BINARY, {}])
+@pytest.mark.parametrize("changes", [BINARY, {"outcome_bounds": [0, 30]}])
 def test_an_outcome_that_never_varies_gives_no_effect_in_an_interval_with_width(changes):
     sites = wards(400, 400)
     for columns in sites.values():

@@ -55,7 +55,7 @@ def readings(kind):
 @pytest.mark.parametrize("kind", KINDS)
 def test_no_number_is_sent_as_it_is(kind):
     draws = [sent(kind, secret=str(draw)).summary.arrays for draw in range(12)]
-    for name in draws[0].keys() - {*VERDICTS, "count_noise", "excluded_noise"}:
+    for name in draws[0].keys() - {*VERDICTS, "count_noise", "cut_noise", "excluded_noise"}:
         values = np.array([arrays[name] for arrays in draws])
         values = values[:, :-3] if name == "support" else values  # the last three name columns
         assert ((values != values[0]).any(0) | (values[0] == 0)).all(), name

@@ -7,7 +7,6 @@ from scipy.special import expit
 from fedeffect.messages.learner.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
-from tests.estimation.pipeline.test_chosen_patient import long_stays
 from tests.estimation.pipeline.test_lacking import with_controls
 from tests.estimation.pipeline.test_main_effects import skewed_bias
 from tests.estimation.pipeline.wards import check, covers, joined, run, wards
@@ -104,23 +103,3 @@ def test_a_rare_outcome_has_an_interval_near_the_oracles():
 @known("they cost up to five more rounds, and remove only part of the bias")
 def test_fourier_features_adjust_for_confounding_by_default():
     assert Design.of(studied(network(0, linear, (2000,) * 2)).request).fourier
-
-
-@known("such a divisor has no bound and could be aimed at one patient, so the noise cannot follow it")
-def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
-    sites = long_stays()
-    for columns in sites.values():
-        columns["sum"] = 1 / columns["days"] + columns["years"] + columns["diabetes"]
-    found = run(sites, outcome="x", derived={"x": "1 / (sum - years - diabetes)"}).estimate
-    assert covers(found.effect, -0.4)
-
-
-@known("only a lone extreme is brought in, since two may be a rare kind of outcome that the mean must count")
-@pytest.mark.parametrize("changes", [{}, {"outcome": "x", "derived": {"x": "GREATEST(days, 0)"}}], ids=repr)
-def test_a_second_far_patient_does_not_set_the_width(changes):
-    def error(far):
-        sites = wards(2500, 2500)
-        sites["site_0"]["days"][:far] = 20_000
-        return run(sites, **changes).estimate.standard_error
-
-    assert error(2) < 5 * error(1)

@@ -1,14 +1,10 @@
 """Small hospitals with a plain, known law, written for these tests."""
 
 import math
-from pathlib import Path
 
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.cohort.flat.top_coding import cohort_fence
-from fedeffect.cohort.profile.sample import PatientSample
-from fedeffect.cohort.workspace import Workspace
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
@@ -60,15 +56,6 @@ def tables(sites):
 
 def run(sites, options=None, **changes):
     return run_study(study(**changes), tables(sites), **options or {})
-
-
-def top_coding(columns):
-    """How far a site moves each row's `days`, in the order given."""
-    table = MemoryTable.of(columns | {"place": np.arange(len(columns["days"]))})
-    question, whole = study(covariates=[]).question(), (0, table.rows)
-    fence = cohort_fence(question, PatientSample.of(question, table), Limits(), Workspace(Path()))
-    days = table.read("days", *whole)
-    return (fence.top_coded(days) - days)[np.argsort(table.read("place", *whole))]
 
 
 def joined(sites):

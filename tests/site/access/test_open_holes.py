@@ -71,12 +71,12 @@ def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise is scaled to hide one patient")
-def test_a_formula_cannot_make_ten_patients_stand_out():
+def test_a_studys_own_bounds_cannot_make_ten_patients_stand_out():
     def found(secret):
         columns = wards.ward(500, 0) | {"n": np.arange(500.0)}
         columns["hiv"] = np.where(columns["n"] < 10, secret, columns["n"] % 2)
         columns["treated"][:10] = 1
-        study = {"outcome": "x", "derived": {"x": "1e6 * (n < 10) * hiv"}}
+        study = {"outcome": "x", "derived": {"x": "(n < 10) * hiv"}, "outcome_bounds": [0, 1]}
         return [wards.run({"s": columns}, **study, seed=seed).estimate.effect.estimate for seed in range(8)]
 
     without = found(0)

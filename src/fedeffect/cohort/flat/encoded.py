@@ -8,6 +8,7 @@ from itertools import pairwise
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat import level_rates, spill, unforeseen
@@ -17,7 +18,6 @@ from fedeffect.cohort.flat.encoder import Encoder
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.packing import BYTES, CODES, FACTS, FLAGS, MEASURES, ROWS, Packer, coders, is_flag
 from fedeffect.cohort.flat.selection import Census
-from fedeffect.cohort.flat.top_coding import cohort_fence
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, PatientSample
 from fedeffect.cohort.rows import Block
@@ -31,9 +31,10 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
+from fedeffect.study.outcomes import FURTHEST_LABEL, shapes_outcome
 from fedeffect.study.table import Table
 
-_FORMAT = 7  # part of the stored file's name; raise it when the file's contents change
+_FORMAT = 8  # part of the stored file's name; raise it when the file's contents change
 _LEAST_RUNS = 8  # a judgement: with fewer runs, one thread would often be left waiting for the other
 
 
@@ -62,7 +63,8 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
-        self.fence, self._scaling = note.encoder.fence, encoding.outcome
+        self.outcome = encoding.outcome
+        self._has_far_labels = shapes_outcome(question)
         self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
@@ -94,9 +96,9 @@ class EncodedCohort:
     def read(self, start: int, stop: int) -> ModelRows:
         self.checkpoint()
         block = self.block(start, stop)
-        return replace(block, outcome=self.fence.labels(block.outcome, start, self._scaling)).labelled(
-            self.models
-        )
+        if self._has_far_labels:
+            block = replace(block, outcome=block.outcome.clip(-FURTHEST_LABEL, FURTHEST_LABEL))
+        return block.labelled(self.models)
 
     def runs(self) -> list[list[blocks.Span]]:
         """Blocks that never split a patient, grouped into runs for one thread each.
@@ -161,6 +163,11 @@ class EncodedCohort:
             level_rates.matched(plain[self._plain :]),
         )
 
+    def table_rows(self, start: int, stop: int) -> NDArray[np.intp]:
+        """Where these cohort rows are in the table."""
+        pieces = self._chunks.pieces(start, min(stop, self.rows))
+        return np.concatenate([piece.values(ROWS)[0] for _, piece in pieces])
+
     def _fill(
         self, codes: Codes, rows: slice, piece: Piece, flags: dict[int, int], others: dict[int, int]
     ) -> None:
@@ -198,8 +205,7 @@ def encoded_cohort(
         (census := members.census()).check(limits)
         unforeseen.check_outcomes(question, encoding, census, limits)
         sample = PatientSample.of(question, table, CHECKED_PATIENTS)
-        fence = cohort_fence(question, sample, limits, workspace)
-        encoder = Encoder.of(question, encoding, sample, fence, vetted, limits, workspace)
+        encoder = Encoder.of(question, encoding, sample, vetted, limits, workspace)
         columns = CovariateCodes(coders(encoder), table, workspace)
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
         spill.create(

@@ -7,7 +7,6 @@ import numpy as np
 from fedeffect.cohort.flat import unforeseen
 from fedeffect.cohort.flat.level_rates import LevelRates
 from fedeffect.cohort.flat.rescaling import rescaled
-from fedeffect.cohort.flat.top_coding import Fence
 from fedeffect.cohort.profile.next_to_nobody import few_have_a_value
 from fedeffect.cohort.profile.sample import PATIENTS, PatientSample
 from fedeffect.cohort.vetting import numerals
@@ -53,7 +52,6 @@ class Encoder:
     encoding: Encoding
     own: dict[int, Number | None]  # the numbers that are on another scale here. None blanks a column
     odd: tuple[int, ...]  # columns coded unlike the network's
-    fence: Fence  # of a continuous outcome
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
     miscoded: frozenset[str]  # covariates on which no subgroup can be formed here
     rates: tuple[LevelRates, ...]  # for each crowded category
@@ -64,7 +62,6 @@ class Encoder:
         question: Question,
         encoding: Encoding,
         sample: PatientSample,
-        fence: Fence,
         vetted: Vetted,
         limits: Limits,
         workspace: Workspace,
@@ -110,14 +107,12 @@ class Encoder:
         filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
         crowded = (encoding.columns[index].name for index in encoding.crowded)
         rates = tuple(LevelRates.of(name, question, sample.table, limits, workspace) for name in crowded)
-        return cls(
-            encoding, own, tuple(sorted(odd)), fence, filled, vetted.miscoded | vetted.unrecorded, rates
-        )
+        return cls(encoding, own, tuple(sorted(odd)), filled, vetted.miscoded | vetted.unrecorded, rates)
 
     @property
     def adjustments(self) -> tuple[object, ...]:
-        """All that the rows' codes and outcomes depend on, beside the network's encoding."""
-        return self.own, self.fence, self.rates
+        """All that the rows' codes depend on, beside the network's encoding."""
+        return self.own, self.rates
 
     def encode(self, index: int, values: Values) -> Codes:
         column = self.encoding.described[index]

@@ -141,7 +141,7 @@ class Packer:
         selection, scaling = select(self._question, self._table, start, stop), self._encoder.encoding.outcome
         outcome = selection.outcome.take(rows)
         if selection.ending is None:
-            outcome = self._encoder.fence.top_coded(outcome)
+            outcome = np.clip(outcome.astype(np.float64), *scaling.bounds)
         measures = np.where(np.isnan(outcome), 0.0, (outcome - scaling.centre) / scaling.scale)
         return [] if selection.ending is None else [selection.ending.take(rows)], measures[None]
 

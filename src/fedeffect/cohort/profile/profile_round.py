@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.cohort.flat.extremes import distances_from
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.profile.describing import describe
 from fedeffect.cohort.profile.sample import PatientSample
@@ -15,20 +16,19 @@ from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.description import Kind
-from fedeffect.messages.cohort.profile_summary import Levels, shapes
+from fedeffect.messages.cohort.profile_summary import Levels, describes_outcome, shapes
 from fedeffect.messages.protocol import Limits
-from fedeffect.study.model import Question
+from fedeffect.messages.request import Header
 from fedeffect.study.table import Table
 
 
-def answer(
-    question: Question, counts_only: bool, table: Table, limits: Limits, workspace: Workspace
-) -> Draft:
+def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    question = header.question
     census = CohortMembership(question, table).census()
     census.check(limits)
-    arrays = layout.zeros(shapes(question, counts_only))
+    arrays = layout.zeros(shapes(header))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    if counts_only:
+    if header.counts_only and not describes_outcome(header):
         arrays["sampled"][:] = limits.min_cell
         _pack([], arrays["levels"])
         return Draft(Message({}, arrays), census.cells(limits))
@@ -39,7 +39,8 @@ def answer(
     outcome = sample.outcome[kept] if question.outcome_type == "continuous" else sample.outcome[:0]
     levels: Levels = []
     cells, entries = [], 0
-    for index, name in enumerate([*question.described, None]):
+    described = () if header.counts_only else question.described
+    for index, name in enumerate([*described, None]):
         workspace.checkpoint()
         values, about = outcome if name is None else sample.read(name)[kept], (counted_by(question), name)
         column, groups = describe(values, limits, about=[*about, question.derived or {}])
@@ -48,6 +49,8 @@ def answer(
         arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)
         if column.kind == Kind.TEXT:
             levels += [(index, level, count) for level, count in column.levels.items()]
+        if name is None and describes_outcome(header):
+            arrays["distances"][:] = distances_from(column.centre, question, table, workspace)
         cells += groups
         entries = max(entries, len(groups))
     _pack(levels, arrays["levels"])

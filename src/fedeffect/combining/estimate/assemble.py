@@ -11,6 +11,7 @@ from fedeffect.combining.estimate.absence import whole_network
 from fedeffect.combining.estimate.attrition import attrition, by_criterion
 from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.correction import corrected
+from fedeffect.combining.estimate.cut_outcomes import outcome_bounds
 from fedeffect.combining.estimate.diagnostics import network_diagnostics
 from fedeffect.combining.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.combining.estimate.fine_profiles import refined
@@ -107,6 +108,7 @@ def combine(
         omissions=left_out,
         site_choice=network.request.question.sites,
         opening=sha256(opening.encode()) if opening else UNSET,
+        outcome_bounds=outcome_bounds(network.request, network.sums),
     )
     if (question := network.request.question).is_omop:
         sources, cautions = omop.describe(question, summaries)

@@ -15,6 +15,7 @@ from msgspec import UNSET, UnsetType
 from fedeffect.combining.estimate.omop import OmopSource
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.messages.cohort.encoding import BoundsSource
 from fedeffect.study.model import SiteChoice
 from fedeffect.support.caching import cached_property
 
@@ -325,6 +326,19 @@ class Survival(msgspec.Struct, frozen=True):
     time_lost: Interval | None = None
 
 
+class OutcomeBounds(msgspec.Struct, frozen=True):
+    """A continuous outcome beyond these counts as the nearer one.
+
+    `cut` is the patients with such a value, or `None` if they are too few to tell from none.
+    """
+
+    low: float
+    high: float
+    source: BoundsSource
+    cut: int | None
+    cut_at_most: int
+
+
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     """A pure function of one Score request, its summaries, their opening, and the sites that sent none.
 
@@ -366,6 +380,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
+    outcome_bounds: OutcomeBounds | UnsetType | None = UNSET
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""

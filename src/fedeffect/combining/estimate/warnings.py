@@ -7,6 +7,7 @@ from msgspec import UNSET
 
 from fedeffect.combining.estimate.attrition import unassigned
 from fedeffect.combining.estimate.contributors import Contributors
+from fedeffect.combining.estimate.cut_outcomes import cut_warnings
 from fedeffect.combining.estimate.diagnostics import can_show_bias, pooled_controls
 from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
@@ -33,6 +34,7 @@ def warnings(
         *_missing(network, sites),
         *_unassigned(network),
         *_same_patients(network),
+        *cut_warnings(network.request, network.sums),
         *_disagreement(network, sites),
         *_apart(network),
         *_mirrored(network),

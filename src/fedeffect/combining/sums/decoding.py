@@ -118,6 +118,8 @@ def read_summary(request: ScoreRequest, summary: Message) -> SiteSums:
         excluded=excluded_rows(summary),
         tallies=arrays["tallies"],
         tally_noise=float(arrays["tally_noise"][0]),
+        cut=arrays["cut"] * 1.0 if "cut" in arrays else None,
+        cut_noise=float(arrays.get("cut_noise", [0.0])[0]),
         at_risk=arrays.get("at_risk"),
     )
     if off_scale := _off_scale(request, sums.checks):

@@ -149,6 +149,8 @@ class SiteSums:
     tallies: NDArray[np.int64] | None = None  # each subgroup's events by arm, and its treated rows
     tally_noise: float = 0.0  # the variance of the noise in each of those counts of events
     at_risk: Floats | None = None  # see `disclosure.counts.at_risk`
+    cut: Floats | None = None  # patients whom the outcome's bounds cut, as `distances.cut_counts` gives them
+    cut_noise: float = 0.0  # the variance of the noise in each of those
     off_scale: tuple[str, ...] = ()  # modifiers that are on a scale of its own; it then has no basis
     same_patients: tuple[str, ...] = ()  # set by the combiner: all the sites that hold them, if several do
     lack: Lack | None = None  # set by the combiner, which has then corrected the sums for it

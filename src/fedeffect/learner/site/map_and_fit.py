@@ -189,9 +189,8 @@ def _expand(
             score = result.score[at, index] - factor[:, 0] / factor[0, 0] * result.score[at, 0]
             row[part] = score[place] * (place > 0) + matvec(curvature, result.checked[at, design.pooled[m]])
         arrays["weight"][m] = min(factor[0, 0] * factor[0, 0], FIT_ROWS)
-        arrays["dispersion"][m] = min(
-            float(total([result.dispersion[at] for result in fits])) / len(fits), 1e6
-        )
+        dispersion = float(total([result.dispersion[at] for result in fits])) / len(fits)
+        arrays["dispersion"][m] = np.clip(dispersion, design.plan.problem.models[m].least_dispersion, 1e6)
 
     likelihoods[0].each_model(fill)
 

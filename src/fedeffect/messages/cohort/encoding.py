@@ -163,10 +163,15 @@ class Outcome(Struct, frozen=True):
     bounds_from: BoundsSource = "study"
 
     @property
+    def standard_bounds(self) -> tuple[float, float]:
+        low, high = self.bounds
+        return (low - self.centre) / self.scale, (high - self.centre) / self.scale
+
+    @property
     def reach(self) -> float:
         """The furthest that a standardised value can lie from zero."""
-        low, high = self.bounds
-        return max(high - self.centre, self.centre - low) / self.scale
+        low, high = self.standard_bounds
+        return max(high, -low)
 
 
 class Encoding(Struct, frozen=True, omit_defaults=True):

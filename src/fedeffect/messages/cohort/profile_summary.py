@@ -5,8 +5,10 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
+from fedeffect.messages.cohort import distances
 from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.description import (
     LARGEST,
@@ -19,7 +21,7 @@ from fedeffect.messages.cohort.description import (
 )
 from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import BadSummary
-from fedeffect.study.model import Question
+from fedeffect.messages.request import Header
 
 Levels = list[tuple[Count, Level, Count]]
 
@@ -30,15 +32,24 @@ class Profile:
     unknown: int  # rows with no outcome; a masked count is taken as 1
     covariates: tuple[Description, ...]
     outcome: Description  # blank unless the outcome is continuous
+    distances: Floats  # a continuous outcome's, as `distances.histogram` counts them, with noise
+    distance_noise: float  # its variance in each count
 
 
-def shapes(question: Question, counts_only: bool) -> layout.Shapes:
+def describes_outcome(header: Header) -> bool:
+    """A continuous outcome is described even if no covariate is, since its bounds must suit the cohort."""
+    return header.question.outcome_type == "continuous" and not header.dry_run
+
+
+def shapes(header: Header) -> layout.Shapes:
     """The Profile summary's arrays, in which the last column is the outcome.
 
     `levels` is padded JSON: a list of (column, level, count), commonest first.
     """
-    columns = len(question.described) * (not counts_only) + 1
+    columns = len(header.question.described) * (not header.counts_only) + 1
+    tails: layout.Shapes = {"distances": ("int32", distances.SHAPE), "distance_noise": ("float64", (1,))}
     return {
+        **(tails if describes_outcome(header) else {}),
         "rows": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
         "sampled": ("int64", (1,)),
@@ -46,7 +57,7 @@ def shapes(question: Question, counts_only: bool) -> layout.Shapes:
         "counts": ("int32", (columns, 2)),  # blanks, and ones if it is a flag
         "quantiles": ("float64", (columns, len(PROBABILITIES))),
         "spreads": ("float64", (columns,)),
-        "levels": ("uint8", (2 if counts_only else 8192 + 96 * columns,)),
+        "levels": ("uint8", (2 if header.counts_only else 8192 + 96 * columns,)),
     }
 
 
@@ -66,6 +77,8 @@ def check(summary: Message) -> None:
     layout.check_range(summary, "quantiles", -LARGEST, LARGEST)
     layout.check_range(summary, "spreads", 0, LARGEST)
     layout.require((np.diff(summary.arrays["quantiles"]) >= 0).all(), "its quantiles are out of order")
+    if "distance_noise" in summary.arrays:
+        layout.check_range(summary, "distance_noise", 0, layout.MOST_ROWS)
     columns = len(summary.arrays["kinds"])
     layout.require(all(entry[0] < columns for entry in _unpack(summary)), "a level belongs to no column")
 
@@ -83,5 +96,10 @@ def read_profile(summary: Message) -> Profile:
     for index, level, count in _unpack(summary):
         columns[index].levels[level] = count
     return Profile(
-        int(arrays["rows"].sum()), abs(int(arrays["attrition"][-1])), tuple(columns[:-1]), columns[-1]
+        rows=int(arrays["rows"].sum()),
+        unknown=abs(int(arrays["attrition"][-1])),
+        covariates=tuple(columns[:-1]),
+        outcome=columns[-1],
+        distances=floats(arrays.get("distances", np.zeros(distances.SHAPE))),
+        distance_noise=float(arrays.get("distance_noise", [0.0])[0]),
     )

@@ -45,6 +45,8 @@ class Model(msgspec.Struct, frozen=True):
     link: Literal["logistic", "identity"]
     by_arm: bool = False
     guides: bool = False
+    least_dispersion: float = 0.0
+    """The noise on a shared model follows its residuals' variance, but never a smaller one than this."""
 
 
 class NuisanceProblem(msgspec.Struct, frozen=True):

@@ -5,6 +5,7 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.problem import Covariate, Model, NuisanceProblem
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.study.model import Question
+from fedeffect.study.outcomes import shapes_outcome
 
 
 def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
@@ -12,7 +13,13 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     continuous = question.outcome_type == "continuous"
     models = [
         Model("treatment", "logistic", guides=True),
-        Model("outcome", "identity" if continuous else "logistic", by_arm=True, guides=True),
+        Model(
+            "outcome",
+            "identity" if continuous else "logistic",
+            by_arm=True,
+            guides=True,
+            least_dispersion=float(shapes_outcome(question)),
+        ),
     ]
     if question.follow_up:
         models += [Model("censored", "logistic", by_arm=True)]

@@ -10,6 +10,7 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.criteria import STEPS, criteria
+from fedeffect.messages.cohort.distances import CUT_COUNTS
 from fedeffect.messages.layout import MASKED
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score import off_basis_grids
@@ -49,9 +50,13 @@ OTHER_PARTS = (
     "baseline",
 )
 _LARGEST = 1e100
+_CUT_SHAPES: layout.Shapes = {"cut": ("int64", (CUT_COUNTS,)), "cut_noise": ("float64", (1,))}
+"""The patients whom the outcome's bounds cut, as `cut_counts` gives them, and the noise's variance."""
 _DESCRIPTION_RANGES: dict[str, tuple[ArrayLike, ArrayLike]] = {
     "baseline": (-1e30, 1e30),
     "comparable": (0, 1),
+    "cut": (-layout.MOST_ROWS, layout.MOST_ROWS),
+    "cut_noise": (0, layout.MOST_ROWS),
     "excluded": (0, layout.MOST_ROWS),
     "tallies": (-layout.MOST_ROWS, layout.MOST_ROWS),
     "at_risk": ([[-layout.MOST_ROWS], [0], [0]], layout.MOST_ROWS),
@@ -103,6 +108,7 @@ def shapes(request: ScoreRequest) -> layout.Shapes:
         # For the squares of each effect's difference: the noisy sum less the shrunk one, the variance of that
         # noise, and how far off the shrunk one could be.
         "unshrunk": ("float64", (len(request.effects), 3)),
+        **(_CUT_SHAPES if request.question.outcome_type == "continuous" else {}),
         "released": ("uint8", (len(parts(request)),)),
         "rows": ("int64", (2,)),
         "events": ("int64", (2,)),

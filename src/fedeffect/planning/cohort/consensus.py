@@ -27,6 +27,8 @@ from fedeffect.messages.cohort.fillers import Recorded
 from fedeffect.messages.cohort.profile_summary import Profile
 from fedeffect.messages.gaps import Gap, gaps_to_measure
 from fedeffect.messages.learner.problem import CODE_UNIT, ROWS_TO_SEND_TAILS
+from fedeffect.messages.request import Header
+from fedeffect.planning.cohort.outcome_bounds import agree_outcome
 from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
 
@@ -92,16 +94,16 @@ class AgreedColumns(Struct, frozen=True):
     """All of an encoding that does not depend on the cohort's size."""
 
     described: tuple[Number | Category, ...]
-    outcome: tuple[float, float]  # its centre and scale
+    outcome: Number | None  # if it is continuous
     crowded: tuple[int, ...]
     gaps: tuple[Gap, ...]
 
     @classmethod
     def of(cls, question: Question, agreed: Sequence[AgreedColumn], sizes: Sequence[int]) -> "AgreedColumns":
         """`agreed` has the described columns, and then a continuous outcome."""
-        covariates, outcome = agreed[: len(question.covariates)], (0.0, 1.0)
+        covariates, outcome = agreed[: len(question.covariates)], None
         if question.outcome_type == "continuous" and isinstance(found := agreed[-1].column, Number):
-            outcome = found.mean, min(max(found.scale, 1e-12), 1e18)
+            outcome = found
         return cls(
             tuple(each.column for each in agreed[: len(question.described)]),
             outcome,
@@ -118,7 +120,7 @@ class AgreedColumns(Struct, frozen=True):
         profiles: Sequence[Profile],
         unheard: Sequence[tuple[int, Sequence[Description]]],
     ) -> "AgreedColumns":
-        """`unheard` has the rows and the described columns of each site that sent no profile."""
+        """`unheard` has the rows of each site that sent no profile, and its columns in the order of `of`."""
         profiles = sorted(profiles, key=lambda profile: -profile.rows)
         agreed = [
             AgreedColumn.of(
@@ -129,15 +131,18 @@ class AgreedColumns(Struct, frozen=True):
             for index, name in enumerate(question.described)
         ]
         if question.outcome_type == "continuous":
-            agreed.append(
-                AgreedColumn.of(question.outcome, [profile.outcome for profile in profiles], measured=True)
-            )
+            heard = [profile.outcome for profile in profiles]
+            others = [columns[-1] for _, columns in unheard]
+            if not question.cohort:  # a whole table's description is then the cohort's
+                heard, others = heard + others, []
+            agreed.append(AgreedColumn.of(question.outcome, heard, measured=True, unheard=others))
         return cls.of(
             question, agreed, [*(profile.rows for profile in profiles), *(rows for rows, _ in unheard)]
         )
 
-    def encoding(self, question: Question, profiles: Sequence[Profile], unknown: bool) -> Encoding:
+    def encoding(self, header: Header, profiles: Sequence[Profile], unknown: bool) -> Encoding:
         """`unknown` says that outcomes may be missing at a site that sent no profile."""
+        question = header.question
         columns, proxies = (
             self.described[: len(question.covariates)],
             self.described[len(question.covariates) :],
@@ -152,7 +157,11 @@ class AgreedColumns(Struct, frozen=True):
         tails = [at for at in skewed[:_MOST_PLAIN] if may_have_tails and _reaches(columns[at], heavy)]
         plain = skewed[:_MOST_PLAIN] if rows < _ROWS_TO_LEARN_SHAPES else tails
         far = bool(plain) and all(profile.rows < _ROWS_TO_LEARN_TAILS for profile in profiles)
-        outcome = Outcome(*self.outcome, unknown)
+        outcome = Outcome()
+        if self.outcome:
+            declared = header.dictionary.entry(question.outcome).range
+            outcome = agree_outcome(question, self.outcome, declared, profiles)
+        outcome = replace(outcome, unknown=unknown)
         return Encoding(columns, outcome, proxies, (*plain, *tails), self.crowded, far, len(tails))
 
 

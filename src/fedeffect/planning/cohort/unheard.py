@@ -25,16 +25,17 @@ class Unheard(Struct, frozen=True):
     rows: int
     may_lack_outcomes: bool
     described: tuple[Description, ...]
-    """For each of the question's described columns, unless the standing encoding has them already."""
+    """The question's described columns and any continuous outcome, unless the standing encoding has them."""
 
     @classmethod
     def of(cls, question: Question, name: str, site: RegisteredSite, is_encoded: bool) -> "Unheard":
         outcomes = (column for role, column in uses(question) if role == "outcome")
+        columns = [*question.described, *[question.outcome] * (question.outcome_type == "continuous")]
         return cls(
             name,
             site.rows,
             any(_described(question, site, column).blanks for column in outcomes),
-            () if is_encoded else tuple(_described(question, site, column) for column in question.described),
+            () if is_encoded else tuple(_described(question, site, column) for column in columns),
         )
 
 

@@ -45,10 +45,7 @@ def support_terms(
     mean = in_own_arm(outcome.means, treated)
     terms = [weight, weight * weight, (treated - e) * (treated - e), outcome.squared, mean + outcome.residual]
     terms.append(mean * (mean + 2 * outcome.residual))  # with `squared`, this makes the outcome's square
-    terms += [
-        outcome.squared * outcome.squared / np.maximum(scores.standing, 1.0),
-        scores.inverse[0] + scores.inverse[1],
-    ]
+    terms.append(scores.inverse[0] + scores.inverse[1])
     squares = np.square(by_patient(arms * (weight * scores.standing)))
     return {
         "groups": np.stack(groups),
@@ -60,9 +57,8 @@ def support_terms(
 
 
 def residuals(sums: dict[str, Floats], census: Census) -> Floats:
-    """By arm: the outcome's mean squared residual, and the residuals' kurtosis."""
-    squares, fourths = sums["arms"][:, [3, 6]].T / np.array(census.rows)
-    return np.array([squares, fourths / np.maximum(squares * squares, 1e-12)])
+    """By arm: the outcome's mean squared residual."""
+    return sums["arms"][:, 3] / np.array(census.rows)
 
 
 def squared_error(sums: dict[str, Floats], census: Census) -> Floats:
@@ -77,7 +73,7 @@ def weights(sums: dict[str, Floats], census: Census) -> Floats:
     """
     squares, fourths = sums["patients' weights"] * [[1.0], [_FOURTH_SCALE * _FOURTH_SCALE]]
     squares, rows = np.maximum(squares, 1.0), np.array(census.rows)
-    weight, squared, tilt, inverses = sums["arms"][:, [0, 1, 2, 7]].T
+    weight, squared, tilt, inverses = sums["arms"][:, [0, 1, 2, 6]].T
     both = np.array([max(float(total(2 * inverses - squared)), 0.0), total(tilt)]) / total(rows)
     return np.array([squares / census.patients, fourths / squares, weight * weight / (squared * rows), both])
 

@@ -151,13 +151,12 @@ def draft(
     released, declared = _choose(request, survey, census, limits)
     sums = sums | _whole_subgroups(survey, sums, census)
     residuals = checks.residuals(sums, census)
-    reach, least_residual = cohort.fence.for_noise(request.encoding.outcome)
     effects = np.zeros((len(request.effects), summary.BIAS.stop))
     for name, effect in zip(request.effects, effects, strict=True):
         if name in released and sums[name][ROWS]:
             _describe(effect, sums[name])
             if continuous and not name.startswith("control"):
-                effect[summary.EXPECTED] *= np.maximum(residuals[0], least_residual)
+                effect[summary.EXPECTED] *= residuals
     levelled = np.zeros(request.basis.size, np.uint8)
     levelled[list(survey.levelled)] = "vectors" in released
     odd = np.zeros(len(request.encoding.described) + 1, np.uint8)
@@ -173,7 +172,6 @@ def draft(
         **{name: sums[name] for name in _AS_SUMMED if name in sums},
         **_row_counts(census, sums, limits, request.question),
         **({"residuals": residuals} if continuous else {"squared error": checks.squared_error(sums, census)}),
-        **({"fence": np.array([reach, least_residual])} if cohort.fence.bulk is not None else {}),
         "clustering": baseline.clustering(cohort, limits),
         "close": survey.close.astype(np.uint8),
         "released": np.array([name in released for name in summary.parts(request)], np.uint8),

@@ -111,9 +111,11 @@ def plain_response(block: Block, means: Means, cohort: EncodedCohort) -> tuple[R
     if "observed" in means and any(census.unknown):
         chance = np.maximum(means["observed"], least_chance(cohort.rows) * 2 * chance)
     risk = any(model.name == "outcome" and model.link == "logistic" for model in cohort.models)
-    outcome = observed_response(
-        block.outcome, block.known, block.treated, means["outcome"], chance, risk=risk
-    )
+    predicted = means["outcome"]
+    if not risk:  # no mean can lie beyond the bounds, however a model extrapolates
+        low, high = cohort.outcome.standard_bounds
+        predicted = np.minimum(np.maximum(predicted, low), high)
+    outcome = observed_response(block.outcome, block.known, block.treated, predicted, chance, risk=risk)
     return outcome, chance
 
 

@@ -1,0 +1,54 @@
+"""Counts the patients whose continuous outcome lies far out. Each counts once, by their furthest row."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat.selection import first_rows, select
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.draft import Draft
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+from fedeffect.messages.cohort import distances
+from fedeffect.messages.cohort.encoding import Outcome
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table, spans, to_precision
+
+
+def distances_from(
+    median: float, question: Question, table: Table, workspace: Workspace
+) -> NDArray[np.int64]:
+    counts = np.zeros(distances.SHAPE, np.int64)
+    for lowest, highest in _patients_ends(question, table, workspace):
+        furthest = np.where(highest - median >= median - lowest, highest, lowest)
+        counts += distances.histogram(furthest - median)
+    return counts
+
+
+def with_cut(draft: Draft, question: Question, outcome: Outcome, table: Table, workspace: Workspace) -> Draft:
+    """Adds the patients whom the bounds cut."""
+    if question.outcome_type != "continuous":
+        return draft
+    low, high = to_precision(outcome.bounds).tolist()
+    width = outcome.bounds[1] - outcome.bounds[0]
+    cut = np.zeros(distances.CUT_COUNTS)
+    for lowest, highest in _patients_ends(question, table, workspace):
+        cut += distances.cut_counts(np.maximum(low - lowest, highest - high) / width)
+    return replace(draft, summary=Message({}, {**draft.summary.arrays, "cut": cut}))
+
+
+def _patients_ends(question: Question, table: Table, workspace: Workspace) -> Iterator[tuple[Floats, Floats]]:
+    """Each patient's lowest and highest outcome in the cohort, or NaN, for one block of rows at a time."""
+
+    def ends(start: int, stop: int) -> tuple[Floats, Floats]:
+        selection = select(question, table, start, stop)
+        values = np.where(selection.kept, selection.outcome, np.nan).astype(np.float64)
+        firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
+        if len(firsts) == len(values):
+            return values, values
+        return np.fmin.reduceat(values, firsts), np.fmax.reduceat(values, firsts)
+
+    return blocks.each_block(ends, spans(table), workspace)

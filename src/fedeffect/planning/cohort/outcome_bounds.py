@@ -1,0 +1,148 @@
+"""Gives a continuous outcome its bounds, and the centre and scale in which it is summed.
+
+Sites scale their noise by the bounds. So those come from a declaration, or else from figures that are public
+and that no one patient can move: the sites' coarse quantiles, and their noisy counts of far values.
+journal/outcome-bounds.md has the trials behind the constants.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.disclosure.counts import least_sure
+from fedeffect.exact.maths import Floats, log, total
+from fedeffect.messages.cohort import distances
+from fedeffect.messages.cohort.encoding import BoundsSource, Number, Outcome
+from fedeffect.messages.cohort.profile_summary import Profile
+from fedeffect.study.model import Question, StudyError
+
+Bounds = tuple[float, float]
+
+_PAST_QUANTILES = 1.5  # times the distance from the median to the outermost quantile
+_LEAST_DEVIATIONS = 4.0
+_CLEARLY_FURTHER = 1.5
+"""The counts must go this many times as far as the quantiles' bound to replace it. Light tails never do."""
+_LIGHT_TAIL = 0.2  # a normal law's bins shrink by more than this, from two standard deviations on
+_ROOMIEST_RANGE = 2.0
+"""A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
+_UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
+
+
+@dataclass(frozen=True)
+class _Tails:
+    """The network's histogram of distances, and the variance of the noise in each of its counts."""
+
+    counts: Floats
+    variance: float
+    rows: int
+
+    @classmethod
+    def of(cls, profiles: Sequence[Profile]) -> "_Tails":
+        """A site that is too small to give its median counts from zero, so it is used only if all are."""
+        sites = [each for each in profiles if each.outcome.numeric] or profiles
+        counts = sum((each.distances for each in sites), np.zeros(distances.SHAPE))
+        variance = math.fsum(each.distance_noise for each in sites)
+        return cls(counts, variance, sum(each.rows for each in sites))
+
+    def beyond(self, side: int, usual: float) -> tuple[float, float]:
+        """How far one side's values go, and what those from half the `usual` reach on add to the variance.
+
+        Both are 0 if no bin there surely holds patients.
+        """
+        first = int(np.searchsorted(distances.EDGES, usual / 2))
+        counts, edges = self.counts[side, first:], distances.EDGES[first:]
+        bins = self._filled(counts, is_anchored=usual > 0)
+        if not len(bins):
+            return 0.0, 0.0
+        last = int(bins[-1])
+        stretch = self._stretch(self.counts[side, max(first + last - 1, 0) :])
+        squares = float(total(counts[bins] * 2 * edges[bins] * edges[bins]))
+        return 2 * float(edges[last]) * stretch, max(squares, 0.0) / self.rows
+
+    def _stretch(self, counts: Floats) -> float:
+        """How much further to go for the patients in the next bin, who are too few to be sure of.
+
+        `counts` begins just before the last filled bin. A tail is taken to thin no more slowly as it goes.
+        """
+        if not self.variance or len(counts) < 3:
+            return 1.0
+        inner, last, following = counts[:3].tolist()
+        thinning = last / max(inner, last, 1.0)
+        if thinning < _LIGHT_TAIL:
+            return 1.0
+        likely = min(following, last * thinning)
+        return math.sqrt(min(max(2 * likely / math.sqrt(self.variance), 1.0), 4.0))
+
+    def _filled(self, counts: Floats, *, is_anchored: bool) -> NDArray[np.intp]:
+        """The bins that surely hold patients, and the fuller of any two neighbours that do so together.
+
+        A far bin that is filled by chance would ruin the interval, so evidence must rise with distance.
+        """
+        steps = np.arange(len(counts)) if is_anchored else np.full(len(counts), len(counts))
+        deviations = np.sqrt(11 + 5 * log(1.0 + steps))
+        alone = counts >= least_sure(self.variance, deviations)
+        paired = counts[:-1] + counts[1:] >= least_sure(2 * self.variance, deviations[:-1])
+        pairs = np.flatnonzero(paired)
+        fuller = pairs + (counts[pairs + 1] > counts[pairs])
+        return np.union1d(np.flatnonzero(alone), fuller)
+
+
+def agree_outcome(
+    question: Question, column: Number, declared: Bounds | None, profiles: Sequence[Profile]
+) -> Outcome:
+    """`column` is the outcome as the sites describe it, and `declared` its range in the dictionary."""
+    seen, scale = _seen(column, _Tails.of(profiles))
+    if seen is None and not profiles:  # the sites' own refusals, or their absence, say what is wrong
+        seen = Outcome().bounds
+    (low, high), source = _chosen(question, declared, seen)
+    centre = min(max(column.mean, low), high)
+    scale = min(scale, (high - low) / 2) or _UNSEEN_SCALE * (high - low)
+    return Outcome(centre, max(scale, 1e-12), bounds=(low, high), bounds_from=source)
+
+
+def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:
+    """Bounds that hold all but a few of the network's values, and those values' standard deviation."""
+    median = column.typical.centre if column.typical else 0.0
+    lowest, highest = column.bounds if column.typical else (median, median)
+    scale = column.scale if lowest < highest else 0.0
+    variance = scale * scale
+    reaches = []
+    for side, distance in enumerate((median - lowest, highest - median)):
+        usual = max(_PAST_QUANTILES * distance, _LEAST_DEVIATIONS * scale)
+        further, added = tails.beyond(side, usual)
+        has_tail = further > _CLEARLY_FURTHER * usual
+        reaches.append(further if has_tail else usual)
+        variance += added * has_tail
+    below, above = reaches
+    if median - below == median + above:
+        return None, 0.0
+    return _rounded(median - below, median + above), math.sqrt(variance)
+
+
+def _chosen(question: Question, declared: Bounds | None, seen: Bounds | None) -> tuple[Bounds, BoundsSource]:
+    if question.outcome_bounds:
+        return question.outcome_bounds, "study"
+    if declared is None or declared[0] == declared[1]:
+        if seen is None:
+            raise StudyError(
+                f"Too few patients differ in the outcome {question.outcome!r} to tell how far it can go. Add "
+                "`outcome_bounds = [lowest, highest]` to the study, with the range of its true values."
+            )
+        return seen, "profile"
+    if seen is None or declared[1] - declared[0] <= _ROOMIEST_RANGE * (seen[1] - seen[0]):
+        return declared, "dictionary"
+    low, high = max(declared[0], seen[0]), min(declared[1], seen[1])
+    return ((low, high), "profile") if low < high else (declared, "dictionary")
+
+
+def _rounded(low: float, high: float) -> Bounds:
+    """Outwards, to two digits of their distance apart."""
+    step = Decimal(1).scaleb(Decimal(high - low).adjusted() - 1)
+    return (
+        float(Decimal(low).quantize(step, ROUND_FLOOR)) + 0.0,
+        float(Decimal(high).quantize(step, ROUND_CEILING)) + 0.0,
+    )

@@ -1,0 +1,153 @@
+"""A continuous outcome's bounds: where they come from, what they cut, and what the result says of that."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from fedeffect.dictionary.model import Dictionary, Entry
+from fedeffect.local import inprocess
+from fedeffect.messages.request import header_of
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.test_chosen_patient import long_stays
+from tests.estimation.pipeline.wards import BINARY, EXACT, covers, joined, run, study, ward, wards
+
+
+def bounds_of(sites, options=None, **changes):
+    return header_of(run(sites, options, covariates=[], **changes).request).encoding.outcome.bounds
+
+
+def with_days(sizes, draw, seed=0):
+    sites, random = wards(*sizes, seed=seed), np.random.default_rng(seed)
+    for columns in sites.values():
+        columns["days"] = draw(random, len(columns["days"])) * 1.0
+    return sites
+
+
+@pytest.mark.parametrize("sizes", [[60], [400], [100] * 20, [40_000]], ids=str)
+@pytest.mark.parametrize(
+    "draw", [lambda r, n: r.normal(140, 4, n), lambda r, n: r.poisson(3, n), lambda r, n: r.random(n)]
+)
+def test_default_bounds_hold_an_ordinary_outcome_closely(sizes, draw):
+    sites = with_days(sizes, draw)
+    (low, high), days = bounds_of(sites), joined(sites)["days"]
+    assert np.count_nonzero((days < low) | (days > high)) <= 1 + len(days) // 1000
+    assert high - low < 13 * days.std()
+
+
+@pytest.mark.parametrize("spread", [1.0, 1.5])
+def test_skewed_costs_lose_under_one_standard_error_of_their_mean(spread):
+    def lost(seed):
+        sites = with_days([1000] * 10, lambda random, rows: random.lognormal(0, spread, rows), seed)
+        days = joined(sites)["days"]
+        return (days - days.clip(*bounds_of(sites))).mean() / (days.std() / 100)
+
+    assert np.mean([lost(seed) for seed in range(6)]) < 1
+
+
+def test_a_costly_arm_that_is_rare_in_a_large_site_is_within_the_bounds():
+    treated, noise = np.arange(200_000) < 40, np.random.default_rng(0).normal(size=200_000)
+    assert bounds_of({"s": {"treated": treated * 1.0, "days": 10 + noise + 1000 * treated}})[1] > 1015
+
+
+def test_a_patient_with_many_extreme_rows_counts_once():
+    columns = ward(400, 0) | {"patient_id": np.arange(400)}
+    columns["patient_id"][:60], columns["days"][:60] = 0, 1e7 + np.arange(60)
+    found = run({"s": columns}, covariates=[]).estimate.outcome_bounds
+    assert found.high < 100 and found.cut is None
+
+
+@pytest.mark.parametrize("changes", [{}, {"outcome": "x", "derived": {"x": "GREATEST(days, 0)"}}], ids=repr)
+@pytest.mark.parametrize("far", [1, 2, 8])
+def test_a_few_far_patients_move_neither_the_bounds_nor_the_width(changes, far):
+    sites = wards(2500, 2500)
+    usual = run(sites, **changes).estimate
+    sites["site_0"]["days"][:far] = 20_000
+    found = run(sites, **changes).estimate
+    assert found.outcome_bounds.high == pytest.approx(usual.outcome_bounds.high, rel=0.2)
+    assert found.standard_error < 1.3 * usual.standard_error
+
+
+def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
+    """As in the outside case divisor_of_three_terms_cut."""
+    sites = long_stays()
+    for columns in sites.values():
+        columns["sum"] = 1 / columns["days"] + columns["years"] + columns["diabetes"]
+    found = run(sites, outcome="x", derived={"x": "1 / (sum - years - diabetes)"}).estimate
+    assert covers(found.effect, -0.4) and found.standard_error < 0.25
+
+
+@pytest.mark.parametrize("secret", [0, 1])
+def test_a_formula_that_only_ten_patients_could_have_is_refused_whatever_they_share(secret):
+    columns = ward(500, 0) | {"n": np.arange(500.0)}
+    columns["hiv"] = np.where(columns["n"] < 10, secret, columns["n"] % 2)
+    for seed in range(8):
+        with pytest.raises(StudyError, match="Too few patients differ in the outcome 'x'"):
+            run({"s": columns}, outcome="x", derived={"x": "1e6 * (n < 10) * hiv"}, seed=seed)
+
+
+def test_a_studys_own_bounds_define_the_outcome():
+    sites = wards(3000, 3000)
+    for columns in sites.values():
+        columns["capped"] = columns["days"].clip(5, 14)
+    found = run(sites, EXACT, outcome_bounds=[5, 14]).estimate
+    days = joined(sites)["days"].astype(np.float32)
+    assert found.effect.estimate == pytest.approx(
+        run(sites, EXACT, outcome="capped").estimate.effect.estimate, abs=0.02
+    )
+    bounds = found.outcome_bounds
+    assert (bounds.low, bounds.high, bounds.source) == (5, 14, "study")
+    assert bounds.cut == np.count_nonzero((days < 5) | (days > 14))
+    assert any("outside 5 to 14" in warning for warning in found.warnings)
+
+
+def test_the_count_of_cut_values_has_noise():
+    sites = wards(3000, 3000)
+    exact = np.count_nonzero(joined(sites)["days"] > 16)
+    found = [run(sites, outcome_bounds=[-50, 16], seed=seed).estimate.outcome_bounds for seed in range(4)]
+    assert len({each.cut for each in found}) > 1
+    assert all(abs(each.cut - exact) < 30 and each.cut < each.cut_at_most for each in found)
+
+
+@pytest.mark.parametrize("cost", [45.0, 5000.0])
+def test_the_interval_allows_for_values_that_default_bounds_surely_cut(cost):
+    """The late site's cohort has costs that no other site's has."""
+    sites = wards(2000, 2000, 2000)
+    late = sites["site_2"]
+    dear = np.flatnonzero((late["treated"] == 1) & (late["diabetes"] == 0))[:80]
+    late["days"][dear] = cost + np.arange(80) / 10
+    asked = {"cohort": "diabetes = 0 AND age > 60"}
+    whole = run(sites, EXACT, outcome_bounds=[-1e4, 1e4], **asked).estimate.face_value.estimate
+    found = run(sites, {"late": ["site_2"]}, **asked).estimate
+    assert found.outcome_bounds.high < cost and found.outcome_bounds.cut > 40
+    assert covers(found.effect, whole)
+    assert any("outcome_bounds" in warning for warning in found.warnings)
+
+
+@pytest.mark.parametrize(
+    ("declared", "source", "highest"), [((-10.0, 40.0), "dictionary", 40), ((-8.0, 1e6), "profile", 30)]
+)
+def test_a_dictionarys_range_gives_the_bounds_unless_it_is_far_wider_than_the_values(
+    declared, source, highest, monkeypatch
+):
+    dictionary = Dictionary(columns={"days": Entry(range=declared)})
+    monkeypatch.setattr(inprocess, "RegisteredSites", partial(RegisteredSites, dictionary=dictionary))
+    found = run(wards(1000, 1000)).estimate.outcome_bounds
+    assert found.source == source and found.low >= declared[0]
+    assert found.high == pytest.approx(highest, rel=0.2)
+
+
+def test_an_event_has_no_bounds_to_report():
+    assert run(wards(400), **BINARY).estimate.outcome_bounds is None
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{"outcome_bounds": each} for each in ([3, 3], [4, 1], [0], [0, float("inf")], [float("nan"), 1], "0, 1")]
+    + [BINARY | {"outcome_bounds": [0, 1]}],
+    ids=repr,
+)
+def test_bad_bounds_are_refused_by_name(changes):
+    with pytest.raises(StudyError, match="outcome_bounds"):
+        study(**changes)
