@@ -80,7 +80,7 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     eventually(lambda: statuses.add(ask(machines, "c1", path)[0]) or 200 in statuses)
     assert statuses <= {0, 200, 503}
 
-    # Nobody can tell it this time, so it serves alone until the others wake.
+    # Nobody can tell it this time, so it is alone until the others wake.
     machines.await_coordinators("c1", "c2", "c3")
     machines.kill("county")
     for name in ("c2", "c3"):
@@ -93,13 +93,19 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
         "outcome_type": "binary",
         "covariates": ["age"],
     }
-    _, forked = ask(machines, "c1", "/v1/studies", {"key": "forked", "study": definition})
+    submission = {"key": "forked", "study": definition}
+    assert ask(machines, "c1", path)[0] == ask(machines, "c1", "/v1/studies", submission)[0] == 503
+
+    # A site that has missed the growth confirms it wrongly. What it then accepts must not vanish.
+    assert ask(machines, "c1", "/v1/health", member="county")[0] == 200
+    _, forked = ask(machines, "c1", "/v1/studies", submission)
     for name in ("c2", "c3"):
         machines.running[name].send_signal(signal.SIGCONT)
     eventually(lambda: ask(machines, "c1", path)[0] == 200)
-    assert [f"/v1/studies/{each['study']}" for each in ask(machines, "c1", "/v1/studies")[1]["studies"]] == [
-        path
-    ]
+    machines.start("county", "site")
+    shown = f"/v1/studies/{forked['study']}"
+    eventually(lambda: (ask(machines, "c2", shown)[1] or {}).get("state") == "published")
+    assert len(ask(machines, "c1", "/v1/studies")[1]["studies"]) == 2
     (aside,) = Path("c1/data/ledger").glob("set-aside-*")
     assert forked["study"].encode() in (aside / "records.db").read_bytes()
 

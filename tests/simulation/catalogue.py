@@ -1,6 +1,7 @@
 """The scenarios, and the share of the schedules that each gets."""
 
 from tests.simulation import (
+    decision_scenario,
     growth_scenario,
     ledger_scenarios,
     list_scenario,
@@ -23,6 +24,7 @@ SCENARIOS = {
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
     "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),
     "changing-studies": (study_scenario.changing_studies, (5,)),
+    "decisions": (decision_scenario.decisions, (1, 1, 3)),
 }
 MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]
 

@@ -2,11 +2,13 @@
 
 import asyncio
 from contextlib import ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from unittest.mock import patch
 
+from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.stages import Stages
+from fedeffect.coordinator.services.decisions import DecisionService
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.ledger import epoch
 from fedeffect.ledger.arbiter import Supervisor
@@ -18,6 +20,10 @@ from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
+from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.keys import Signer
+from fedeffect.wire.decisions import names
+from tests.coordinator.toy import HomeInMemory
 from tests.simulation.machine import Files, Run
 
 
@@ -103,6 +109,15 @@ async def last_view(ledger_cache, sync=LedgerCache.sync):
     return ledger_cache._view
 
 
+def end_all_policies(book, *arguments, enter=Book.enter_policy):
+    entered = enter(replace(book, applied=names(book.log.standing("policy"))), *arguments)
+    return book if entered.entries == book.entries else entered
+
+
+def ignore_lease(service, site, _, check=DecisionService.check_lease):
+    check(service, site, None)
+
+
 MUTANTS = {
     "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),
     "earlier-answer-stands-in": Mutant("studies", "2: one round", [(rounds, "close", keep_earlier_answers)]),
@@ -112,6 +127,16 @@ MUTANTS = {
     "readers-see-a-cached-study": Mutant(
         "studies", "4: latest", [(LedgerCache, "sync_study", lambda ledger_cache, _: last_view(ledger_cache))]
     ),
+    "homes-keep-nothing": Mutant("decisions", "withdrawal holds", [(HomeInMemory, "read", lambda _: [])]),
+    "no-doubt": Mutant("decisions", "silent in doubt", [(DecisionKeeper, "_doubt", nothing)]),
+    "needless-doubt": Mutant("decisions", "no needless doubt", [(HomeInMemory, "vouches", lambda *_: False)]),
+    "edit-ends-unseen-policies": Mutant(
+        "decisions", "denial holds", [(Book, "enter_policy", end_all_policies)]
+    ),
+    "rejoining-ends-nothing": Mutant(
+        "decisions", "rejoining holds", [(Signer, "is_hospitals", lambda *_: False)]
+    ),
+    "any-lease-will-do": Mutant("decisions", "one machine", [(DecisionService, "check_lease", ignore_lease)]),
     "acknowledge-from-one-disk": Mutant("storm", "durable", [(Term, "put", local_put)]),
     "no-write-back": Mutant("lost-race", "durable", [(Term, "_write_back", nothing)]),
     "files-not-spread": Mutant("storm", "durable", [(Replica, "_spread", nothing)]),

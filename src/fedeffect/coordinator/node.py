@@ -18,8 +18,9 @@ import uvloop
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
 from fedeffect.coordinator.cluster.herald import listen_first
-from fedeffect.coordinator.cluster.home_record import HomeRecord
+from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
+from fedeffect.coordinator.cluster.salvage import salvage
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.compute.workers import Workers
 from fedeffect.coordinator.replica import Coordinator
@@ -105,7 +106,10 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
             running = [
-                *map(group.create_task, (_after_restating(record, coordinator), record.run(), book.run()))
+                group.create_task(_after_restating(record, coordinator)),
+                group.create_task(record.run()),
+                group.create_task(book.run()),
+                group.create_task(salvage(ledger_folder(home), coordinator)),
             ]
             if is_held:
                 await listen_first()
@@ -162,7 +166,7 @@ async def _listen(
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, home.credential().expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, record, book, results, metrics, scratch)
-    authoriser = Authoriser(home, coordinator.components, record, book, metrics)
+    authoriser = Authoriser(home, coordinator, record, book, metrics)
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)

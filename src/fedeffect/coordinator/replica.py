@@ -58,8 +58,8 @@ class Coordinator:
             compute,
             health_monitor.calendar,
         )
-        self._keeper = DecisionKeeper(self.components, kept)
-        self.sites = SiteService(self.components, compute, self._keeper)
+        self.keeper = DecisionKeeper(self.components, kept)
+        self.sites = SiteService(self.components, compute, self.keeper)
         self.studies = StudyService(self.components, compute)
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
@@ -70,7 +70,7 @@ class Coordinator:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.components.ledger_cache.follow())
-            group.create_task(despite_shortages(self._keeper.run))
+            group.create_task(despite_shortages(self.keeper.run))
             group.create_task(self._drive())
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: keep_ages(self.components)))
@@ -79,7 +79,7 @@ class Coordinator:
 
     async def _drive(self) -> None:
         """No study moves while the ledger may lack a withdrawal that a home still holds."""
-        await self._keeper.has_settled.wait()
+        await self.keeper.has_settled.wait()
         await self._driver.run()
 
     def _on_stage(self, before: ActiveStudy | None, after: ActiveStudy | None) -> None:

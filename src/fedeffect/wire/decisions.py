@@ -120,9 +120,11 @@ class Exchange(Wire, frozen=True):
 class Exchanged(Wire, frozen=True):
     """The network's side, once a majority of coordinators have the entries in their ledgers and homes.
 
-    Exchange again until the `lease` has the digest of the machine's own log.
+    Exchange again until the `lease` has the digest of the machine's own log. `era` names the last restore,
+    after which a turn's number may be used again.
     """
 
     holds: tuple[str, ...] = ()
     entries: tuple[Decision, ...] = ()
     lease: Lease = Lease()
+    era: str = ""

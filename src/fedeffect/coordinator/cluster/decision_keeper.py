@@ -65,6 +65,9 @@ class DecisionKeeper:
         self._save = SharedRun(self._mesh.tasks, self._save_news)
         self.secure = SharedRun(self._mesh.tasks, self._secure)
         """Returns once a majority of homes have every entry that the ledger has."""
+        self.is_unconfirmed = False
+        """It is alone, and its home is a copy, which may be from before the network grew. Only a member can
+        tell, so until one has called it accepts no study, denies none, and vouches for nothing."""
         self.has_settled = asyncio.Event()
         self._mesh.serve(Keep, self._keep)
         self._mesh.serve(Recall, self._recall)
@@ -107,7 +110,10 @@ class DecisionKeeper:
         self._in_home = {each.key for each in in_home}
         await self._enter_all([*in_home, *earlier_decisions.in_ledger(view)])
         self._restated_era = era
-        if era != FIRST_ERA and view.get(records.RESTORED + era) is None:
+        is_restored = era != FIRST_ERA and view.get(records.RESTORED + era) is None
+        is_copy = bool(view.count(records.SITES)) and not self._kept.vouches(self._ledger.status().network)
+        self.is_unconfirmed = is_copy and len(self._mesh.voters) == 1 and not is_restored
+        if is_restored:
             if not await self._is_vouched_for(era):
                 await self._doubt(era)
             await self._ledger.create(records.RESTORED + era, b"")
@@ -167,10 +173,11 @@ class DecisionKeeper:
     async def _save_news(self) -> None:
         """A ledger that has gone back may have taken the homes with it, so these no longer vouch."""
         self.require_settled()
+        self.is_unconfirmed &= len(self._mesh.voters) == 1
         entries = self._ledger_cache.roster.decisions[self._saved :]
         news = [each for each in entries if each.key not in self._in_home]
         has_gone_back = self._ledger_cache.view.count(f"marks/{self._settled_era}/lost/")
-        network = None if has_gone_back else self._ledger.status().network
+        network = None if has_gone_back or self.is_unconfirmed else self._ledger.status().network
         if news or self._vouched != str(network):
             try:
                 await self._kept.keep(news, network)

@@ -154,7 +154,7 @@ def _matters(key: str, value: bytes) -> bool:
         return records.decode_stage(value).state != "pending"
     if key.startswith(records.REVOKED):
         return json.decode(value, type=Revocation).reason != records.RESTATED
-    return key.startswith((records.STUDIES, SERIES, records.SITES, records.EXPORTS))
+    return key.startswith((records.STUDIES, SERIES, records.SITES, records.DECISIONS, records.EXPORTS))
 
 
 def _unsealed(cipher: AESSIV, text: str) -> _Mark | None:

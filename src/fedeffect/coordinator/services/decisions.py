@@ -44,7 +44,8 @@ class DecisionService:
             self._wake(site)
         log, lease = self._roster.log(site), self._roster.lease(site)
         await self._make_final(site)
-        return Exchanged(holds=tuple(log.entries), entries=log.page_without({*exchange.holds}), lease=lease)
+        news = log.page_without({*exchange.holds})
+        return Exchanged(holds=tuple(log.entries), entries=news, lease=lease, era=self._components.ledger.era)
 
     async def withdraw(self, site: str, stamp: int = 0) -> None:
         """For a site that keeps no log. A repeat of a `stamp` does not undo the rejoining that ended it."""

@@ -65,7 +65,7 @@ class StudyService:
         try:
             study = await self._compute.aside(owner, partial(parse_study, submission.study))
             if (await self._ledger_cache.sync()).get(records.STUDIES + id) is None:
-                await self._queue(id, owner, study, submission.dry_run, series, wider)
+                await self.queue(id, owner, study, submission.dry_run, series, wider)
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
@@ -239,7 +239,7 @@ class StudyService:
         await self._compute.first(question, analyst=owner)
         return entries
 
-    async def _queue(
+    async def queue(
         self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
     ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.

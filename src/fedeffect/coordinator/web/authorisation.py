@@ -13,7 +13,7 @@ from fedeffect.coordinator.cluster.address_book import AddressBook
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
-from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import Call, Handler, message
@@ -30,15 +30,20 @@ log = logging.getLogger(__name__)
 _credential = lru_cache(maxsize=4 * api.MAX_SITES)(pki.credential)
 _UNMARKED = routes.PING, routes.TELL, routes.METRICS
 """These calls must not wait for the ledger."""
+UNCONFIRMED = (
+    "this coordinator's home is a copy, which may be from before the network grew; it waits for a call from "
+    "a site, or for an operator's `fedeffect status`"
+)
 _PLAIN_PART = re.compile(r"\{(\w+)\}")
 """A part of a path with no pattern of its own. The one that aiohttp gives it matches no name with braces."""
 
 
 class Authoriser:
     def __init__(
-        self, home: Home, components: Components, record: HomeRecord, book: AddressBook, metrics: Metrics
+        self, home: Home, coordinator: Coordinator, record: HomeRecord, book: AddressBook, metrics: Metrics
     ) -> None:
-        self._record = record
+        components = coordinator.components
+        self._record, self._keeper = record, coordinator.keeper
         eras = Eras(home, book.has_removed, components.calendar)
         self._book = book
         self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
@@ -116,7 +121,7 @@ class Authoriser:
             await self._marks.check(request.headers.get(api.MARK_HEADER))
         call = Call(request, held.identity, held.serial, held.generation, held.issuer, held.issued)
         call.check_query(route)
-        reply = await handler(call)
+        reply = await self._unless_in_doubt(route, handler, call)
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if route not in _UNMARKED and (mark := self._marks.latest()):
@@ -128,6 +133,23 @@ class Authoriser:
         if revision := self._book.network.revision:
             response.headers[api.REVISION_HEADER] = str(revision)
         return response
+
+    async def _unless_in_doubt(self, route: routes.Route, handler: Handler, call: Call) -> Any:
+        """A site or an operator would have seen the network grow, and its mark has just shown no loss."""
+        is_marked = api.MARK_HEADER in call.request.headers
+        is_witness = call.caller.role == "site" or (call.caller.role == "operator" and is_marked)
+        if route not in _UNMARKED and is_witness:
+            self._keeper.is_unconfirmed = False
+        if not self._keeper.is_unconfirmed:
+            return await handler(call)
+        if route in (routes.SUBMIT, routes.SUBMIT_SERIES):
+            raise Unavailable(UNCONFIRMED)
+        try:
+            return await handler(call)
+        except Denied as error:
+            if error.status == 404:
+                raise Unavailable(UNCONFIRMED) from error
+            raise
 
     async def _sync(self, caller: pki.Identity) -> None:
         if caller.role != "site":

@@ -21,7 +21,7 @@ class Machine:
         self.lease: Lease | None = None
         self.terms = 0
         """Rises whenever another machine may have answered since this one last could."""
-        self._turn = 0
+        self._turn = "", 0
         self._network_holds: frozenset[str] = frozenset()
         self._heard_at = -math.inf
         self._is_starting = self._was_away = True
@@ -58,10 +58,10 @@ class Machine:
         self._network_holds = frozenset(reply.holds)
         self._is_starting = False
         if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S:
-            if self._was_away or reply.lease.turn != self._turn:
+            if self._was_away or (reply.era, reply.lease.turn) != self._turn:
                 self.terms += 1
             self.lease = reply.lease
-            self._turn = reply.lease.turn
+            self._turn = reply.era, reply.lease.turn
             self._was_away = False
         else:
             self.lease = None

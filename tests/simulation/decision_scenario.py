@@ -1,0 +1,319 @@
+"""One hospital on several machines, whose people decide while disks and the whole network go back in time.
+
+The histories are drawn at random. The checkers know only what people did and what was acknowledged, and
+never read a log.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.identity import pki
+from fedeffect.site.access.policy import ColumnRules, Policy
+from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.keys import Seal, Signer
+from fedeffect.site.decisions.machine import Machine
+from fedeffect.wire import api, site_api
+from tests.coordinator.toy import COLUMNS, Caller, HomeInMemory, install
+from tests.simulation.loop import now
+from tests.simulation.restore_scenario import relabelled, restart
+
+SITE, SENSITIVE = "county", ("hiv", "ward", "postcode")
+SEAL = Seal(b"the hospital's secret")
+PATIENCE_S = 4
+
+
+def signer(name=SITE, root_key=pki.new_key()):  # noqa: B008 (all are of one network)
+    root, key = pki.root_certificate(root_key, "members"), pki.new_key()
+    request = pki.signing_request(key, pki.Identity("site", name))
+    return Signer(key, pki.member_certificate(request, root, root_key, 1, None), root)
+
+
+SIGNER = signer()
+
+
+def policy_denying(columns):
+    return Policy(columns=ColumnRules(any=("*",), never=tuple(sorted(columns))))
+
+
+def denied_by(policy):
+    return {column for column in SENSITIVE if not policy.columns.roles(column)}
+
+
+@dataclass(frozen=True)
+class Disk:
+    book: Book = field(default_factory=Book)
+    policy: Policy = field(default_factory=lambda: policy_denying(()))
+    saved_at: int = 0
+    unsent: tuple = ()
+    """For the checkers: the restrictions that this disk holds, and no exchange of its own has carried."""
+
+
+@dataclass
+class Restriction:
+    """A withdrawal, or the denial of a column."""
+
+    of: str
+    made_at: float
+    acknowledged_at: float = math.inf
+
+
+class History:
+    def __init__(self, world):
+        self.world, self.restrictions = world, []
+        self.lifted_at = dict.fromkeys((SITE, *SENSITIVE), -1.0)
+        """When a person last rejoined, or allowed each column."""
+        self.answers = []
+        self.doubted_at, self.rejoined_at, self.removed_at = -1.0, 0.0, -1.0
+
+    def accepted(self, node, policy, term_began_at, sent_at):
+        for each in self.restrictions:
+            if each.acknowledged_at < sent_at and self.lifted_at[each.of] < each.made_at:
+                self.world.check(each.of != SITE, "withdrawal holds", f"{node} answered despite {each}")
+                is_kept = (
+                    each.of in denied_by(policy) or each.made_at < self.doubted_at
+                )  # a person has checked
+                self.world.check(is_kept, "denial holds", f"{node} answered despite {each}")
+        self.world.check(
+            not self.lifted_at[SITE] < self.doubted_at < sent_at, "silent in doubt", f"{node} answered"
+        )
+        for other, began, ended in self.answers:
+            is_between = other != node and term_began_at < began and ended < sent_at
+            self.world.check(not is_between, "one machine", f"{node} did not know that {other} had answered")
+        self.answers = [*self.answers[-200:], (node, sent_at, now())]
+        self.world.tally["answers"] += 1
+
+    def may_be_out(self):
+        withdrawals = (each.acknowledged_at for each in self.restrictions if each.of == SITE)
+        return max([self.doubted_at, self.removed_at, *withdrawals]) >= self.rejoined_at
+
+
+class HospitalMachine(Caller):
+    """It does with `Book` and `Machine` what `site.decisions.membership` and the node do."""
+
+    def __init__(self, world, name, history):
+        super().__init__(world, name)
+        self.history, self.disk, self.is_cut_off = history, Disk(), False
+        self.machine, self._task = None, None
+
+    def start(self):
+        if self._task is None:
+            self.machine = Machine(f"{self.name}.{self.world.random.getrandbits(32)}")
+            self._task = asyncio.create_task(self._run(self.machine))
+            self._task.add_done_callback(lambda task: task.cancelled() or task.result())
+
+    def stop(self):
+        if self._task:
+            self._task.cancel()
+        self._task = self.machine = None
+
+    async def ask(self, work):
+        async with asyncio.timeout(PATIENCE_S):
+            while self.is_cut_off:
+                await asyncio.sleep(0.2)
+            return await self.call(lambda coordinator: work(coordinator.sites), 2.3)
+
+    async def reconcile(self, machine, carried=()):
+        while True:
+            request, asked_at = machine.request(self.disk.book), now()
+            reply = await self.ask(lambda sites, request=request: sites.decisions.exchange(SITE, request))
+            self.disk = replace(self.disk, book=self.disk.book.learn(SIGNER, reply.entries))
+            machine.exchanged(self.disk.book, reply, asked_at, now())
+            if not machine.is_behind(self.disk.book, now()):
+                break
+        for each in carried:
+            each.acknowledged_at = min(each.acknowledged_at, now())
+
+    async def _run(self, machine):
+        cursor, terms, term_began_at = "", 0, 0.0
+        while True:
+            try:
+                disk = self.disk
+                book = disk.book.enter_policy(SIGNER, SEAL, disk.policy, disk.saved_at)
+                self.disk = replace(disk, book=book)
+                if machine.is_behind(book, now()):
+                    await self.reconcile(machine, disk.unsent)
+                if terms != machine.terms:
+                    terms, term_began_at = machine.terms, now()
+                standing = machine.standing(self.disk.book, now())
+                is_needless = standing == "unconfirmed" and self.history.doubted_at < 0
+                self.world.check(not is_needless, "no needless doubt", f"{machine.node} waits for a person")
+                if standing == "withdrawn":
+                    await asyncio.sleep(2)
+                    machine.lost_contact()
+                    continue
+                if standing == "answering" and self.disk.book.policy == SEAL.fingerprint(self.disk.policy):
+                    book, policy = self.disk.book.cut_policy(SEAL, self.disk.policy)
+                    self.disk = replace(self.disk, book=book, policy=policy)
+                    with suppress(Denied):
+                        await self._answer(machine, policy, term_began_at)
+                poll = site_api.Poll(cursor=cursor, protocol=api.PROTOCOL, node=machine.node)
+                work = await self.ask(lambda sites, poll=poll: sites.poll(SITE, poll))
+                machine.polled(work.lease, now(), vacant=work.vacant)
+                cursor = work.cursor
+            except TimeoutError:
+                machine.lost_contact()
+
+    async def _answer(self, machine, policy, term_began_at):
+        """A registration stands for any answer, since the same check of the lease lets both in."""
+        offer, lease = site_api.Registration(rows=100, columns=COLUMNS, protocol=api.PROTOCOL), machine.lease
+        await asyncio.sleep(self.world.random.choice([0, 0, 0.5, 6]))  # it was frozen, or the upload was slow
+        sent_at = now()
+        if not (await self.ask(lambda sites: sites.register(SITE, offer, str(lease)))).withdrawn:
+            self.history.accepted(machine.node, policy, term_began_at, sent_at)
+
+    async def withdraw(self):
+        self.history.restrictions.append(made := Restriction(SITE, now()))
+        self.disk = replace(self.disk, book=self.disk.book.withdraw(SIGNER, self._nonce()))
+        self.disk = replace(self.disk, unsent=(*self.disk.unsent, made))
+        with suppress(TimeoutError):
+            await self.reconcile(Machine(""), [made])
+
+    async def rejoin(self):
+        began, is_current = now(), False
+        with suppress(TimeoutError):
+            await self.reconcile(Machine(""))
+            is_current = True
+        self.history.lifted_at[SITE] = now()
+        self.disk = replace(self.disk, book=self.disk.book.rejoin(SIGNER, self._nonce()))
+        with suppress(TimeoutError):
+            await self.reconcile(Machine(""))
+            if is_current:
+                self.history.rejoined_at = began
+
+    def toggle(self, column):
+        denied, unsent = denied_by(self.disk.policy) ^ {column}, self.disk.unsent
+        if column in denied:
+            self.history.restrictions.append(made := Restriction(column, now()))
+            unsent = *unsent, made
+        else:
+            self.history.lifted_at[column] = now()
+        saved_at = round(now() * 1e9)
+        self.disk = replace(self.disk, policy=policy_denying(denied), saved_at=saved_at, unsent=unsent)
+
+    def _nonce(self):
+        return str(self.world.random.getrandbits(64))
+
+
+class Events:
+    """Each schedule draws its own mix, so that rare kinds are not always drowned by the rest."""
+
+    KINDS = (
+        "withdraw",
+        "rejoin",
+        "edit",
+        "stop",
+        "old_disk",
+        "cut_off",
+        "remove",
+        "crash",
+        "wait",
+        "disaster",
+    )
+
+    def __init__(self, world, machines, history):
+        self.world, self.random, self.machines, self.history = world, world.random, machines, history
+        self.disks, self.backups, self.homes = [Disk()], [], []
+        self.operator = Caller(world, "operator")
+
+    async def run(self, count):
+        mix = ["start", "restore", *self.random.sample(self.KINDS, self.random.randint(4, 8))]
+        for _ in range(count):
+            machine = self.random.choice(self.machines)
+            self.disks.append(machine.disk)
+            if (coordinator := self.world.pick()).run.ledger.status().serving:
+                self.backups.append(coordinator.image())
+                self.homes.append(self.world.homes[coordinator.name].read())
+            self.world.tally[kind := self.random.choice(mix)] += 1
+            await getattr(self, kind)(machine)
+            await asyncio.sleep(self.random.choice([0.001, 0.05, 1, 3]))
+
+    async def start(self, machine):
+        machine.start()
+
+    async def stop(self, machine):
+        machine.stop()
+
+    async def withdraw(self, machine):
+        await machine.withdraw()
+
+    async def rejoin(self, machine):
+        await machine.rejoin()
+
+    async def edit(self, machine):
+        machine.toggle(self.random.choice(SENSITIVE))
+
+    async def old_disk(self, machine):
+        machine.stop()
+        machine.disk = self.random.choice(self.disks)
+        machine.start()
+
+    async def disaster(self, _):
+        """Every machine of the hospital goes back in time, and the network with them."""
+        for machine in self.machines:
+            await self.old_disk(machine)
+        await self.restore(None)
+
+    async def cut_off(self, machine):
+        machine.is_cut_off = not machine.is_cut_off
+
+    async def wait(self, _):
+        await asyncio.sleep(self.random.choice([6, 25]))
+
+    async def remove(self, _):
+        self.history.removed_at = math.inf
+        with suppress(Denied):
+            await self.operator.call(lambda coordinator: coordinator.sites.decisions.remove(SITE))
+        self.history.removed_at = now()
+
+    async def crash(self, _):
+        await restart(self.world, [self.world.pick()])
+
+    async def restore(self, _):
+        """Each home stays, is new, or is an old copy. The last two do not vouch."""
+        coordinators = list(self.world.machines.values())
+        image, share = self.random.choice(self.backups), self.random.choice([0, 0, 0, 0.3, 0.7])
+        for coordinator in coordinators:
+            coordinator.crash()
+            coordinator.load(relabelled(image, restored=True))
+            if self.random.random() < share:
+                home = self.world.homes[coordinator.name] = HomeInMemory()
+                home.entries = list(self.random.choice([[], *self.homes]))
+        if sum(home.network is not None for home in self.world.homes.values()) < self.world.majority:
+            self.history.doubted_at = now()
+            self.world.tally["restores in doubt"] += 1
+        self.history.answers = []  # the ledger has lost them, so no machine can learn of them
+        await restart(self.world, coordinators)
+        await self.world.all_serving(15)
+        while not all(home.network for home in self.world.homes.values()):
+            await asyncio.sleep(0.1)
+
+
+async def decisions(world):
+    install(world)
+    world.boot_all()
+    await world.all_serving(10)
+    await asyncio.sleep(1)
+    history = History(world)
+    machines = [HospitalMachine(world, f"m{number}", history) for number in range(3)]
+    machines[0].start()
+    await Events(world, machines, history).run(30)
+
+    async def answers_again():
+        for machine in machines:
+            machine.is_cut_off = False
+            machine.start()
+        await asyncio.sleep(40)
+        digests = {machine.disk.book.log.digest for machine in machines}
+        world.check(len(digests) == 1, "one log", "the machines' logs still differ")
+        return any(sent_at > now() - 25 for _, sent_at, _ in history.answers)
+
+    is_expected = not history.may_be_out()
+    world.check(await answers_again() or not is_expected, "rejoining holds", "nobody answers")
+    world.tally["ended as a member by right"] += is_expected
+    await world.random.choice(machines).rejoin()
+    world.check(await answers_again(), "rejoining holds", "nobody answers after a last rejoining")
+    for machine in machines:
+        machine.stop()

@@ -1,0 +1,72 @@
+"""What machines make of each other's entries. The simulator's `decisions` scenario draws whole histories."""
+
+from msgspec.structs import replace
+
+from fedeffect.site.access.policy import Approval, Policy
+from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.keys import Seal
+from fedeffect.wire.decisions import PAGE_BYTES, Decision, Log
+from tests.simulation.decision_scenario import SEAL, SIGNER, denied_by, policy_denying, signer
+
+
+def edited(book, *denied, saved_at=0, seal=SEAL):
+    return book.enter_policy(SIGNER, seal, policy_denying(denied), saved_at)
+
+
+def denied_once_caught_up(book, own, *others):
+    for other in others:
+        book = book.learn(SIGNER, other.entries)
+    return denied_by(book.cut_policy(SEAL, policy_denying(own))[1])
+
+
+def test_restrictions_that_two_machines_made_apart_both_hold():
+    first = edited(Book())
+    assert denied_once_caught_up(first, (), edited(first, "ward"), edited(first, "hiv")) == {"ward", "hiv"}
+
+
+def test_a_standby_keeps_its_stricter_file_but_does_not_undo_a_relaxing():
+    standby = edited(Book(), "ward")
+    main = edited(standby)
+    assert denied_once_caught_up(main, (), standby) == set()
+    assert denied_once_caught_up(standby, ["ward"], main) == {"ward"}
+
+
+def test_a_copy_of_the_first_policy_file_is_no_new_decision_but_the_same_words_written_anew_are():
+    main = edited(edited(Book(), "ward", saved_at=1))
+    assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=1)) == set()
+    assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=2)) == {"ward"}
+
+
+def test_a_machine_with_a_secret_of_its_own_ends_no_other_policy():
+    strict = edited(first := edited(Book()), "ward")
+    assert denied_once_caught_up(first, (), edited(strict, seal=Seal(b"another secret"))) == {"ward"}
+
+
+def test_a_policy_with_no_limit_on_the_budget_is_sealed_whole():
+    policy = Policy(approval=Approval(budget=float("inf")))
+    (entry,) = Book().enter_policy(SIGNER, SEAL, policy, 0).entries
+    assert SEAL.opened(entry) == policy
+
+
+def test_only_the_hospitals_signature_ends_a_withdrawal():
+    left = Book().withdraw(SIGNER, "1")
+    rejoining = left.rejoin(SIGNER, "2").entries[-1]
+    for forged in (
+        replace(rejoining, signature=b""),
+        signer("mercy").signed(rejoining),
+        replace(rejoining, number=9),
+    ):
+        assert left.learn(SIGNER, [forged]).log.standing("withdrawal")
+    assert not left.learn(signer(), [rejoining]).log.standing("withdrawal")
+
+
+def test_a_long_log_travels_in_pages_and_no_part_revives_an_ended_entry():
+    entries = [
+        Decision(kind="policy", name=str(n), number=n, ends=(str(n - 1),), content=bytes(PAGE_BYTES // 4))
+        for n in range(1, 11)
+    ]
+    whole, part, pages = Log(entries), Log(), 0
+    while page := whole.page_without(part.entries):
+        part, pages = Log((*part.entries.values(), *page)), pages + 1
+        assert part.standing("policy") == entries[-1:]
+    assert part.digest == whole.digest and pages > 2
