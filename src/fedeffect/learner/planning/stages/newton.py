@@ -18,7 +18,7 @@ from fedeffect.messages.learner.terms import Term
 
 KEEP = 10.0
 """The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
-WEAK = 4.0
+WEAK = 6.0
 """A term that earns under so many times that is one that a study of a quarter the size would have missed."""
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
 
