@@ -13,12 +13,12 @@ class Network:
     def __init__(self, world):
         self.world, self.sites, self.analyst = world, {}, Analyst(world, "ann")
 
-    async def start(self, sites, **settings):
+    async def start(self, sites, kind=ToySite, **settings):
         self.notebooks = install(self.world, **settings)
         self.world.boot_all()
         await self.world.all_serving(10)
         for name, options in sites.items():
-            self.sites[name] = site = ToySite(self.world, name, **options)
+            self.sites[name] = site = kind(self.world, name, **options)
             await site.register()
             site.start()
         await asyncio.sleep(1)

@@ -40,9 +40,11 @@ class ToyCompute:
     def __init__(self, ledger, took_s=0.05):
         self._ledger, self.took_s = ledger, took_s
 
+    parsed = staticmethod(json.loads)
+
     async def _read(self, summaries):
         await asyncio.sleep(self.took_s)
-        return {site: json.loads(await self._ledger.read_file(d)) for site, d in summaries.items()}
+        return {site: self.parsed(await self._ledger.read_file(d)) for site, d in summaries.items()}
 
     async def aside(self, analyst, work):
         return work()
@@ -50,13 +52,13 @@ class ToyCompute:
     async def first(self, question, registered=None, dry_run=False, analyst=""):
         return EncodedStep("profile", canonical_json([question]), b"memo", None, False)
 
-    async def next(self, round, summaries):
+    async def next(self, round, summaries, opening):
         read = await self._read(summaries)
         step = STEPS[STEPS.index(round.step) + 1]
         asked = tuple(sorted(read, key=lambda site: -read[site]["rows"])[:1]) if step == "map" else None
         return EncodedStep(step, canonical_json([round.request, summaries]), b"memo", asked, step == "score")
 
-    async def combine(self, round, summaries, non_contributors):
+    async def combine(self, round, summaries, non_contributors, opening):
         read = await self._read(summaries)
         if any(summary["rows"] == 666 for summary in read.values()):
             raise ComputeError("singular")
@@ -77,7 +79,7 @@ class ToyCompute:
 
     async def inspect(self, round, site, summary):
         try:
-            return json.loads(await self._ledger.read_file(summary))["rows"]
+            return self.parsed(await self._ledger.read_file(summary))["rows"]
         except (ValueError, KeyError) as error:
             raise BadSummary("it is not a toy summary") from error
 
@@ -117,14 +119,14 @@ class HomeInMemory:
         self.network = network
 
 
-def install(world, **settings):
+def install(world, compute=ToyCompute, key_pair=lambda name: None, **settings):
     """Runs a coordinator, as `run.coordinator`, on every machine that boots. Their calendars disagree."""
     notebooks = {name: ListAnswerLog() for name in world.machines}
     world.homes = {name: HomeInMemory() for name in world.machines}
 
     def boot(run):
         skew_s = world.random.choice([0, -1e7, 1e7])
-        run.compute = ToyCompute(run.ledger)
+        run.compute = compute(run.ledger)
         run.coordinator = Coordinator(
             run.ledger,
             run.compute,
@@ -133,6 +135,7 @@ def install(world, **settings):
             run=run.mesh.token(),
             settings=Settings(**settings),
             calendar=lambda: 1e9 + now() + skew_s,
+            key_pair=key_pair(run.name),
         )
         run.mesh.tasks.spawn(run.coordinator.run())
 
@@ -205,11 +208,18 @@ class ToySite(Caller):
             self._loops.pop().cancel()
         self.tasks, self._computing = (), None
 
+    def summary(self, task):
+        return summary_of(self.name, task.request, self.rows)
+
+    async def parcel(self, task, content):
+        return None
+
     async def send(self, task, content, pin="pin"):
         key, seconds = key_of(task), coarse_s(self._computed_s)
         extract = site_api.Extract(table=str(self.rows), date=self.date)
+        parcel = await self.parcel(task, content)
         return await self.call(
-            lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds, extract)
+            lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds, extract, parcel=parcel)
         )
 
     async def work(self, poll=None):
@@ -257,7 +267,7 @@ class ToySite(Caller):
             if self.refusal:
                 await self.call(lambda c: c.sites.refuse(self.name, key_of(task), self.refusal, "pin"))
             else:
-                await self.send(task, summary_of(self.name, task.request, self.rows))
+                await self.send(task, self.summary(task))
             self.answered.append((task.study, task.step))
         self._answered_at[task.study, task.round] = now()
 

@@ -7,6 +7,7 @@ from tests.simulation import (
     list_scenario,
     resize_scenario,
     restore_scenario,
+    sealed_scenario,
     study_scenario,
     sync_scenario,
 )
@@ -25,6 +26,8 @@ SCENARIOS = {
     "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),
     "changing-studies": (study_scenario.changing_studies, (5,)),
     "decisions": (decision_scenario.decisions, (1, 1, 3)),
+    "sealed": (sealed_scenario.sealed_studies, (1, 3, 3, 3, 3, 5)),
+    "changing-sealed": (sealed_scenario.changing_sealed_studies, (5,)),
 }
 MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]
 

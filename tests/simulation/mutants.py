@@ -1,12 +1,14 @@
 """Each mutant takes one protection out of the production code, and names the checker that must notice."""
 
 import asyncio
+import json
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from unittest.mock import patch
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.services.decisions import DecisionService
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
@@ -118,7 +120,19 @@ def ignore_lease(service, site, _, check=DecisionService.check_lease):
     check(service, site, None)
 
 
+async def last_batches_only(opener, scope, fixed=Opener._fixed):
+    batches, next_key = await fixed(opener, scope)
+    return batches[-1:], next_key
+
+
+async def without_the_opening(ledger, key, value, files=(), working_files=(), create=Replica.create):
+    opening = json.loads(value).get("opening") if key.startswith("stage/") else None
+    return await create(ledger, key, value, [each for each in files if each != opening], working_files)
+
+
 MUTANTS = {
+    "batches-forgotten": Mutant("changing-sealed", "one draw", [(Opener, "_fixed", last_batches_only)]),
+    "opening-not-replicated": Mutant("sealed", "1: durable", [(Replica, "create", without_the_opening)]),
     "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),
     "earlier-answer-stands-in": Mutant("studies", "2: one round", [(rounds, "close", keep_earlier_answers)]),
     "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "non_contributors", absences_unlisted)]),

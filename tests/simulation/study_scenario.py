@@ -6,6 +6,7 @@ The fifth promise is about what leaves a site. It does not depend on faults, and
 import asyncio
 import json
 from contextlib import suppress
+from copy import copy
 from itertools import cycle
 
 from fedeffect.coordinator.services.denied import Denied
@@ -13,7 +14,7 @@ from fedeffect.coordinator.state.records import stage_key
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import MissingFile
 from fedeffect.wire import site_api
-from tests.coordinator.toy import Analyst, ToySite, install, summary_of
+from tests.coordinator.toy import Analyst, Caller, ToySite, install, summary_of
 from tests.simulation.loop import now
 from tests.simulation.resize_scenario import Operator, restart
 from tests.simulation.sync_scenario import SyncNemesis
@@ -29,14 +30,46 @@ RULES = (
 )
 
 
+class UnreliableSite(ToySite):
+    """It sends answers twice, and sends old ones again long after their round."""
+
+    async def send(self, task, content, pin="pin"):
+        if self.world.random.random() < 0.3:
+            self.echoes.append(asyncio.create_task(self._echo(task, content)))
+        return await super().send(task, content, pin)
+
+    async def _echo(self, task, content):
+        await asyncio.sleep(self.world.random.choice([0, 0.1, 2]))
+        with suppress(Denied):
+            twin = copy(self)
+            Caller.__init__(twin, self.world, self.name)  # it calls the coordinators in another order
+            twin._computed_s = 0.0
+            await ToySite.send(twin, task, content)
+
+    async def come_and_go(self):
+        random = self.world.random
+        while True:
+            await asyncio.sleep(random.choice([0, 1, 2]) * random.random())
+            self.stop() if random.random() < 0.6 else setattr(self, "took_s", random.choice([0.05, 3]))
+            await asyncio.sleep(random.choice([1, 12]) * random.random())
+            self.start()
+
+
 class Promises:
     """Judges by what readers are shown and by what is on the disks, never by the coordinators' own rolls."""
+
+    site = UnreliableSite
+    summary_of = staticmethod(summary_of)
 
     def __init__(self, world, declining):
         self.world, self.declining = world, declining
         self.rules, self.shown, self.reached = {}, {}, {}
         self.last_with_west = {}
         self._as_show = cycle([True, False])
+
+    def statistics(self):
+        """What `install` is to give each coordinator."""
+        return {}
 
     async def read(self, coordinator, study, version=None):
         """One request of a reader, as the web layer serves it. `show` syncs one study, and the rest all."""
@@ -91,7 +124,7 @@ class Promises:
     def one_summary_a_site(self, estimate, stored, stage):
         """The stored roll must name just the summaries that were combined, or an audit would differ."""
         for site, content in stored.items():
-            expected = summary_of(site, estimate["round"], ROWS[site])
+            expected = self.summary_of(site, estimate["round"], ROWS[site])
             self.world.check(content == expected, "2: one round", f"{site}'s summary answers another round")
         participants = json.loads(self.content(stage.participant_list, "a roll")).get("seats", {})
         rolled = {
@@ -121,28 +154,6 @@ class Promises:
             check(allowed, "3: marked", f"published with only {included} under {rule}")
 
 
-class UnreliableSite(ToySite):
-    """It sends answers twice, and sends old ones again long after their round."""
-
-    async def send(self, task, content, pin="pin"):
-        if self.world.random.random() < 0.3:
-            self.echoes.append(asyncio.create_task(self._echo(task, content)))
-        return await super().send(task, content, pin)
-
-    async def _echo(self, task, content):
-        await asyncio.sleep(self.world.random.choice([0, 0.1, 2]))
-        with suppress(Denied):
-            await ToySite(self.world, self.name, self.rows).send(task, content)
-
-    async def come_and_go(self):
-        random = self.world.random
-        while True:
-            await asyncio.sleep(random.choice([0, 1, 2]) * random.random())
-            self.stop() if random.random() < 0.6 else setattr(self, "took_s", random.choice([0.05, 3]))
-            await asyncio.sleep(random.choice([1, 12]) * random.random())
-            self.start()
-
-
 async def follow(world, promises, name):
     """An analyst submits a study, perhaps twice, reads it from any coordinator, and may cancel it."""
     random, analyst = world.random, Analyst(world, name)
@@ -167,20 +178,18 @@ async def follow(world, promises, name):
         await asyncio.sleep(random.expovariate(1 / 0.25))
 
 
-def prepare(world):
+def prepare(world, kind):
     declining = ["west"] * (world.random.random() < 0.3)
-    promises, notebooks = (
-        Promises(world, declining),
-        install(world, tidy_every_s=world.random.choice([1, 3, 120])),
-    )
+    promises = kind(world, declining)
+    notebooks = install(world, tidy_every_s=world.random.choice([1, 3, 120]), **promises.statistics())
     world.boot_hooks.insert(0, lambda run: run.machine.rolled_back and notebooks[run.name].entries.clear())
     return promises
 
 
-async def start_sites(world, declining):
+async def start_sites(world, promises):
     """The sites, and the tasks that trouble some of them."""
-    random = world.random
-    sites = [UnreliableSite(world, s, n, 0.05, DECLINES if s in declining else None) for s, n in ROWS.items()]
+    random, declining = world.random, promises.declining
+    sites = [promises.site(world, s, n, 0.05, DECLINES if s in declining else None) for s, n in ROWS.items()]
     for site in sites:
         site.echoes = []
         await site.register()
@@ -191,11 +200,11 @@ async def start_sites(world, declining):
     return sites, troubles
 
 
-async def studies(world):
-    random, promises = world.random, prepare(world)
+async def studies(world, kind=Promises):
+    random, promises = world.random, prepare(world, kind)
     world.boot_all()
     await world.all_serving(5)
-    sites, troubles = await start_sites(world, promises.declining)
+    sites, troubles = await start_sites(world, promises)
     analysts = [asyncio.create_task(follow(world, promises, name)) for name in ("ann", "bob")]
     await asyncio.sleep(random.choice([0, 1.5]))
     await Nemesis(world).run(random.choice([3, 6]))
@@ -213,11 +222,11 @@ async def remove_a_site(world, promises):
         promises.last_with_west[study] = (await operator.status(study)).versions
 
 
-async def changing_studies(world):
+async def changing_studies(world, kind=Promises):
     """The voters keep changing, syncs fail, and a site is removed."""
-    random, promises, operator = world.random, prepare(world), Operator(world)
+    random, promises, operator = world.random, prepare(world, kind), Operator(world)
     await operator.found()
-    sites, troubles = await start_sites(world, promises.declining)
+    sites, troubles = await start_sites(world, promises)
     changing, analysts = asyncio.create_task(operator.change_minds()), []
     for turn in range(3):
         analysts.append(asyncio.create_task(follow(world, promises, f"analyst {turn}")))

@@ -31,6 +31,12 @@ def test_a_hospitals_decisions_hold_through_standbys_old_disks_and_restores(seed
     assert run_schedule("decisions", seed)["answers"] > 0
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("scenario", ["sealed", "changing-sealed"])
+def test_the_promises_hold_when_sums_are_sealed_and_keys_are_lost(scenario, seed):
+    assert run_schedule(scenario, seed)["virtual ms"] > 0
+
+
 @pytest.mark.parametrize("name", [name for name in MUTANTS if name not in SLOW_TO_CATCH])
 def test_a_checker_notices_when_its_protection_is_taken_out(name):
     mutant = MUTANTS[name]

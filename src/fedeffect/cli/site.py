@@ -13,6 +13,8 @@ from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import note, show, table, text
 from fedeffect.console.wording import count, plural
 from fedeffect.site import operator, serve
+from fedeffect.site.access.coordinators import Coordinators, Seating
+from fedeffect.site.home import SiteHome
 
 _SEVERITY_STYLES = {"error": "bold red", "warning": "yellow", "note": "dim"}
 
@@ -133,6 +135,28 @@ def reject(study: str, home: Path) -> None:
                 FAILED,
             )
     note(f"Declined {study}.")
+
+
+@site.command()
+@options.node_home
+@click.option("--accept", is_flag=True, help="Seal to the new list from now on.")
+def coordinators(home: Path, accept: bool) -> None:
+    """Show the coordinators that this site seals its sums to, and any new list that waits for it."""
+    known = Coordinators(SiteHome(home))
+    if accept:
+        known.accept_offered()
+    accepted, offered = known.accepted(), known.offered()
+    show(text(f"Accepted: {_seated(accepted)}" if accepted else "No coordinators have been accepted yet."))
+    if offered:
+        show(text(f"Waiting: {_seated(offered)}"))
+        note(
+            "Until you accept these with --accept, the site protects its own sums, and results are less "
+            "precise. A majority of them, acting together, could read its sealed sums."
+        )
+
+
+def _seated(seating: Seating) -> str:
+    return ", ".join(f"{name} (seat {seat})" for name, seat in seating.seats.items())
 
 
 @site.command()

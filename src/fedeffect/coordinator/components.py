@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.cluster.seats import Seats
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.settings import Settings
@@ -26,6 +27,7 @@ class Components:
     answer_store: AnswerStore
     presence: Presence
     gossip: Gossip
+    seats: Seats
     stages: Stages
     compute: Compute
     calendar: Callable[[], float]

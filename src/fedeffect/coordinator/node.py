@@ -17,6 +17,7 @@ import uvloop
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
+from fedeffect.coordinator.cluster.envelope_key import key_pair_of
 from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
@@ -120,8 +121,9 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
 
 
 async def _after_restating(record: HomeRecord, coordinator: Coordinator) -> None:
-    """So a coordinator that says it is ready has put its home's revocations in the ledger."""
+    """So a coordinator that says it is ready has put its home's revocations and its key in the ledger."""
     await record.restated.wait()
+    await coordinator.components.seats.take()
     await coordinator.run()
 
 
@@ -146,6 +148,7 @@ async def _start(
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,
+        key_pair=key_pair_of(home),
     )
     record, book = HomeRecord(home, coordinator.components), AddressBook(home, settings, store)
     await _listen(stack, home, (settings.listen or me.host, me.port), coordinator, record, book, documents)

@@ -7,10 +7,12 @@ from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper, KeptDe
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.cluster.seats import KeyPair, Seats
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.ages import keep_ages
 from fedeffect.coordinator.scheduling.driver import Driver
+from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.retention import keep_tidy
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.services.dictionary import DictionaryService
@@ -40,13 +42,16 @@ class Coordinator:
         run: str,
         settings: Settings,
         calendar: Callable[[], float],
+        key_pair: KeyPair | None = None,
     ) -> None:
         ledger_cache = LedgerCache(ledger, self._on_stage)
         presence = Presence(lambda: len(ledger_cache.roster.sites), now())
         answer_store = AnswerStore(answer_log, self._on_answer)
         health_monitor = HealthMonitor(ledger, calendar, lambda: compute.fault)
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
-        stages = Stages(ledger, compute, ledger_cache.roster)
+        seats = Seats(ledger, key_pair)
+        opener = Opener(ledger, compute, answer_store, seats)
+        stages = Stages(ledger, compute, opener, ledger_cache.roster)
         self.components = Components(
             settings,
             ledger,
@@ -54,6 +59,7 @@ class Coordinator:
             answer_store,
             presence,
             self.gossip,
+            seats,
             stages,
             compute,
             health_monitor.calendar,
@@ -75,6 +81,9 @@ class Coordinator:
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: keep_ages(self.components)))
             group.create_task(despite_shortages(self.components.ledger_cache.roster.keep_ready))
+            group.create_task(
+                despite_shortages(lambda: self.components.seats.run(self.components.ledger_cache))
+            )
             group.create_task(self.gossip.run(self.components.ledger_cache.is_over))
 
     async def _drive(self) -> None:

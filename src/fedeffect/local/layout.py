@@ -147,7 +147,7 @@ def _enrol(authority: Authority, folder: Path, identity: Identity) -> None:
 
 def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
     home = SiteHome(folder)
-    write_toml(home.settings_file, SiteSettings(source))
+    write_toml(home.settings_file, SiteSettings(source, local_network=True))
     if policy:
         home.policy_file.write_bytes(policy.read_bytes())
     elif not home.policy_file.exists():

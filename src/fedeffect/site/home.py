@@ -20,10 +20,14 @@ _LEAST_SECRET_BYTES = 16  # fewer could be guessed
 
 
 class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """`site.toml`. Metrics are served on loopback, and only if a port is given."""
+    """`site.toml`. Metrics are served on loopback, and only if a port is given.
+
+    `up` and `run` set `local_network`. Their coordinators are on the site's machine, so it seals to any.
+    """
 
     source: Source
     metrics_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
+    local_network: bool = False
 
 
 class RecordLost(Exception):

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from fedeffect.identity.addresses import Network
 from fedeffect.wire.api import MAX_PAGE, MAX_WAIT_S, PAGE, Done, Role, Seconds, State
+from fedeffect.wire.committee import Committee
 from fedeffect.wire.decisions import Exchange, Exchanged
 from fedeffect.wire.dictionary_api import Draft, Edition, Proposal
 from fedeffect.wire.network_api import (
@@ -69,9 +70,11 @@ ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
+COMMITTEE = Route("committee", "GET", "/v1/committee", (*_SITE, "operator", "auditor"),
+                  "The coordinators' keys, to which a site seals its sums.", None, Committee)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
                 "Answer a round. Other bytes than were first sent get 409; a wrong shape gets 400.",
-                bytes, Receipt, ("pin", "table", "extract_date", "computed_s", "lease"))
+                bytes, Receipt, ("pin", "table", "extract_date", "computed_s", "lease", "parcel"))
 REFUSE = Route("refuse", "PUT", _ROUND + "/refusal", _SITE, "Answer a round with a refusal.",
                Refusal, Receipt, ("pin", "table", "extract_date", "lease"))
 WITHDRAW = Route("withdraw", "DELETE", "/v1/sites/{site}", ("site", "operator"),
@@ -148,6 +151,7 @@ QUERY: dict[str, tuple[Any, str]] = {
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
+    "parcel": (str, "A sealed summary's envelopes, one for each coordinator: MessagePack, in base 64."),
     "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
     "before": (int, "The `before` of the previous page."),
     "owner": (str, "Only this analyst's studies."),

@@ -115,6 +115,7 @@ class Task(Wire, frozen=True):
     that has lost its disk can refuse to mix two versions of its table.
     `need` is `blocking` if the study waits for this site alone, and `spare` if no answer can hasten it.
     `rows` is the site's cohort, or the bound on it while the site has not said.
+    `committee` is a digest of the coordinators' keys for sealed sums. Fetch them when it changes.
     `submitted` is the study's time. It tells the study from one of the same id that a restore has lost.
     """
 
@@ -130,6 +131,7 @@ class Task(Wire, frozen=True):
     dry_run: bool = False
     need: Need = "usual"
     rows: int = 0
+    committee: str | None = None
     submitted: float = 0.0
 
 

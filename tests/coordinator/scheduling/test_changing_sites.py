@@ -165,10 +165,10 @@ def test_late_answers_wait_until_a_version_with_them_would_meet_the_rule(simulat
 
 
 def test_no_study_fails_for_want_of_what_a_silent_site_may_bring(simulated, monkeypatch):
-    async def needing(self, round, summaries, others, combine=ToyCompute.combine):
+    async def needing(self, round, summaries, others, opening, combine=ToyCompute.combine):
         if "s3" not in summaries:
             raise StudyError("No site can contribute.")
-        return await combine(self, round, summaries, others)
+        return await combine(self, round, summaries, others, opening)
 
     monkeypatch.setattr(ToyCompute, "combine", needing)
 
@@ -273,10 +273,10 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
 def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, change):
     offered, planned = [], ToyCompute.next
 
-    async def noting(self, round, summaries):
+    async def noting(self, round, summaries, opening):
         offered.append(WIDER_SCORE in summaries)
         return await planned(
-            self, round, {site: summaries[site] for site in summaries if site != WIDER_SCORE}
+            self, round, {site: summaries[site] for site in summaries if site != WIDER_SCORE}, opening
         )
 
     monkeypatch.setattr(ToyCompute, "next", noting)

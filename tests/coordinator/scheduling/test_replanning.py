@@ -147,9 +147,9 @@ def test_the_planner_is_told_of_a_site_that_declined_a_round(simulated, monkeypa
         unheard.update(registered.unheard if registered else ())
         return await first(self, question)
 
-    async def following(self, round, summaries, following=ToyCompute.next):
+    async def following(self, round, summaries, opening, following=ToyCompute.next):
         in_vain[round.step] = {*(round.asked or ())} - summaries.keys()
-        return await following(self, round, summaries)
+        return await following(self, round, summaries, opening)
 
     monkeypatch.setattr(ToyCompute, "first", first)
     monkeypatch.setattr(ToyCompute, "next", following)

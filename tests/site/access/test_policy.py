@@ -5,6 +5,7 @@ from fedeffect.site.access.policy import (
     ROLES,
     Policy,
     PolicyError,
+    Release,
     open_policy,
     read_policy,
     write_policy,
@@ -21,7 +22,8 @@ def read(tmp_path):
 
 
 def test_a_new_site_allows_nothing(read):
-    assert read(POLICY_TEMPLATE) == read("") == Policy()
+    assert read("") == Policy()
+    assert read(POLICY_TEMPLATE) == Policy(Release(seal=True))
     assert Policy().columns.roles("age") == ()
 
 

@@ -1,13 +1,18 @@
 """The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 from fedeffect.coordinator.state.records import Round
+from fedeffect.disclosure.sealing.batches import Batch
 from fedeffect.messages.protocol import NonContributor
+from fedeffect.messages.sealed import Label
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question
+
+if TYPE_CHECKING:  # workers import this, and start sooner without the ciphers
+    from fedeffect.disclosure.sealing.shares import Shares, Wanted
 
 T = TypeVar("T")
 
@@ -22,6 +27,16 @@ class EncodedStep:
     asked: tuple[str, ...] | None
     final: bool
     borrowed: bool = False
+    sealed: bool = False
+
+
+@dataclass(frozen=True)
+class SealedSites:
+    """The sites whose summaries in a round are sealed, the group of each, and their vectors' length."""
+
+    labels: Mapping[str, Label]
+    groups: Mapping[str, Hashable]
+    size: int
 
 
 class ComputeError(Exception):
@@ -33,7 +48,10 @@ class WorkersKeepDying(ComputeError):
 
 
 class Compute(Protocol):
-    """`summaries` maps sites to files in the ledger. Any call may raise `MissingFile` or `Unavailable`."""
+    """`summaries` maps sites to files in the ledger, and `opening` is the file that opens any sealed ones.
+
+    Any call may raise `MissingFile` or `Unavailable`.
+    """
 
     @property
     def fault(self) -> str | None:
@@ -51,10 +69,19 @@ class Compute(Protocol):
     ) -> EncodedStep:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
-    async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep: ...
+    async def sealed_sites(self, round: Round, summaries: Mapping[str, str]) -> SealedSites: ...
+
+    async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], private_key: bytes) -> "Shares":
+        """This coordinator's part of an opening. Raises `Refused`."""
+
+    async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep: ...
 
     async def combine(
-        self, round: Round, summaries: Mapping[str, str], non_contributors: Sequence[NonContributor]
+        self,
+        round: Round,
+        summaries: Mapping[str, str],
+        non_contributors: Sequence[NonContributor],
+        opening: str | None,
     ) -> bytes:
         """The estimate's canonical bytes."""
 

@@ -13,11 +13,14 @@ import threadpoolctl
 from fedeffect.combining.bundle import write_bundle
 from fedeffect.combining.estimate import dry_run as combining_dry_run
 from fedeffect.combining.estimate.assemble import combine
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
+from fedeffect.coordinator.compute.grouping import groups_of
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import NonContributor, NotEstimable
+from fedeffect.messages.sealed import Label, is_sealed
+from fedeffect.messages.summaries import sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.fit_cohort import first_step, next_step
 from fedeffect.planning.step import Step
@@ -73,16 +76,29 @@ def first(
     return _plan(first_step(question, registered, dry_run))
 
 
-def following(round: Round, request: Path, memo: Path, summaries: Paths) -> EncodedStep:
+def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
     asked, answers = _read(request), _Summaries(summaries)
-    step = Step(
-        round.step, asked, round.asked, _read(memo), round.final, totals=totals_of(asked, answers, None)
-    )
+    layout = sealed_layout(asked)
+    assert layout is not None
+    labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
+    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.size)
+
+
+def following(
+    round: Round, request: Path, memo: Path, summaries: Paths, opening: Path | None = None
+) -> EncodedStep:
+    asked, answers = _read(request), _Summaries(summaries)
+    totals = totals_of(asked, answers, _read(opening) if opening else None)
+    step = Step(round.step, asked, round.asked, _read(memo), round.final, totals=totals)
     return _plan(next_step(step, answers))
 
 
-def estimate(request: Path, summaries: Paths, non_contributors: Sequence[NonContributor]) -> bytes:
-    return combine(_read(request), _Summaries(summaries), non_contributors).encode()
+def estimate(
+    request: Path, summaries: Paths, non_contributors: Sequence[NonContributor], opening: Path | None = None
+) -> bytes:
+    return combine(
+        _read(request), _Summaries(summaries), non_contributors, _read(opening) if opening else None
+    ).encode()
 
 
 def count(question: Question, summaries: Paths) -> tuple[dict[str, Any], Any]:
@@ -99,14 +115,31 @@ def attempt(job: Callable[..., T], *arguments: object) -> T:
         raise
 
 
-def bundle(out: Path, result: Path, request: Path, summaries: Paths, study: str, version: int) -> None:
+def bundle(
+    out: Path,
+    result: Path,
+    request: Path,
+    summaries: Paths,
+    study: str,
+    version: int,
+    opening: Path | None = None,
+) -> None:
     contents = {site: _checked(path) for site, path in summaries.items()}
-    write_bundle(out, _checked(result), _checked(request), contents, study=study, version=version)
+    write_bundle(
+        out,
+        _checked(result),
+        _checked(request),
+        contents,
+        study=study,
+        version=version,
+        opening=_checked(opening) if opening else None,
+    )
 
 
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
-    return EncodedStep(step.name, request, memo, step.asked, step.final, step.borrowed)
+    sealed = sealed_layout(Message.decode(request)) is not None
+    return EncodedStep(step.name, request, memo, step.asked, step.final, step.borrowed, sealed)
 
 
 def _read(path: Path) -> Message:

@@ -8,19 +8,23 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 from cachetools import TTLCache
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute import jobs
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, WorkersKeepDying
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites, WorkersKeepDying
 from fedeffect.coordinator.compute.pool import ProcessPool, WorkerDied
 from fedeffect.coordinator.state.records import Round
+from fedeffect.disclosure.sealing.batches import Batch
+from fedeffect.disclosure.sealing.envelopes import Addressee
+from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted, give
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.messages.protocol import BadSummary, NonContributor
-from fedeffect.messages.summaries import check_summary, cohort_rows, summary_bytes
+from fedeffect.messages.summaries import check_summary, cohort_rows, sealed_layout, summary_bytes
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question, StudyError
 from fedeffect.support.faults import is_inherent
@@ -82,30 +86,41 @@ class Workers:
         """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
         return await self.aside(analyst, partial(jobs.first, question, registered, dry_run))
 
-    async def next(self, round: Round, summaries: Mapping[str, str]) -> EncodedStep:
+    async def sealed_sites(self, round: Round, summaries: Mapping[str, str]) -> SealedSites:
+        request = await self._ledger.file_path(round.request)
+        return await self._run(jobs.sealed_sites, request, await self._ledger.file_paths(summaries))
+
+    async def shares(self, wanted: Wanted, fixed: Sequence[Batch], private_key: bytes) -> Shares:
+        """Runs in a thread, since another coordinator's study must not queue behind this one's planner."""
+        request = await self._request(wanted.scope.request)
+        return await asyncio.to_thread(_shares, request, wanted, fixed, private_key)
+
+    async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep:
         async def plan() -> EncodedStep:
             request, memo = (
                 await self._ledger.file_path(round.request),
                 await self._ledger.file_path(round.memo),
             )
-            return await self._run(
-                jobs.following, round, request, memo, await self._ledger.file_paths(summaries)
-            )
+            paths = await self._ledger.file_paths(summaries)
+            return await self._run(jobs.following, round, request, memo, paths, await self._path(opening))
 
-        return await self._plans.get(sha256(canonical_json([round, summaries])), plan)
+        return await self._plans.get(sha256(canonical_json([round, summaries, opening])), plan)
 
     async def combine(
-        self, round: Round, summaries: Mapping[str, str], non_contributors: Sequence[NonContributor]
+        self,
+        round: Round,
+        summaries: Mapping[str, str],
+        non_contributors: Sequence[NonContributor],
+        opening: str | None,
     ) -> bytes:
         paths = await self._ledger.file_paths(summaries)  # even for a repeat: a lost one must be asked for
 
         async def estimate() -> bytes:
-            return await self._run(
-                jobs.estimate, await self._ledger.file_path(round.request), paths, non_contributors
-            )
+            request = await self._ledger.file_path(round.request)
+            return await self._run(jobs.estimate, request, paths, non_contributors, await self._path(opening))
 
         return await self._estimates.get(
-            sha256(canonical_json([round.request, summaries, non_contributors])), estimate
+            sha256(canonical_json([round.request, summaries, non_contributors, opening])), estimate
         )
 
     async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
@@ -115,23 +130,26 @@ class Workers:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""
 
         async def size() -> int:
-            return await asyncio.to_thread(summary_bytes, await self._request(round), site)
+            return await asyncio.to_thread(summary_bytes, await self._request(round.request), site)
 
         return await self._sizes.get(round.request, size)
 
     async def inspect(self, round: Round, site: str, summary: str) -> int | None:
         """Runs in this process, since it is quick, and an upload must not queue behind a planner."""
-        request, content = await self._request(round), await self._ledger.read_file(summary)
+        request, content = await self._request(round.request), await self._ledger.read_file(summary)
         if len(content) <= QUICK_CHECK_BYTES:
             return _inspect(round, request, site, content)
         return await asyncio.to_thread(_inspect, round, request, site, content)
 
-    async def _request(self, round: Round) -> Message:
+    async def _path(self, digest: str | None) -> Path | None:
+        return await self._ledger.file_path(digest) if digest else None
+
+    async def _request(self, digest: str) -> Message:
         async def read() -> tuple[Message, int]:
-            content = await self._ledger.read_file(round.request)
+            content = await self._ledger.read_file(digest)
             return Message.decode(content), len(content)
 
-        return (await self._requests.get(round.request, read))[0]
+        return (await self._requests.get(digest, read))[0]
 
     async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
         try:
@@ -151,6 +169,13 @@ class Workers:
             raise
         except Exception as error:
             raise Unavailable(f"a worker could not finish: {error!r}") from error
+
+
+def _shares(request: Message, wanted: Wanted, fixed: Sequence[Batch], private_key: bytes) -> Shares:
+    layout = sealed_layout(request)
+    if layout is None:
+        raise Refused("This request asks for no sealed sums.")
+    return give(layout, fixed, wanted, Addressee(private_key))
 
 
 def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:

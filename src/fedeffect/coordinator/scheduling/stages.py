@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.compute.interface import Compute, ComputeError, EncodedStep, WorkersKeepDying
 from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.shared_models import wider_stage
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
@@ -57,8 +58,9 @@ class Closing(NamedTuple):
 
 
 class Stages:
-    def __init__(self, ledger: Ledger, compute: Compute, roster: Roster) -> None:
+    def __init__(self, ledger: Ledger, compute: Compute, opener: Opener, roster: Roster) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
+        self._opener = opener
 
     async def begin(self, active: ActiveStudy) -> None:
         """Open the first round, of a queued study or of one that an earlier release left unfinished."""
@@ -80,7 +82,9 @@ class Stages:
             site: replace(each, first_score=each.answer, first_rows=(each.rows, each.table_rows))
             for site, each in closed.items()
         }
-        first = FirstPlan(active.stage.round, active.stage.missed_planning)
+        first = FirstPlan(
+            await self._opener.with_parcels(active, active.stage.round), active.stage.missed_planning
+        )
         try:
             plan = await self._first(active, participants)
         except (ComputeError, StudyError):
@@ -140,7 +144,8 @@ class Stages:
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
                     missed.update(wider.missed_planning)
-                plan = self._compute.next(round, files)
+                opening = await self._opener.open(active, round, participants)
+                plan = self._compute.next(round, files, opening)
                 await self._open(
                     active, *await asyncio.gather(self._put_participant_list(participants), plan), missed
                 )
@@ -219,7 +224,7 @@ class Stages:
 
         The stage that opened the round already keeps its request.
         """
-        files = [stage.participant_list, *filter(None, [stage.result])]
+        files = [stage.participant_list, *filter(None, [stage.result, stage.opening])]
         await self._ledger.create(records.stage_key(study, after + 1), records.encode(stage), files)
 
     async def write(
@@ -232,10 +237,11 @@ class Stages:
         files, working_files = [stage.participant_list], []
         if stage.round is not None and stage.state == "pending":
             working_files = [stage.round.request, stage.round.memo, *(summaries or {}).values()]
+            kept_round = stage.first_plan.round if stage.first_plan else stage.round
+            working_files += filter(None, [kept_round.parcels])
         elif stage.round is not None and summaries is not None:
             files += [stage.round.request, *summaries.values()]
-        if stage.result is not None:
-            files.append(stage.result)
+        files += filter(None, [stage.result, stage.opening])
         value = records.encode(stage)
         won = (
             await self._ledger.create(records.stage_key(study, after + 1), value, files, working_files)
@@ -266,7 +272,9 @@ class Stages:
         self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
     ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
-        round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.borrowed)
+        round = Round(
+            active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.borrowed, plan.sealed
+        )
         return Stage(
             format=PROTOCOL,
             state="pending",
@@ -287,8 +295,9 @@ class Stages:
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
         others = rounds.non_contributors(participants, closing.outdated)
+        opening = await self._opener.open(active, round, participants)
         try:
-            estimate = await self._compute.combine(round, summaries, others)
+            estimate = await self._compute.combine(round, summaries, others, opening)
         except StudyError as error:
             await self._fall_short(active, closing, str(error), silent)
             return
@@ -299,9 +308,8 @@ class Stages:
             return
         stage = await self._published(active, participants, estimate, closed=not silent)
         if await self._still_holds(active, closing):
-            await self.write(
-                active.id, active.number, replace(stage, version=active.stage.version + 1), summaries
-            )
+            stage = replace(stage, version=active.stage.version + 1, opening=opening)
+            await self.write(active.id, active.number, stage, summaries)
 
     async def _still_holds(self, active: ActiveStudy, closing: Closing) -> bool:
         """Whether no site has withdrawn, and no bound has changed, while the estimate was worked out."""

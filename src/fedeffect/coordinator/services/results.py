@@ -72,7 +72,8 @@ class Results:
             await self._ledger.file_path(stage.result),
             await self._ledger.file_path(stage.round.request),
         )
-        await self._pool.run(jobs.bundle, out, result, request, summaries, found.id, stage.version)
+        opening = await self._ledger.file_path(stage.opening) if stage.opening else None
+        await self._pool.run(jobs.bundle, out, result, request, summaries, found.id, stage.version, opening)
 
     async def _extract_dates(self, participant_list: str) -> bytes:
         participants = await self._ledger_cache.participants(participant_list)

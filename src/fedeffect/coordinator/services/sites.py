@@ -29,6 +29,7 @@ from fedeffect.messages.cohort.pairs import Pairs
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.wire import api, site_api
+from fedeffect.wire.committee import Parcel
 
 log = logging.getLogger(__name__)
 
@@ -149,6 +150,7 @@ class SiteService:
         computed_s: float,
         extract: site_api.Extract | None = None,
         lease: str | None = None,
+        parcel: Parcel | None = None,
     ) -> site_api.Receipt:
         """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
@@ -159,7 +161,9 @@ class SiteService:
             stack.enter_context(self._components.presence.attending(site, now()))
 
         with ExitStack() as stack:
-            return await self._take(site, round, arriving(), Answer(pin=pin, extract=extract), computed_s)
+            return await self._take(
+                site, round, arriving(), Answer(pin=pin, extract=extract), computed_s, parcel
+            )
 
     async def refuse(
         self,
@@ -180,7 +184,13 @@ class SiteService:
             return await self._settle(site, round, answer)
 
     async def _take(
-        self, site: str, round: RoundKey, content: AsyncIterable[bytes], source: Answer, computed_s: float
+        self,
+        site: str,
+        round: RoundKey,
+        content: AsyncIterable[bytes],
+        source: Answer,
+        computed_s: float,
+        parcel: Parcel | None,
     ) -> site_api.Receipt:
         """`source` says only which table the summary is from."""
         active = await self._open_round(site, round)
@@ -200,7 +210,7 @@ class SiteService:
             log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
         return await self._settle(
-            site, round, replace(source, summary=summary, cohort_rows=cohort_rows), computed_s
+            site, round, replace(source, summary=summary, cohort_rows=cohort_rows), computed_s, parcel
         )
 
     def _work(self, site: str, poll: site_api.Poll) -> site_api.Work:
@@ -210,7 +220,8 @@ class SiteService:
             [active for active in ledger_cache.active.values() if site in active.silent] if registered else []
         )
         wanted = [active for active in wanted if active.stage.format == poll.protocol]
-        tasks = tuple(active.task(site) for active in _listed(wanted, poll))
+        committee = self._components.seats.digest
+        tasks = tuple(active.task(site, committee) for active in _listed(wanted, poll))
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
         entry, lease = ledger_cache.roster.entry(site), ledger_cache.roster.lease(site)
         said = msgspec.json.encode((tasks, finished, registered, entry, lease))
@@ -239,12 +250,19 @@ class SiteService:
         return active if site in active.silent or site in active.answers else None
 
     async def _settle(
-        self, site: str, round: RoundKey, answer: Answer, computed_s: float = 0.0
+        self,
+        site: str,
+        round: RoundKey,
+        answer: Answer,
+        computed_s: float = 0.0,
+        parcel: Parcel | None = None,
     ) -> site_api.Receipt:
         answer_store = self._components.answer_store
         if await self._is_wanted(site, round):
             held = answer_store.entries(round).get(site)
-            entry = AnswerEntry(round, site, answer, held.revision + 1 if held else 0, computed_s)
+            entry = AnswerEntry(
+                round, site, answer, held.revision + 1 if held else 0, computed_s, parcel=parcel
+            )
             agreed = await self._components.gossip.agree(entry)
             if await self._is_wanted(site, round):
                 if not agreed:

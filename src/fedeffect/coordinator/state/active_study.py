@@ -77,7 +77,10 @@ class ActiveStudy:
         self._asked, self._changes = asked.keys(), 0
         self.held_on: Basis | None = None
         """The round could not close on this basis, though it had seemed to, and waits for another."""
-        self._counted = frozenset(self.answers)
+        self.counted = frozenset(self.answers if self.published else ())
+        """The sites whose answers a version has counted. They are not asked again."""
+        self.doubted_at = math.inf
+        """When this coordinator first found that it lacked something of the round that others have had."""
         self._verdict: tuple[object, rounds.Verdict] = None, rounds.WAIT
 
     def follow(self, before: "ActiveStudy") -> None:
@@ -133,7 +136,7 @@ class ActiveStudy:
     def hear(self, entry: AnswerEntry, presence: Presence, now: float) -> None:
         """Takes in a change to the answer store. What a published version has counted never changes."""
         site = entry.site
-        if site in self._counted or not (site in self.silent or site in self.answers):
+        if site in self.counted or not (site in self.silent or site in self.answers):
             return
         self._changes += 1
         if entry.answer is None:
@@ -148,9 +151,9 @@ class ActiveStudy:
 
     @property
     def has_news(self) -> bool:
-        return len(self.answers) > len(self._counted)
+        return len(self.answers) > len(self.counted)
 
-    def task(self, site: str) -> Task:
+    def task(self, site: str, committee: str | None) -> Task:
         assert self.stage.round is not None
         return Task(
             study=self.id,
@@ -165,5 +168,6 @@ class ActiveStudy:
             rows=self.participants[site].rows,
             pin=self.participants[site].pin,
             dry_run=self.submitted.dry_run,
+            committee=committee,
             submitted=self.submitted.time,
         )

@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer
+from fedeffect.wire.committee import Parcel
 
 CLAIM_S = 10.0
 """A claim that nobody settles lapses after this, so that a site whose upload died half-way is not locked out.
@@ -39,6 +40,8 @@ class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """As the site reported it. It only decides whom rounds wait for, so the ledger never holds it."""
     is_claim: bool = False
     """Only in the log: it was claimed here, and may not have been accepted."""
+    parcel: Parcel | None = None
+    """The envelopes of a sealed summary. They go when the round is over, and then no key can open it."""
 
     def outranks(self, other: "AnswerEntry") -> bool:
         if self.revision != other.revision:

@@ -10,6 +10,8 @@
     study/ID         a submission
     series/ID        the studies that were submitted in one file
     stage/ID/N       the study's Nth stage
+    batch/ID/HASH/N  more batches of the sealed answers to one of its requests
+    committee/N      the coordinators' keys for sealed sums
     age/ID/SECONDS   it has been open for at least so long
     tidied/ID        its earlier rounds' files have been let go
     export/ID/NONCE  one export of a bundle
@@ -37,6 +39,7 @@ if TYPE_CHECKING:  # workers read these records, and the ledger would bring them
 SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage/", "export/"
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
 DECISIONS, TURNS, RESTORED = "decision/", "turn/", "restored/"
+BATCHES, COMMITTEES = "batch/", "committee/"
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""
 
@@ -158,6 +161,10 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     final: bool
     borrowed: bool = False
     """It asks whether sites can serve a wider study's cohort and horizon."""
+    sealed: bool = False
+    """Its request has a sealed layout."""
+    parcels: str | None = None
+    """A file of the envelopes of the answers that it opens with."""
 
     @property
     def counts_cohorts(self) -> bool:
@@ -186,6 +193,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     round: Round | None = None
     version: int = 0
     result: str | None = None
+    opening: str | None = None
+    """The file that opens the sealed summaries behind `result`."""
     closed: bool = False
     reason: str | None = None
     missed_planning: tuple[str, ...] = ()
@@ -216,6 +225,10 @@ def turn_key(site: str, number: int) -> str:
 
 def stage_key(study: str, number: int) -> str:
     return f"{STAGES}{study}/{number:06d}"
+
+
+def committee_key(number: int) -> str:
+    return f"{COMMITTEES}{number:08d}"
 
 
 def age_key(study: str, age_s: float) -> str:

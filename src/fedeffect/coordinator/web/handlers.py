@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from aiohttp import web
+from msgspec import DecodeError
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
@@ -27,6 +28,7 @@ from fedeffect.coordinator.web.send_window import SendWindow
 from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api, dictionary_api, network_api, routes, site_api, study_api
+from fedeffect.wire.committee import Parcel
 from fedeffect.wire.decisions import Exchange, Exchanged
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
@@ -91,6 +93,7 @@ class Handlers:
             routes.DECISIONS: self._exchange,
             routes.ENQUIRE: self._enquire,
             routes.REQUEST: self._request,
+            routes.COMMITTEE: lambda _: self._components.seats.latest(),
             routes.SUMMARY: self._summary,
             routes.REFUSE: self._refuse,
             routes.WITHDRAW: self._withdraw,
@@ -157,7 +160,14 @@ class Handlers:
             raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
         pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
         return await self._sites.summarise(
-            call.caller.name, call.round, call.upload(), pin, computed_s, _extract(call), call.query("lease")
+            call.caller.name,
+            call.round,
+            call.upload(),
+            pin,
+            computed_s,
+            _extract(call),
+            call.query("lease"),
+            _parcel(call),
         )
 
     async def _refuse(self, call: Call) -> site_api.Receipt:
@@ -261,6 +271,14 @@ async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
     with file:
         while chunk := await asyncio.to_thread(file.read, SLICE_BYTES):
             yield chunk
+
+
+def _parcel(call: Call) -> Parcel | None:
+    text = call.query("parcel")
+    try:
+        return Parcel.decode(text) if text else None
+    except (ValueError, DecodeError) as error:
+        raise Denied(400, f"The envelopes of {call.caller.name} are not well formed: {error}") from None
 
 
 def _extract(call: Call) -> site_api.Extract:

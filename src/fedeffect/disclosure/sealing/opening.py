@@ -14,8 +14,9 @@ from fedeffect.disclosure.sealing.shares import Hand, Member, Refused, Shares, W
 from fedeffect.messages.sealed import SEEDS, Label
 from fedeffect.messages.sums import Vector
 
-State = Literal["counts", "sums", "open", "short"]
-"""It is `short` once those who could answer lack a seed between them."""
+State = Literal["counts", "sums", "open", "short", "interrupted"]
+"""It is `short` once those who could answer lack a seed between them, and `interrupted` if one that gave
+its shares of the counts gives no more."""
 
 
 class Opening:
@@ -32,7 +33,7 @@ class Opening:
         self._envelopes, self._holders = envelopes, holders
         self.state: State = "counts"
         self.answered: set[str] = set()
-        """The coordinators that answered the call for counts."""
+        """The coordinators that have answered."""
         self.broken: set[str] = set()
         """The sites whose envelopes one of those found bad."""
         self._count_shares: tuple[tuple[bytes, ...], ...] = ()
@@ -60,7 +61,7 @@ class Opening:
         if self._given.keys() == self._hands.keys():
             self._advance()
         elif not self._awaited:
-            self.state = "short"
+            self.state = "short" if self.state == "counts" else "interrupted"
 
     def shares(self) -> dict[Batch, Vector]:
         """Once it is open: what to subtract from the sum of each batch's masked vectors."""
@@ -92,4 +93,4 @@ class Opening:
 
         members = tuple(tuple(map(member, batch.sites)) for batch in self._batches)
         hands = tuple(hand for hand, holders in self._hands.items() if holder in holders)
-        return Wanted(self._scope, members, hands, self._count_shares)
+        return Wanted(self._scope, self._holders[holder], members, hands, self._count_shares)

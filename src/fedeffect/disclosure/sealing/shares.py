@@ -33,6 +33,8 @@ class Wanted(Struct, frozen=True):
     """Asks one coordinator for shares: of the counts, or of the whole vectors once those are open."""
 
     scope: Scope
+    key: bytes
+    """The public key that the envelopes are addressed to."""
     batches: tuple[tuple[Member, ...], ...]
     hands: tuple[Hand, ...]
     count_shares: tuple[tuple[bytes, ...], ...] = ()
@@ -60,6 +62,8 @@ def added(encoded: Iterable[bytes]) -> Vector:
 
 def give(layout: Layout, fixed: Sequence[Batch], wanted: Wanted, addressee: Addressee) -> Shares:
     """`layout` is that of the scope's request, and `fixed` is the ledger's list for the scope."""
+    if wanted.key != addressee.public:  # or sound envelopes would be taken for bad ones
+        raise Refused("These envelopes are for a key that this coordinator no longer has.")
     seeds: dict[Label, dict[int, bytes]] = {}
     broken = []
     for member in (member for members in wanted.batches for member in members):

@@ -18,7 +18,10 @@ from msgspec.structs import replace
 from fedeffect.disclosure.decisions import DECISION_COST
 from fedeffect.disclosure.profile import DRY_RUN_COST
 from fedeffect.disclosure.protect import Protected
-from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import FORMULA_SHARE, Asked, Counts, columns_read, derived_covariates
 from fedeffect.site.access.policy import Policy
@@ -100,6 +103,20 @@ class Budget:
                 DECISION_COST * squared / question.noise_factor,
             )
         self._enter(analyst, entries)
+
+    def charge_again(self, key: str, analyst: str, occasion: str) -> None:
+        """Charges what an answer cost before, if it has been given, once more for each `occasion`.
+
+        A sealed answer's bytes are the same in a repeated study. But it may be opened with other sites there,
+        and so with fresh noise.
+        """
+        if not self.has_seen(occasion):
+            self._database.change(
+                "INSERT OR IGNORE INTO spending SELECT ? || ' ' || key, ?, ?, question, spent FROM spending "
+                "WHERE key IN (?, ?, ?)",
+                *(occasion, analyst, time.time(), key, f"{key} formulas", f"{key} controls"),
+            )
+            self.note_answered(occasion, is_refusal=False)
 
     def charge_refusal(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
         self._enter(analyst, {key: _of_a_refusal(question, policy)})
@@ -261,6 +278,19 @@ def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
             for asked in table.aligned(each.asked, column)
         ]
     return [each for each in entries if column in each.shares]
+
+
+def occasion_of(task: site_api.Task, request: Message, limits: Limits) -> str | None:
+    """Names a chance to open a sealed answer that the budget counts. A restore changes `committee`."""
+    if limits.seals and is_charged(request) and sealed_layout(request):
+        return f"{task.study} {task.committee}"
+    return None
+
+
+def is_charged(request: Message) -> bool:
+    """Whether it asks for what the budget counts: an estimate or a dry run."""
+    header = header_of(request)
+    return header.step == "score" or header.dry_run
 
 
 def _most(question: Question, policy: Policy, dry_run: bool) -> float:

@@ -43,6 +43,8 @@ class Release(_Section, frozen=True):
     rows_per_entry: Annotated[float, Meta(gt=0)] = 3
     mu: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
     site_secret: bool = False
+    seal: bool = False
+    """A policy from before sealing does not have the key, and must not be taken to agree to it."""
     min_difference: Positive | None = None
     """Ignored. Policy files written for earlier releases may hold it."""
 
@@ -51,7 +53,11 @@ class Release(_Section, frozen=True):
         get the same noise anywhere."""
         secret = secret_key(version, site_secret) if self.site_secret else version
         return Limits(
-            min_cell=self.min_cell, rows_per_entry=self.rows_per_entry, mu=self.mu, secret=secret, seals=False
+            min_cell=self.min_cell,
+            rows_per_entry=self.rows_per_entry,
+            mu=self.mu,
+            secret=secret,
+            seals=self.seal,
         )
 
     def within(self, other: "Release") -> "Release":
@@ -61,6 +67,7 @@ class Release(_Section, frozen=True):
             rows_per_entry=max(self.rows_per_entry, other.rows_per_entry),
             mu=min(self.mu, other.mu),
             site_secret=self.site_secret or other.site_secret,
+            seal=self.seal and other.seal,
         )
 
 
@@ -132,7 +139,7 @@ class Resources(_Section, frozen=True):
 
 
 class Policy(_Section, frozen=True):
-    """With no arguments, the policy of a newly enrolled hospital: default limits, and no column allowed."""
+    """With no arguments, that of an empty file: default limits, no sealing, and no column allowed."""
 
     release: Release = Release()
     columns: ColumnRules = ColumnRules()
@@ -175,6 +182,8 @@ min_cell = 11        # the fewest patients behind any sum
 rows_per_entry = 3   # the fewest rows behind each entry of a released vector
 mu = 1               # one patient moves a summary by about this many deviations of its noise
 site_secret = false  # true: nobody can repeat the noise, even from a copy of the table
+seal = true          # sums leave masked, and get their floor and noise in a total of hospitals. A majority
+                     # of coordinators, acting together, could read them. false: this site protects its own
 
 # A study may use a column only in a role that lists it. "*" stands for every column but patient_id.
 [columns]
@@ -207,8 +216,8 @@ disk_mb = 20480
 
 
 def open_policy() -> Policy:
-    """For a local network: the default limits, and every column but the identifier in every role."""
-    return Policy(columns=ColumnRules(any=(EVERY_COLUMN,)))
+    """For a local network: sealing, the default limits, and every column but the identifier in any role."""
+    return Policy(Release(seal=True), ColumnRules(any=(EVERY_COLUMN,)))
 
 
 def read_policy(path: Path) -> Policy:

@@ -20,13 +20,16 @@ from msgspec.structs import replace
 from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.outgoing import outgoing as protected_for_release
+from fedeffect.disclosure.sealing.envelopes import Scope, address
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.cohort import concept_counts
 from fedeffect.messages.protocol import BadSummary, Limits
-from fedeffect.messages.request import header_of, question_of
-from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.messages.request import question_of
+from fedeffect.messages.sealed import Label, nonce_of
+from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
+from fedeffect.messages.sums import Layout
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, is_charged, occasion_of
 from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.outbox import Outbox
@@ -36,6 +39,7 @@ from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of, uses
 from fedeffect.wire import api, routes, site_api
+from fedeffect.wire.committee import Committee, Parcel
 from fedeffect.wire.decisions import Exchange
 
 REJECTED = "The hospital reviewed this study and declined it."
@@ -65,6 +69,8 @@ class ProposedSummary:
     draft: Draft | None
     computed_s: float = 0.0
     extract: site_api.Extract | None = None
+    committee: Committee | None = None
+    """Whom it is sealed to, if its limits say that it is."""
 
 
 @dataclass(frozen=True)
@@ -121,12 +127,17 @@ class Gate:
         if envelope.kind in ("summary", "refusal", "registration"):
             envelope = dataclasses.replace(envelope, policy=policy)
         self._outbox.keep(envelope.body, outgoing.key if isinstance(outgoing, ProposedSummary) else None)
+        parcel = (envelope.query.get("parcel") or "").encode()
+        if parcel:
+            self._outbox.keep(parcel)
         with self._writing:
+            if parcel:
+                self.log.append("envelopes", parcel, f"for the sealed {envelope.note}", envelope.task)
             self.log.append(envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s)
             self._witness.note(self.log.head)
         if isinstance(outgoing, ProposedRefusal):
             self._budget.note_answered(outgoing.task.study, is_refusal=True)
-        elif isinstance(outgoing, ProposedSummary) and _is_charged(outgoing.request):
+        elif isinstance(outgoing, ProposedSummary) and is_charged(outgoing.request):
             self._budget.note_answered(outgoing.task.study, is_refusal=False)
         return envelope
 
@@ -146,7 +157,7 @@ class Gate:
         """Adds the noise, checks the result and charges the budget. The exact sums go no further
         than this."""
         if answer.draft is None:
-            return self._objection(answer, policy) or answer
+            return self._objection(answer, policy) or self._charged_again(answer)
         try:
             sent = protected_for_release(answer.request, self._site, answer.draft, answer.limits)
         except (LookupError, ValueError, ArithmeticError):  # its text may quote the sums
@@ -155,7 +166,13 @@ class Gate:
         if refusal := self._objection(answer, policy):
             return refusal
         question = question_of(answer.request)
+        self._charged_again(answer)
         self._budget.charge(answer.key, answer.task.owner, question, sent, policy)
+        return answer
+
+    def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:
+        if occasion := occasion_of(answer.task, answer.request, answer.limits):
+            self._budget.charge_again(answer.key, answer.task.owner, occasion)
         return answer
 
     def _objection(self, answer: ProposedSummary, policy: Policy) -> ProposedRefusal | None:
@@ -174,6 +191,14 @@ class Gate:
             pass  # its message may quote the summary
         return _MISSHAPEN
 
+    def _parcel(self, answer: ProposedSummary, layout: Layout, summary: Message) -> Parcel:
+        committee = answer.committee
+        assert committee is not None
+        scope = Scope(answer.task.study, answer.task.request, committee.era)
+        label = Label.of(layout, self._site, summary)
+        envelopes = address(scope, label, nonce_of(summary), answer.limits.secret, committee.keys)
+        return Parcel(committee.digest, envelopes)
+
     def _pack(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         match outgoing:
             case ProposedSummary(task=task, draft=draft):
@@ -182,6 +207,8 @@ class Gate:
                     raise FileNotFoundError("the stored answer was dropped")
                 computed_s = coarse_s(outgoing.computed_s)
                 query = {**_source(outgoing), "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
+                if outgoing.limits.seals and (layout := sealed_layout(outgoing.request)):
+                    query["parcel"] = self._parcel(outgoing, layout, Message.decode(body)).encode()
                 return Envelope("summary", routes.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, cohort_rows=rows):
                 reason = _safe_reason(outgoing, policy.release)
@@ -214,11 +241,6 @@ class Gate:
                 note = "compared its log of decisions" + f", and sent: {', '.join(kinds)}" * bool(kinds)
                 body = msgspec.json.encode(outgoing)  # padded, as signatures vary in length
                 return Envelope(kind, routes.DECISIONS, body + b" " * (-len(body) % 1024), note)
-
-
-def _is_charged(request: Message) -> bool:
-    """Whether it asks for what the budget counts: an estimate or a dry run."""
-    return (header := header_of(request)).step == "score" or header.dry_run
 
 
 def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:

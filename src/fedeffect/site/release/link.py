@@ -16,6 +16,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate
 from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.wire import routes, site_api
+from fedeffect.wire.committee import Committee
 from fedeffect.wire.dial import Dialler, Unreachable
 
 ANSWERS_AT_ONCE = 2
@@ -64,6 +65,7 @@ class Link:
         self._home, self._gate, self._dialler, self._events = home, gate, dialler, events
         self._membership = membership
         self._uploads = asyncio.Semaphore(ANSWERS_AT_ONCE)
+        self._committee = Committee()
 
     async def send(self, envelope: Envelope) -> Any:
         """Raises `Recalled`, and stops trying, as soon as the hospital would no longer allow this."""
@@ -103,6 +105,14 @@ class Link:
         if (lease := self._membership.lease_for(policy)) is None:
             raise Recalled("recalled: this machine does not answer for the site now")
         return lease
+
+    async def committee(self, task: site_api.Task) -> Committee:
+        """The coordinators' keys, as they are offered. They are fetched only when a task names new ones."""
+        if task.committee is None:
+            return Committee()
+        if task.committee != self._committee.digest:
+            self._committee = await self._dialler.call(routes.COMMITTEE)
+        return self._committee
 
     async def request(self, task: site_api.Task, carried: bytes | None) -> bytes:
         """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""

@@ -21,7 +21,7 @@ from fedeffect.wire.site_api import ReceivedAnswer, Task
 FORMAT = 1
 _TAIL_BYTES = 1 << 16
 
-Kind = Literal["registration", "poll", "summary", "refusal", "withdrawal", "gap"]
+Kind = Literal["registration", "poll", "summary", "envelopes", "refusal", "withdrawal", "gap"]
 """A `gap` is no message, but marks a place where entries were lost."""
 
 

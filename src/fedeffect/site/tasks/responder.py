@@ -30,7 +30,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import essence, header_of, question_of
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Aside, Budget
+from fedeffect.site.access.budget import Aside, Budget, is_charged, occasion_of
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.copies import cohorts_folder, drop_copies
@@ -402,13 +402,18 @@ class Responder:
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
-        if self._outbox.answer(key) is not None:
+        is_kept = self._outbox.answer(key) is not None
+        occasion = occasion_of(task, request, limits)
+        is_new_draw = occasion is not None and not self._budget.has_seen(occasion)
+        kept = ProposedSummary(task, pin, request, limits, key, None)
+        if is_kept:
             answers.vetted(request, self._site, _permitted(snapshot, question), limits, workspace)
-            return ProposedSummary(task, pin, request, limits, key, None)
+            if not is_new_draw:
+                return kept
         header = header_of(request)
         with ExitStack() as stack:
-            asked = key, task.owner, (study := _study_of(request))
-            if header.step == "score" or header.dry_run:
+            asked = f"{occasion} {key}" if is_new_draw else key, task.owner, (study := _study_of(request))
+            if is_charged(request):
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
             # Profile's counts are not charged, so a study that would be held later is held before them.
             if header.step in ("profile", "score") and self._budget.would_overspend(
@@ -420,6 +425,8 @@ class Responder:
                 aside,
             ):
                 self._await_approval(task, study)
+            if is_kept:
+                return kept
             stack.enter_context(aside())
             draft = self.cores.answer(
                 request,

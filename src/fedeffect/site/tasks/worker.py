@@ -14,7 +14,9 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from fedeffect.site.access.policy import Policy, Resources
+from fedeffect.identity.addresses import HomeError
+from fedeffect.site.access.coordinators import Coordinators
+from fedeffect.site.access.policy import Policy, PolicyError, Resources
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate, ProposedRefusal, ProposedSummary
@@ -29,6 +31,7 @@ from fedeffect.site.tasks.threads import TaskThreads
 from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
 from fedeffect.site.troubles import TROUBLE, trouble_of
 from fedeffect.support.checkpoints import OverLimit
+from fedeffect.wire.committee import Committee
 from fedeffect.wire.endpoint import Rejected
 
 T = TypeVar("T")
@@ -66,6 +69,8 @@ class Worker:
 
     def __post_init__(self) -> None:
         self._kills = Kills(self.home.in_hand_file)
+        self._coordinators = Coordinators(self.home)
+        self._objection: str | None = None
 
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""
@@ -121,8 +126,8 @@ class Worker:
         names = {"study": job.task.study, "round": job.task.round}
         watch, timing = _Watch(self, job), asyncio.create_task(_keep_time(job))
         try:
-            request = await self._request(job)
-            return await self._task_threads.run(lambda: self._compute(job, request, watch))
+            request, committee = await self._request(job)
+            return await self._task_threads.run(lambda: self._compute(job, request, committee, watch))
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
@@ -148,15 +153,15 @@ class Worker:
             self.events.busy_seconds.inc(seconds)
         return None
 
-    async def _request(self, job: Job) -> bytes:
+    async def _request(self, job: Job) -> tuple[bytes, Committee]:
         carried, job.request, job.fetching = job.request, None, True
         try:
-            return await self.link.request(job.task, carried)
+            return await self.link.request(job.task, carried), await self.link.committee(job.task)
         finally:
             job.fetching = False
             job.stopwatch.tick(time.monotonic(), counts=False)
 
-    def _compute(self, job: Job, request: bytes, watch: "_Watch") -> Envelope:
+    def _compute(self, job: Job, request: bytes, committee: Committee, watch: "_Watch") -> Envelope:
         if self.is_withdrawn():  # or the table would be copied again
             raise Abandoned
         policy = self.home.policy()
@@ -164,6 +169,8 @@ class Worker:
         if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
             self.responder.free_memory()
         lent = replace(policy, resources=replace(resources, cores=1)) if job.frugal else policy
+        if policy.release.seal and not self._accepts(committee):
+            lent = replace(lent, release=replace(policy.release, seal=False))
         try:
             answer = self._respond(job, request, lent, watch)
         finally:
@@ -175,8 +182,19 @@ class Worker:
         if latest != policy or (isinstance(answer, ProposedRefusal) and self.home.policy_is_fresh()):
             raise Abandoned
         if isinstance(answer, ProposedSummary):
-            answer = dataclasses.replace(answer, computed_s=job.stopwatch.told_s(time.monotonic()))
+            computed_s = job.stopwatch.told_s(time.monotonic())
+            answer = dataclasses.replace(answer, computed_s=computed_s, committee=committee)
         return self.gate.release(answer, latest)
+
+    def _accepts(self, committee: Committee) -> bool:
+        try:
+            objection = self._coordinators.objection(committee)
+        except HomeError as error:
+            raise PolicyError(str(error)) from error
+        if objection and objection != self._objection:
+            self.events.log("not_sealing", cause=objection)
+        self._objection = objection
+        return objection is None
 
     def _respond(
         self, job: Job, request: bytes, policy: Policy, watch: "_Watch"

@@ -1,0 +1,241 @@
+"""Opens a round's sealed sums with the other coordinators, and gives them shares for theirs.
+
+`disclosure.sealing` has the rules. This is their I/O: the ledger's batches, and the calls.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection, Mapping, Sequence
+from itertools import count
+from typing import NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from fedeffect.coordinator.cluster.seats import Seats
+from fedeffect.coordinator.compute.interface import Compute, SealedSites
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore
+from fedeffect.coordinator.state.records import Participants, Round
+from fedeffect.coordinator.waiting import now
+from fedeffect.disclosure.sealing.batches import Batch, partition, repeats
+from fedeffect.disclosure.sealing.envelopes import Scope
+from fedeffect.disclosure.sealing.opening import Opening
+from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted
+from fedeffect.disclosure.sealing.totals import OpenedBatch, packed, unpacked
+from fedeffect.exact.message import Message
+from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
+from fedeffect.ledger.tasks import pages
+from fedeffect.messages.sums import Vector
+from fedeffect.study.model import StudyError
+from fedeffect.wire.committee import Committee, Parcel
+from fedeffect.wire.site_api import Refusal
+
+log = logging.getLogger(__name__)
+
+# These are judgements. No promise rests on them.
+SHARES_S = 60.0
+SILENT_S = 0.5
+"""A holder whose heartbeat is so overdue is not waited for."""
+HEARSAY_S = 5.0
+"""How long a driver waits to hear of answers that another has used, before it does without them."""
+PAGE_NUMBERS = 1 << 18
+"""The numbers that are opened at once. A reply has up to ten shares of each, and must fit in a message."""
+MOST_RESENDS = 16
+
+BAD_ENVELOPES = Refusal(status="declined", reason="The coordinators could not open its sealed summary.")
+KEYS_LOST = "The coordinators can no longer open the sealed sums that this needs. Submit the study again."
+
+Parcels = Mapping[str, Parcel]
+
+
+class AskShares(Request[Shares], frozen=True):
+    bulky = True
+    wanted: Wanted
+
+
+class Opener:
+    def __init__(self, ledger: Ledger, compute: Compute, answer_store: AnswerStore, seats: Seats) -> None:
+        self._ledger, self._compute, self._answer_store, self._seats = ledger, compute, answer_store, seats
+        ledger.mesh.serve(AskShares, self._give)
+
+    async def open(self, active: ActiveStudy, round: Round, participants: Participants) -> str | None:
+        """The file that opens these answers, if any is sealed. Raises `Unavailable` if that must wait."""
+        summaries = rounds.summaries(participants)
+        if not (round.sealed and summaries):
+            return None
+        sealed = await self._compute.sealed_sites(round, summaries)
+        if not sealed.labels:
+            return None
+        scope = Scope(active.id, round.request, self._ledger.era)
+        batches = await self._fix(active, scope, sealed, participants)
+        shares = await self._published_shares(active, batches)
+        parcels = await self._parcels(active, round)
+        unopened = [batch for batch in batches if batch not in shares]
+        for page in pages(unopened, max(PAGE_NUMBERS // sealed.size, 1)):
+            shares |= await self._open(active, scope, page, sealed, parcels)
+        opening = packed(OpenedBatch(batch.sites, repeat, shares[batch]) for batch, repeat in batches.items())
+        return await self._ledger.put_file(opening.encode())
+
+    async def with_parcels(self, active: ActiveStudy, round: Round) -> Round:
+        """The round, with a file of its answers' envelopes, so that it can be left and then opened again."""
+        parcels = await self._parcels(active, round)
+        if not parcels:
+            return round
+        return replace(round, parcels=await self._ledger.put_file(msgspec.msgpack.encode(parcels)))
+
+    async def _give(self, ask: AskShares) -> Shares:
+        scope, key_pair = ask.wanted.scope, self._seats.key_pair
+        if key_pair is None or scope.era != self._ledger.era:
+            raise Unavailable("it has no key for these envelopes")
+        fixed, _ = await self._fixed(scope)
+        try:
+            return await self._compute.shares(ask.wanted, fixed, key_pair.private)
+        except (Refused, MissingFile) as error:
+            log.warning("shares refused", extra={"study": scope.study, "cause": str(error)})
+            raise Unavailable(str(error)) from error
+
+    async def _fixed(self, scope: Scope) -> tuple[list[Batch], str]:
+        """The scope's batches, and the key of the record that would add to them.
+
+        Records after a gap do not count, or a batch could be slipped in ahead of them for less noise.
+        """
+        prefix = f"{records.BATCHES}{scope.study}/{scope.request}/"
+        view = await self._ledger.view_of(prefix)
+        fixed: list[Batch] = []
+        keys = (f"{prefix}{number:06d}" for number in count())
+        while (value := view.get(key := next(keys))) is not None:
+            fixed += msgspec.json.decode(value, type=list[Batch])
+        return fixed, key
+
+    async def _fix(
+        self, active: ActiveStudy, scope: Scope, sealed: SealedSites, participants: Participants
+    ) -> dict[Batch, int]:
+        """The batches for these sites, each with its repeat, once they are all in the ledger."""
+        while True:
+            fixed, next_key = await self._fixed(scope)
+            batches = partition(fixed, sealed.labels, sealed.groups)
+            new = [batch for batch in batches if batch not in fixed]
+            if new and any(participants[site].answer is None for batch in fixed for site in batch.sites):
+                _await_hearsay(active)  # a batch that is broken up costs more noise
+            value = msgspec.json.encode(new)
+            if not new or await self._ledger.create(next_key, value) == value:
+                repeated = repeats([*fixed, *new])
+                return {batch: repeated[batch] for batch in batches}
+
+    async def _published_shares(
+        self, active: ActiveStudy, batches: Mapping[Batch, int]
+    ) -> dict[Batch, Vector]:
+        """A batch of the last version needs no key again."""
+        if active.stage.opening is None:
+            return {}
+        opened = unpacked(Message.decode(await self._ledger.read_file(active.stage.opening)))
+        shares = {(batch.sites, batch.repeat): batch.share for batch in opened}
+        return {
+            batch: shares[key]
+            for batch, repeat in batches.items()
+            if (key := (batch.sites, repeat)) in shares
+        }
+
+    async def _parcels(self, active: ActiveStudy, round: Round) -> Parcels:
+        assert active.key is not None
+        parcels = {}
+        if round.parcels and not active.published:  # the file goes once the study has published
+            parcels = msgspec.msgpack.decode(
+                await self._ledger.read_file(round.parcels), type=dict[str, Parcel]
+            )
+        entries = self._answer_store.entries(active.key).values()
+        return parcels | {entry.site: entry.parcel for entry in entries if entry.parcel}
+
+    async def _open(
+        self,
+        active: ActiveStudy,
+        scope: Scope,
+        batches: Sequence[Batch],
+        sealed: SealedSites,
+        parcels: Parcels,
+    ) -> dict[Batch, Vector]:
+        envelopes = {site: parcel.envelopes for site, parcel in parcels.items()}
+        committee = self._seats.committee
+        holders = {each.name: each.key for each in committee.seats.values()}
+        opening = Opening(scope, batches, sealed.labels, envelopes, holders)
+        try:
+            while opening.wanted():
+                await self._ask(opening)
+        except Refused as error:
+            log.error("coordinators disagree", extra={"study": active.id, "cause": str(error)})
+            raise Unavailable(str(error)) from error
+        if opening.state == "open":
+            return opening.shares()
+        is_current = await self._seats.latest() == committee
+        if is_current and opening.state == "short" and len(opening.answered) >= self._ledger.mesh.majority:
+            sites = [site for batch in batches for site in batch.sites]
+            self._mend(active, sites, opening.broken, parcels, committee)
+        raise Unavailable("too few coordinators gave their shares of the sealed sums")
+
+    async def _ask(self, opening: Opening) -> None:
+        """Makes the calls of the opening's present state, until it has moved on."""
+        mesh, state = self._ledger.mesh, opening.state
+        calls = {
+            mesh.tasks.spawn(self._shares_of(holder, wanted)): (holder, wanted)
+            for holder, wanted in opening.wanted().items()
+        }
+        try:
+            while opening.state == state:
+                await asyncio.wait(calls, timeout=SILENT_S / 2, return_when=asyncio.FIRST_COMPLETED)
+                for call, (holder, wanted) in list(calls.items()):
+                    if call.done() or not mesh.is_prompt(holder, SILENT_S):
+                        opening.hear(holder, wanted, call.result() if call.done() else None)
+                        call.cancel()
+                        del calls[call]
+        finally:
+            for call in calls:
+                call.cancel()
+
+    async def _shares_of(self, holder: str, wanted: Wanted) -> Shares | None:
+        if holder not in self._ledger.mesh.voters:
+            return None
+        try:
+            return await self._ledger.mesh.ask(holder, AskShares(wanted), SHARES_S)
+        except Unavailable:
+            return None
+
+    def _mend(
+        self,
+        active: ActiveStudy,
+        sites: Collection[str],
+        broken: Collection[str],
+        parcels: Parcels,
+        committee: Committee,
+    ) -> None:
+        """A majority could not open these sites' sums. Asks again those that sealed to other keys, which send
+        the same summary in new envelopes, and sets aside any whose envelopes are bad."""
+        assert active.key is not None
+        stale = {site for site in sites if site not in parcels or parcels[site].committee != committee.digest}
+        faulty = sorted({*stale, *broken})
+        if any(site in active.counted for site in faulty):
+            _give_up(active)
+        entries = self._answer_store.entries(active.key)
+        for site in faulty:
+            revision = entries[site].revision + 1 if site in entries else 1
+            answer = active.answers.get(site)
+            if answer is None:
+                continue
+            is_bad = site not in stale or revision > 2 * MOST_RESENDS
+            refused = replace(answer, summary=None, refusal=BAD_ENVELOPES)
+            log.warning("envelopes cannot be opened", extra={"study": active.id, "site": site})
+            self._answer_store.settle(AnswerEntry(active.key, site, refused if is_bad else None, revision))
+
+
+def _await_hearsay(active: ActiveStudy) -> None:
+    active.doubted_at = min(active.doubted_at, now())
+    if now() < active.doubted_at + HEARSAY_S:
+        raise Unavailable("it has yet to hear of answers that another coordinator has used")
+
+
+def _give_up(active: ActiveStudy) -> NoReturn:
+    """For answers that a version has counted, and cannot ask for again."""
+    _await_hearsay(active)
+    raise StudyError(KEYS_LOST)

@@ -1,0 +1,58 @@
+"""The scenarios of studies again, with sealed rounds, and with coordinators that lose their keys."""
+
+from fedeffect.disclosure.sealing.totals import totals
+from fedeffect.exact.message import Message
+from tests.coordinator.sealed_toy import (
+    LAYOUT,
+    Draws,
+    Keys,
+    SealedCompute,
+    SealingSite,
+    is_near,
+    sealed_summary_of,
+)
+from tests.simulation import study_scenario
+from tests.simulation.study_scenario import ROWS, Promises, UnreliableSite
+
+
+class UnreliableSealingSite(UnreliableSite, SealingSite):
+    pass
+
+
+class SealedPromises(Promises):
+    site = UnreliableSealingSite
+    summary_of = staticmethod(sealed_summary_of)
+
+    def statistics(self):
+        world, keys, draws = self.world, Keys(self.world), Draws(self.world)
+        loss = world.random.choice([0, 0.3, 0.9])
+
+        def key_pair(name):
+            if name in keys and world.random.random() < loss:
+                del keys[name]
+                world.tally["lost key"] += 1
+            return keys[name]
+
+        return {"compute": lambda ledger: SealedCompute(ledger, draws), "key_pair": key_pair}
+
+    def one_summary_a_site(self, estimate, stored, stage):
+        super().one_summary_a_site(estimate, stored, stage)
+        check = self.world.check
+        check(stage.opening == estimate["opening"], "2: one round", "the stage keeps another opening")
+        opening = self.content(stage.opening, "an opening")
+        if b"{}" in (opening, *stored.values()):
+            return
+        summaries = {site: Message.decode(content) for site, content in stored.items()}
+        found = totals(LAYOUT, summaries, Message.decode(opening))
+        for total, shown in zip(found, estimate["totals"], strict=True):
+            check(total.sums["rows"].tolist() == shown[1], "2: one round", "the opening gives other totals")
+            check(is_near(shown, ROWS), "2: one round", f"{shown} is not the sum of its sites")
+            self.world.tally["totals read with more noise"] += shown[2] > 1
+
+
+async def sealed_studies(world):
+    await study_scenario.studies(world, SealedPromises)
+
+
+async def changing_sealed_studies(world):
+    await study_scenario.changing_studies(world, SealedPromises)

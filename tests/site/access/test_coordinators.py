@@ -1,0 +1,105 @@
+"""Whom a deployed site seals its sums to."""
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from fedeffect.cli.site import coordinators as command
+from fedeffect.coordinator.cluster.envelope_key import key_pair_of
+from fedeffect.data.sources.source import Source
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.home import Home, write_toml
+from fedeffect.identity.pki import Identity
+from fedeffect.site.access.coordinators import Coordinators
+from fedeffect.site.access.policy import POLICY_TEMPLATE, Policy, open_policy, read_policy
+from fedeffect.site.home import SiteHome, SiteSettings
+from fedeffect.wire.committee import Committee
+
+
+class Deployment:
+    def __init__(self, folder):
+        self.folder = folder
+        replicas = tuple(Replica(name, f"{name}.example") for name in "abcd")
+        authority = Authority.create(folder / "authority", Network("test", replicas))
+        for name in "abcd":
+            authority.enrol(folder / name, Identity("coordinator", name))
+        self.home = SiteHome(authority.enrol(folder / "site", Identity("site", "site")).path)
+        write_toml(self.home.path / "network.toml", Network("test", replicas[:3]))
+        self.home.configure(Source(path="table.csv"), open_policy())
+        self.home.make_folders()
+        self.objection = Coordinators(self.home).objection
+
+    def key(self, name):
+        return key_pair_of(Home(self.folder / name)).public
+
+    def committee(self, names):
+        return Committee(dict(enumerate(map(self.key, names))))
+
+    def command(self, *arguments):
+        return CliRunner().invoke(command, ["--home", str(self.home.path), *arguments])
+
+
+@pytest.fixture
+def deployed(tmp_path):
+    return Deployment(tmp_path / "ours")
+
+
+def test_the_first_list_is_accepted_only_if_it_is_the_one_that_the_site_was_given(deployed):
+    assert "have changed" in deployed.objection(deployed.committee("abd"))
+    assert deployed.objection(deployed.committee("abc")) is None
+    assert deployed.command().output == "Accepted: a (seat 0), b (seat 1), c (seat 2)\n"
+
+
+@pytest.mark.parametrize("names", ["", "a", "ab", "aab", "abca"])
+def test_it_takes_three_different_coordinators(deployed, names):
+    assert "fewer than 3" in deployed.objection(deployed.committee(names))
+
+
+def test_a_local_networks_site_seals_to_one(deployed):
+    write_toml(deployed.home.settings_file, SiteSettings(Source(path="table.csv"), local_network=True))
+    assert deployed.objection(deployed.committee("a")) is None
+
+
+def test_each_key_must_be_signed_by_the_coordinator_that_it_names(deployed, tmp_path):
+    sound, foreign = deployed.committee("abc"), Deployment(tmp_path / "theirs")
+    swapped = replace(sound.seats[2], key=sound.seats[0].key)
+    for key in (swapped, replace(deployed.key("d"), name="c"), foreign.key("c")):
+        assert "not certified the key of c" in deployed.objection(Committee(sound.seats | {2: key}))
+
+
+def test_a_removed_coordinators_key_does_not_pass_for_its_namesakes(deployed):
+    network = deployed.home.network()
+    write_toml(deployed.home.path / "network.toml", replace(network, revision=2, since={"c/joined": 2}))
+    assert "not certified the key of c" in deployed.objection(deployed.committee("abc"))
+
+
+def test_a_coordinator_may_renew_a_lost_or_damaged_key(deployed):
+    before = deployed.committee("abc")
+    assert deployed.objection(before) is None and deployed.committee("abc").digest == before.digest
+    (deployed.folder / "a/keys/envelope-key").unlink()
+    (deployed.folder / "b/keys/envelope-key").write_bytes(bytes(32))
+    after = deployed.committee("abc")
+    assert [after.keys[seat] == before.keys[seat] for seat in range(3)] == [False, False, True]
+    assert deployed.objection(after) is None
+
+
+@pytest.mark.parametrize("names", ["abd", "abcd", "bac"])
+def test_any_other_change_waits_for_the_hospital(deployed, names):
+    assert deployed.objection(deployed.committee("abc")) is None
+    assert deployed.command("--accept").exit_code != 0
+    assert "have changed" in deployed.objection(deployed.committee(names))
+    assert f"Waiting: {names[0]} (seat 0), {names[1]} (seat 1)" in deployed.command().output
+    assert "have changed" in deployed.objection(deployed.committee(names))
+    assert deployed.command("--accept").exit_code == 0
+    assert deployed.objection(deployed.committee(names)) is None
+    assert "have changed" in deployed.objection(deployed.committee("abc"))
+
+
+def test_only_a_policy_that_says_so_seals(tmp_path):
+    (path := tmp_path / "policy.toml").write_text("[release]\nmin_cell = 11\n")
+    old = read_policy(path)
+    path.write_text(POLICY_TEMPLATE)
+    new = read_policy(path)
+    policies = old, Policy(), new.within(old), new, open_policy()
+    assert [each.release.limits("v", b"").seals for each in policies] == [False, False, False, True, True]
