@@ -354,6 +354,33 @@ def test_a_patient_is_not_hidden_among_a_band_of_others_who_never_have_the_value
     assert answered(in_turn({"outcome": "pregnant AND ABS(n - 500) * (n <> 17) < 200"})[:20], table) <= 8
 
 
+def test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her():
+    assert answered(in_turn({"outcome": "pregnant AND n >= 499"})[:20], with_pregnancy()) <= 8
+
+
+def test_a_patient_is_not_hidden_among_a_kind_that_two_columns_mark_together():
+    table = with_columns(
+        a=lambda own: own["n"] % 2,
+        b=lambda own: own["n"] // 2 % 2,
+        pregnant=lambda own: own["hiv"] * (own["n"] % 4 < 3) * (own["n"] != 17),
+    )
+    assert answered(in_turn({"outcome": "pregnant AND a * b + (n = 17) > 0"})[:20], table) <= 8
+
+
+def test_a_patient_is_not_hidden_behind_a_column_that_gives_nearly_everyones_value():
+    table = with_columns(status=lambda own: np.where(own["n"] == 17, 2, own["hiv"]))
+    assert answered(in_turn({"outcome": "hiv AND status <> 1"})[:20], table) <= 8
+
+
+@pytest.mark.parametrize("outcome", ["died OR later", "moved AND NOT died", "died OR moved"])
+def test_an_outcome_whose_parts_overlap_or_exclude_each_other_is_not_held(outcome):
+    table = with_columns(
+        later=lambda own: np.maximum(own["died"], own["n"] % 9 == 0),
+        moved=lambda own: (1 - own["died"]) * (own["n"] % 3 == 0),
+    )
+    assert answered(in_turn({"outcome": outcome})[:30], table) == 30
+
+
 def test_a_rare_value_of_a_column_that_gives_the_outcome_holds_no_study():
     def disposition(own):
         alive = np.where(own["n"] % 10, "home", "transfer")

@@ -13,7 +13,7 @@ from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
-from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
+from tests.site.access.test_budget import answered, in_turn, with_pregnancy
 from tests.site.harness import question
 
 
@@ -46,21 +46,6 @@ def test_the_sums_for_fitting_have_noise():
     assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="she is taken for one of their kind")
-def test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her():
-    assert answered(in_turn({"outcome": "pregnant AND n >= 499"})[:20], with_pregnancy()) <= 8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kinds are sought in one column at a time")
-def test_a_patient_is_not_hidden_among_a_kind_that_two_columns_mark_together():
-    table = with_columns(
-        a=lambda own: own["n"] % 2,
-        b=lambda own: own["n"] // 2 % 2,
-        pregnant=lambda own: own["hiv"] * (own["n"] % 4 < 3) * (own["n"] != 17),
-    )
-    assert answered(in_turn({"outcome": "pregnant AND a * b + (n = 17) > 0"})[:20], table) <= 8
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study may name only a registered value")
 def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
     def chance(patients):
@@ -83,7 +68,6 @@ def test_a_studys_own_bounds_cannot_make_ten_patients_stand_out():
     assert abs(np.mean(found(1)) - np.mean(without)) <= 2 * np.std(without)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a column marks no kind of patient")
-def test_a_patient_is_not_hidden_behind_a_column_that_gives_nearly_everyones_value():
-    table = with_columns(status=lambda own: np.where(own["n"] == 17, 2, own["hiv"]))
-    assert answered(in_turn({"outcome": "hiv AND status <> 1"})[:20], table) <= 8
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an outcome of several kinds")
+def test_a_patient_is_not_hidden_by_a_sum_that_known_patients_pad():
+    assert answered(in_turn({"outcome": "(pregnant AND n >= 499) OR n < 40"})[:20], with_pregnancy()) <= 8

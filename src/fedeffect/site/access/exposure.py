@@ -16,6 +16,8 @@ or a list can pick out one patient along with them, so it is repeated again with
 columns mark by themselves. A column that gives nearly everyone's value, as a disposition gives death, marks
 none: whoever knows it has no need of the sums.
 
+Lastly, a condition whose sum hardly varies, though chance would make it, is charged in full.
+
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
@@ -29,7 +31,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.site.access.groups import Asked, Group, groups
 from fedeffect.site.access.influence import Influence, trial_tables
-from fedeffect.study.conditions import Mask, Test
+from fedeffect.study.conditions import Condition, Mask, Test
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import Formula, names, nodes
 from fedeffect.study.table import Labels, Table, spans
@@ -89,7 +91,7 @@ def exposure(
     key = frozenset(spent.items()), any(group.reader for group in spent) and column
     if key not in known:
         known[key] = look(spent, _Block.by_any_change)
-    found = known[key]
+    found = max(known[key], _uncovered(spent, blocks(), min_cell))
     tests = _tests(column, spent)
     for kind in (_Block.foregone_by_tests, _Block.foregone_by_columns):
         without = partial(kind, tests=tests)
@@ -99,6 +101,18 @@ def exposure(
         return found
     spent = _fewer(_spent(column, studies, by_value=True), extrapolates)
     return max(found, *(look(spent, partial(_Block.by_value, least=each)) for each in (0, min_cell)))
+
+
+def _uncovered(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: int) -> float:
+    """The exposure from sums that are all but constant, because a condition picks out patients who, against
+    the odds, nearly all have one value. They hide nobody, so those sums count as one patient's."""
+    picking = [group for group in spent if group.picks_patients]
+    if not picking:
+        return 0.0
+    counts = sum(np.array([block.variety(group) for group in picking]) for block in blocks)
+    varying, expected = np.asarray(counts).T
+    is_bare = (varying < min_cell) & (expected >= _UNLIKE_CHANCE * min_cell)
+    return sum(spent[group] for group, bare in zip(picking, is_bare, strict=True) if bare)
 
 
 def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
@@ -179,6 +193,20 @@ class _Block:
         if group.subgroup:
             rows = rows & self._influence(group.derived).holds(group.subgroup)
         return int(np.count_nonzero(_by_patient(rows, self._firsts)))
+
+    def variety(self, group: Group) -> tuple[float, float]:
+        """The rows for which the group's condition is not as for most. Then how many there would be, if
+        those for whom the column decides it were like the rest of the group."""
+        assert isinstance(group.reader, Condition)
+        rows, influence = self._rows(group), self._influence(group.derived)
+        moved = influence.over(group.reader, rows)[0] > 0
+        holds = influence.holds(group.reader)[rows]
+        varying = int(min(np.count_nonzero(holds), np.count_nonzero(~holds)))
+        if not moved.any():
+            return varying, 0.0
+        codes = self._values(self._column)
+        differs = codes[rows] != np.bincount(codes[moved]).argmax()
+        return varying, np.count_nonzero(moved) * differs.mean()
 
     def by_any_change(
         self, released: list[Group], without: Callable[["_Block"], Mask] | None = None

@@ -70,6 +70,13 @@ class Group(NamedTuple):
     subgroup: Condition | None = None  # its sum is those inside it less those outside, which the noise hides
     derived: tuple[tuple[str, Formula], ...] = ()
 
+    @property
+    def picks_patients(self) -> bool:
+        """Whether it sums, over a cohort, a condition in which other columns decide for whom one counts."""
+        if not self.within or not isinstance(self.reader, Condition):
+            return False
+        return len(sources(names(self.reader), dict(self.derived))) > 1
+
     def is_uneven(self, column: str) -> bool:
         """Whether one change in the column might move two patients differently, or a second change move
         other patients. Neither can happen if the column is read in one place only, with no arithmetic."""
