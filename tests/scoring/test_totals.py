@@ -10,9 +10,8 @@ from statsmodels.duration.hazard_regression import PHReg
 
 from fedeffect.cohort.rows import Ending, FollowUp
 from fedeffect.messages.score.plan import FURTHEST
-from fedeffect.messages.score.sealed import effects_layout
+from fedeffect.messages.score.sealed import score_layout
 from fedeffect.scoring.totals import other_outcomes
-from fedeffect.scoring.totals.site_sums import effect_sums
 from fedeffect.scoring.totals.weighted import WeightedRows, tilt
 from tests.scoring.worlds import (
     EXACT,
@@ -137,7 +136,7 @@ def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():
     rows.subgroups[0][:150] = True
     rows.others[0][1][:150] = False
     plan = plan_of(rows)
-    layout = effects_layout(plan)
+    layout = score_layout(plan)
     vectors = []
     for value in (False, True):
         rows.outcome[:150] = rows.others[0][0][:150] = value
@@ -151,7 +150,7 @@ def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():
 
 def test_a_further_outcome_takes_under_500_bytes():
     sizes = [
-        effects_layout(plan_of(survival(np.random.default_rng(6), 500, others=others)[0])).size
+        score_layout(plan_of(survival(np.random.default_rng(6), 500, others=others)[0])).size
         for others in (0, 80)
     ]
     assert 8 * (sizes[1] - sizes[0]) / 80 <= 500
@@ -273,7 +272,7 @@ def test_a_curve_never_falls_and_a_changing_hazard_ratio_shows():
     for totals in (steady, changing):
         course = totals.course(totals.plan.measures()[0])
         assert (np.diff([course.risks(by).values for by in range(1, 13)], axis=0) >= 0).all()
-        trends.append(abs(course.trend(course.hazard_ratio().estimate)))
+        trends.append(abs(course.trend(course.hazard_ratio().estimate)[0]))
     assert trends[0] < 3 < trends[1]
 
 
@@ -282,7 +281,7 @@ def test_another_estimand_is_restated_from_the_same_weights():
     plan = plan_of(rows)
     restated = structs.replace(plan.populations[0], estimand="overlap")
     plan = structs.replace(plan, populations=(*plan.populations, restated))
-    sums = effect_sums(plan, rows, rows).parts["means 2.0"]
+    sums = pooled(rows, limits=EXACT, plan=plan).part("means 2.0").values
     assert sums[0] == pytest.approx(tilt("overlap", rows.propensity).sum(), rel=0.03)
     direct = pooled(replace(rows, estimand="overlap"), limits=EXACT)
     found = pooled(rows, limits=EXACT, plan=plan).means(plan.measures()[2])

@@ -15,8 +15,8 @@ from fedeffect.disclosure.sums import protected, total_of
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FINE_EDGES, OutcomePlan, PopulationPlan, ScorePlan
-from fedeffect.messages.score.sealed import effects_layout
-from fedeffect.scoring.totals.site_sums import effect_sums
+from fedeffect.messages.score.sealed import score_layout
+from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.scoring.totals.weighted import tilt
 
 EXACT = Limits(min_cell=1)
@@ -74,7 +74,9 @@ class Rows:
         return self[start:stop]
 
     def predict(self, rows):
-        return Fitted(rows.propensity, rows.weights, rows.means, np.zeros((0, rows.rows)))
+        return Fitted(
+            rows.propensity, rows.weights, rows.means, np.zeros(rows.rows), np.zeros((0, rows.rows))
+        )
 
     def block(self, start, stop, only=None):
         part = self[start:stop]
@@ -120,8 +122,10 @@ def plan_of(rows, is_risk=True):
         if rows.ending is not None:
             lived, ending = values
             risk = (ending == Ending.EVENT).mean()
-            return OutcomePlan(risk, np.sqrt(risk * (1 - risk)), rate=risk / lived.mean())
-        return OutcomePlan(values.mean(), values.std(), 1.0 if is_risk else 5.0)
+            return OutcomePlan("survival", risk, np.sqrt(risk * (1 - risk)), rate=risk / lived.mean())
+        return OutcomePlan(
+            "binary" if is_risk else "continuous", values.mean(), values.std(), 1.0 if is_risk else 5.0
+        )
 
     populations = [PopulationPlan(by_arm(True), rows.estimand)]
     populations += [PopulationPlan(by_arm(each), rows.estimand, at) for at, each in enumerate(rows.subgroups)]
@@ -129,7 +133,6 @@ def plan_of(rows, is_risk=True):
     return ScorePlan(
         tuple(populations),
         tuple(outcome(values) for values in [main, *(values for values, _ in rows.others)]),
-        is_risk,
         rows_each=rows.rows / rows.first.sum(),
         rows_in_cluster=0.0 if rows.clusters is None else rows.rows / len(np.unique(rows.clusters)),
         time_scale=() if rows.ending is None else time_scale_of(rows),
@@ -137,15 +140,14 @@ def plan_of(rows, is_risk=True):
 
 
 def vector_of(plan, rows):
-    sums = effect_sums(plan, rows, rows)
-    return effects_layout(plan).pack(sums.patients, sums.parts)
+    return score_vectors([plan], None, rows, rows, Losses(np.zeros(3), np.zeros((0, 2))))[0]
 
 
 def pooled(rows, sites=1, limits=None, plan=None):
     """The rows dealt out to sites, whose exact sums are added, and then get their floor and noise once."""
     plan = plan or plan_of(rows)
     limits = limits or Limits()
-    layout = effects_layout(plan)
+    layout = score_layout(plan)
     exact = sum(vector_of(plan, rows[each]) for each in rows.split(sites))
     return Pooled(plan, [total_of(layout, protected(layout, exact, limits, b""), ("all",), limits)])
 

@@ -24,6 +24,8 @@ _STEPS = {
     "profile": "Counting the cohort",
     "map": "Learning shared features",
     "fit": "Fitting the models",
+    "learn": "Fitting the models",
+    "census": "Counting events",
     "bridge": "Relating the proxies",
     "score": "Scoring every patient",
 }

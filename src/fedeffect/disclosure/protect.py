@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedeffect.disclosure import own_part
 from fedeffect.disclosure.decisions import counted_by
 from fedeffect.disclosure.effects import CONTROLS, free_subgroups
 from fedeffect.disclosure.noise import Noise, for_study
@@ -13,7 +14,7 @@ from fedeffect.disclosure.profile import noisy_dry_run, noisy_profile
 from fedeffect.disclosure.score import noisy_summary
 from fedeffect.disclosure.table_one import spent_on_a_column
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.messages.cohort import provenance
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest, essence, header_of
 
@@ -44,6 +45,13 @@ class Protected:
     """Each derived covariate can cost this in Table 1, whatever the outcome costs."""
 
 
+def _with_own_part(request: PooledScore, site: str, exact: Message, limits: Limits) -> Protected:
+    """The cost is also that of the sealed sums, as if the site were alone in its batch."""
+    summary = own_part.with_noise(request, site, exact, limits)
+    cost = own_part.cost_of(request, summary, limits)
+    return Protected(summary, cost.outcome, cost.outcome, spent_on_a_control=cost.other_outcome)
+
+
 def protect(request: Message, site: str, exact: Message, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
     header = header_of(request)
@@ -58,9 +66,10 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
         return Protected(noisy_profile(noise, exact, limits), noise.spent)
     if step != "score":
         return Protected(exact)
+    if header.question.is_pooled:
+        return _with_own_part(PooledScore.read(request), site, exact, limits)
     noise = Noise(limits, site.encode(), request.encode(), exact.encode())
     summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
-    summary = Message({}, {**summary.arrays, **provenance.stated(exact)})
     question, free = asked.question, free_subgroups(asked, exact)
     control = noise.allowed(CONTROLS) if question.negative_controls and not noise.is_off else 0.0
     about = repr(limits), counted_by(question), question.derived or {}

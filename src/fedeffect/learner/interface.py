@@ -22,6 +22,8 @@ class Fitted:
     """
     means: Mapping[str, Floats]
     """By model: (2, n) for control and treated if it is by arm, and otherwise (n,)."""
+    expected: Floats
+    """(n,): the effect that the shared models alone predict, whatever the site's own outcomes say."""
     evidence: Floats
     """(k, n): terms whose means over a population are the evidence of the bias that is left in its effect.
 

@@ -15,19 +15,21 @@ from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.gaps import Gap
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.basis_plan import BasisPlan
+from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import without_unused
 from fedeffect.support.caching import cached_property
 
 CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
-SHARED_STEPS = ("profile", "map", "fit")
+SHARED_STEPS = ("profile", "map", "fit", "learn")
 """The rounds whose answers are computed from the request's core alone."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """A request's fields. Each round adds to those of the round before it."""
 
-    step: Literal["profile", "map", "fit", "bridge", "score"]
+    step: Literal["profile", "map", "fit", "bridge", "learn", "census", "score"]
     question: Question
     conventions: tuple[Convention, ...] = ()
     dictionary: Dictionary = NOTHING_DECLARED
@@ -59,6 +61,10 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """The study that this round serves, if `question` is that of its `fit_cohort`."""
     fit_encoding: Encoding | None = None
     """In Score: that cohort's encoding, if sites are to use their models of it too."""
+    groups: tuple[tuple[str, ...], ...] = ()
+    """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
+    totals: ScorePlan | None = None
+    """In Score, for a study that is estimated from totals: what fixes their layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
 
@@ -97,7 +103,9 @@ def core_of(request: Message) -> Message:
     question = replace(header.question, subgroups={}, modifiers=(), sites=msgspec.UNSET)
     if not header.dry_run:
         question = replace(question, noise=msgspec.UNSET)
-    question = without_unused(question)
+    question = (
+        modelled(question) if header.step != "profile" and question.is_pooled else without_unused(question)
+    )
     return with_header(
         request,
         replace(
@@ -105,6 +113,8 @@ def core_of(request: Message) -> Message:
             question=question,
             basis=None,
             gaps=(),
+            groups=(),
+            totals=None,
             conventions=(),
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),

@@ -46,7 +46,7 @@ class _Own(msgspec.Struct, frozen=True):
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
     step = planner.first_step(question, registered, dry_run)
-    if dry_run or question.fit_cohort is UNSET:
+    if dry_run or question.fit_cohort is UNSET or question.is_pooled:
         return step
     then = planner.first_step(wider(question), registered)
     return _noting(step, wider={"request": then.request.meta, "memo": then.memo.meta})
@@ -55,19 +55,23 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
 def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     noted = step.memo.meta
     if "wider" in noted:
-        own = _Own(
-            *planner.profiled(step, {site: summaries[site] for site in summaries if site != WIDER_SCORE})
-        )
+        own = _Own(*planner.profiled(step, _without_wider(summaries)))
         if WIDER_SCORE in summaries:
             return _following(Step("score", summaries[WIDER_SCORE], final=True), own)
         then = Step("profile", Message(noted["wider"]["request"]), memo=Message(noted["wider"]["memo"]))
         return _on_behalf(then, own)
     if "own" not in noted:
-        return planner.next_step(step, summaries)
+        return planner.next_step(step, _without_wider(summaries))
     own, header = msgspec.convert(noted["own"], _Own), replace(header_of(step.request), on_behalf_of=None)
     memo = Message({key: value for key, value in noted.items() if key != "own"}, step.memo.arrays)
     step = changed(step, request=with_header(step.request, header), memo=memo)
     return _following(planner.next_step(step, summaries), own)
+
+
+def _without_wider(summaries: Mapping[str, Message]) -> Mapping[str, Message]:
+    if WIDER_SCORE not in summaries:
+        return summaries
+    return {site: summaries[site] for site in summaries if site != WIDER_SCORE}
 
 
 def _following(then: Step, own: _Own) -> Step:

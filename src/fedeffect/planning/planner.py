@@ -20,7 +20,7 @@ from fedeffect.messages.learner.regressions import problem
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.proximal.terms import plan_kinds
 from fedeffect.messages.request import Header, header_of
-from fedeffect.planning import bridge_pooling
+from fedeffect.planning import bridge_pooling, pooled
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.consensus import AgreedColumns
 from fedeffect.planning.cohort.declared import as_read, for_requests
@@ -77,6 +77,8 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     """The round after `step`. Any of the sites asked may be missing from `summaries`, or all of them."""
     if step.final:
         raise ValueError("No round follows the Score round.")
+    if header_of(step.request).question.is_pooled:
+        return _pooled(step, summaries)
     header = _with_unplanned(step, summaries)
     if header.step == "bridge":
         return _score(header, bridge_pooling.pooled(step.request, summaries))
@@ -88,6 +90,21 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
         summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
         return _step(header, rounds.advance(step.request, step.memo, summaries))
     return begin(*profiled(step, summaries))
+
+
+def _pooled(step: Step, summaries: Mapping[str, Message]) -> Step:
+    if header_of(step.request).step != "profile":
+        return pooled.advance(step, summaries)
+    header, sizes = profiled(step, summaries)
+    standing = msgspec.convert(step.memo.meta, _Standing)
+    rows = max(sum(sizes.values()), 1)
+    treated = sum(int(summaries[site].arrays["rows"][1]) for site in sizes)
+    # A site that has not answered is taken to have as large a share of its table in the cohort as the others.
+    outside = sum(max(int(summaries[site].arrays["attrition"][0]), 0) for site in sizes)
+    unheard = sum(site.rows for site in standing.unheard) * rows / (rows + outside)
+    if header.question.is_omop:  # its table is only those who have a day 0
+        unheard = len(standing.unheard) * rows / max(len(sizes), 1)
+    return pooled.begin(replace(header, gaps=(), unplanned=()), sizes, unheard, (treated + 1) / (rows + 2))
 
 
 def _with_unplanned(step: Step, summaries: Mapping[str, Message]) -> Header:

@@ -28,8 +28,10 @@ from fedeffect.scoring import direction
 from fedeffect.scoring.proximal import bridge_round
 from fedeffect.scoring.score import scoring
 from fedeffect.scoring.score.site_models import site_models
+from fedeffect.site import pooled_answers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
+from fedeffect.study.other_outcomes import as_recorded
 from fedeffect.study.table import Table
 
 
@@ -42,7 +44,9 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
     cache = whole.table_cache
     table = WithBlanks(whole, header.question, cache)
     try:
-        vet(header, table, limits, workspace.memo)
+        vet(
+            replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
+        )
         direction.check_named(header, site, table, limits)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
@@ -76,8 +80,12 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
     header = header_of(request)
     try:
         if header.encoding is None:
+            if header.dry_run:  # its counts are not sealed
+                limits = replace(limits, seals=False)
             draft = profile_round.answer(header, table, limits, workspace)
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
+        if header.question.is_pooled:
+            return pooled_answers.answer(request, site, table, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 is_unplanned = site_mark(site) in header.unplanned

@@ -13,6 +13,9 @@ it."""
 IDENTIFIER = "patient_id"
 
 OutcomeType = Literal["binary", "continuous", "survival"]
+Estimand = Literal["ate", "att", "overlap"]
+
+MOST_MODELLED_CONTROLS = 64
 
 
 class StudyError(ValueError):
@@ -38,6 +41,8 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     competing: str | None = None
     treatment_time: str | None = None
     landmark: float | None = None
+    times: dict[str, str] | UnsetType = UNSET
+    """The time column of each secondary outcome or negative control that has its own."""
 
 
 class Coverage(_Section, frozen=True, kw_only=True):
@@ -83,6 +88,8 @@ class Question(_Section, frozen=True, kw_only=True):
     """A continuous outcome beyond these counts as the nearer one."""
     cluster: str | UnsetType = UNSET
     """A column. The rows of a site that share its value are not independent."""
+    estimand: Estimand | UnsetType = UNSET
+    secondary_outcomes: tuple[str, ...] | UnsetType = UNSET
     concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
     lookbacks: dict[str, Lookback] | UnsetType = UNSET
     new_users: NewUsers | UnsetType = UNSET
@@ -92,6 +99,20 @@ class Question(_Section, frozen=True, kw_only=True):
     def is_omop(self) -> bool:
         """Whether each site compiles the study's table from its OMOP tables."""
         return bool(self.new_users or self.entry)
+
+    @property
+    def whom(self) -> Estimand:
+        return self.estimand or "ate"
+
+    @property
+    def is_pooled(self) -> bool:
+        """Whether its models and figures come from the network's sealed totals, and not from each site's
+        sums."""
+        if self.proxies:
+            return False
+        has_many = bool(self.secondary_outcomes) or len(self.negative_controls) > MOST_MODELLED_CONTROLS
+        has_times = bool(self.follow_up and self.follow_up.times)
+        return self.is_omop or bool(self.estimand) or has_many or has_times
 
     @property
     def noise_factor(self) -> int:

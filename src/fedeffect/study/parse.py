@@ -41,7 +41,8 @@ from fedeffect.study.table import fold
 MAX_COVARIATES = 2000
 MAX_MODIFIERS = 32
 MAX_SUBGROUPS = 32
-MAX_NEGATIVE_CONTROLS = 64
+MAX_NEGATIVE_CONTROLS = 500
+MAX_SECONDARY_OUTCOMES = 500
 MAX_PROXIES = 16
 MAX_FEATURES = 4096
 MAX_NOISE = 8
@@ -91,6 +92,7 @@ def parse_member(document: object) -> Study:
     if study.is_omop:
         check_design_columns(study)
     _check_roles(study)
+    _check_other_outcomes(study)
     _check_proxies(study)
     _check_choice(study)
     check_fit_cohort(study)
@@ -109,13 +111,20 @@ def folded(study: Study) -> Study:
     if follow_up:
         start = follow_up.treatment_time
         competing = follow_up.competing and folded_condition(follow_up.competing)
+        times = {folded_condition(text): fold(time) for text, time in (follow_up.times or {}).items()}
         follow_up = replace(
-            follow_up, time=fold(follow_up.time), treatment_time=start and fold(start), competing=competing
+            follow_up,
+            times=times or UNSET,
+            time=fold(follow_up.time),
+            treatment_time=start and fold(start),
+            competing=competing,
         )
+    fold_outcome = fold if study.outcome_type == "continuous" else folded_condition
     return replace(
         study,
         treatment=folded_condition(study.treatment),
-        outcome=(fold if study.outcome_type == "continuous" else folded_condition)(study.outcome),
+        outcome=fold_outcome(study.outcome),
+        secondary_outcomes=tuple(map(fold_outcome, study.secondary_outcomes or ())) or UNSET,
         cohort=study.cohort and folded_condition(study.cohort),
         negative_controls=tuple(map(folded_condition, study.negative_controls)),
         subgroups={name: folded_condition(text) for name, text in study.subgroups.items()},
@@ -153,6 +162,7 @@ def _check_sizes(study: Study) -> None:
         ("modifiers", study.modifiers, 0, MAX_MODIFIERS),
         ("subgroups", tuple(study.subgroups), 0, MAX_SUBGROUPS),
         ("negative_controls", study.negative_controls, 0, MAX_NEGATIVE_CONTROLS),
+        ("secondary_outcomes", study.secondary_outcomes or (), 0, MAX_SECONDARY_OUTCOMES),
     ]
     if study.proxies:
         lists.append(("proxies.treatment", study.proxies.treatment, 1, MAX_PROXIES))
@@ -161,7 +171,10 @@ def _check_sizes(study: Study) -> None:
         if not least <= len(names) <= most:
             raise StudyError(f"`{key}` has {len(names):,} entries, but must have {least} to {most:,}.")
         for name, count in Counter(names).items():
-            if key != "negative_controls" and not 0 < len(name) <= MAX_NAME_LENGTH:
+            if (
+                key not in ("negative_controls", "secondary_outcomes")
+                and not 0 < len(name) <= MAX_NAME_LENGTH
+            ):
                 raise StudyError(f"Each name in `{key}` must have 1 to {MAX_NAME_LENGTH} characters.")
             if count > 1:
                 raise StudyError(f"`{key}` lists {name!r} twice.")
@@ -236,7 +249,29 @@ def _check_adjustment(study: Study) -> None:
             )
 
 
+def _check_other_outcomes(study: Study) -> None:
+    secondary = study.secondary_outcomes or ()
+    if secondary and study.outcome_type == "continuous":
+        raise StudyError(
+            "`secondary_outcomes` are events. Give further continuous outcomes under [outcomes]."
+        )
+    for text in secondary:
+        if text == study.outcome:
+            raise StudyError(f"{text!r} is the `outcome`, so it cannot be in `secondary_outcomes` too.")
+        if text in study.negative_controls:
+            raise StudyError(f"{text!r} cannot be both a secondary outcome and a negative control.")
+    others = (*secondary, *study.negative_controls)
+    for text in (study.follow_up and study.follow_up.times) or ():
+        if text not in others:
+            raise StudyError(f"In `follow_up.times`: {unknown('secondary outcome or control', text, others)}")
+
+
 def _check_proxies(study: Study) -> None:
+    if study.proxies and (study.estimand == "att" or study.estimand == "overlap" or study.secondary_outcomes):
+        raise StudyError(
+            "A study with [proxies] has one outcome, and its effect is for all patients. Remove "
+            "`estimand` and `secondary_outcomes`."
+        )
     if study.proxies and study.follow_up:
         raise StudyError(
             '[proxies] cannot be used with outcome_type = "survival". If few are censored, study the event '

@@ -67,6 +67,8 @@ def _as_written(question: Question) -> Iterator[tuple[Role, Condition]]:
         ("outcome", None if question.outcome_type == "continuous" else question.outcome),
         ("follow_up", question.follow_up.competing if question.follow_up else None),
     ]
+    if question.outcome_type != "continuous":
+        texts += [("outcome", text) for text in question.secondary_outcomes or ()]
     texts += [("subgroup", text) for text in question.subgroups.values()]
     texts += [("negative_control", text) for text in question.negative_controls]
     return ((role, parse_condition(text)) for role, text in texts if text is not None)
@@ -76,8 +78,10 @@ def measures(question: Question) -> Iterator[tuple[Role, str]]:
     """The columns that must hold numbers."""
     if question.outcome_type == "continuous":
         yield "outcome", question.outcome
+        yield from (("outcome", column) for column in question.secondary_outcomes or ())
     if question.follow_up:
-        times = (question.follow_up.time, question.follow_up.treatment_time)
+        own_times = (question.follow_up.times or {}).values()
+        times = (question.follow_up.time, question.follow_up.treatment_time, *own_times)
         yield from (("follow_up", column) for column in times if column is not None)
 
 

@@ -24,7 +24,15 @@ SECTIONS = ("outcomes", "variants")
 
 Document = Mapping[str, Any]
 
-_OUTCOME_KEYS = ("outcome", "outcome_type", "outcome_bounds", "follow_up", "derived", "negative_controls")
+_OUTCOME_KEYS = (
+    "outcome",
+    "secondary_outcomes",
+    "outcome_type",
+    "outcome_bounds",
+    "follow_up",
+    "derived",
+    "negative_controls",
+)
 _MERGED = ("follow_up", "coverage", "derived")
 _MOST_NAMED = 8
 _VARIANTS_PER_NOISE = 10

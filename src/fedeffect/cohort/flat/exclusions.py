@@ -19,11 +19,11 @@ _ROWS = 1 << 19  # at a time; a whole number of words
 
 
 def with_excluded(draft: Draft, question: Question, table: Table, limits: Limits) -> Draft:
-    arrays = {**draft.summary.arrays, "excluded": _excluded_rows(question, table, limits)}
+    arrays = {**draft.summary.arrays, "excluded": excluded_rows(question, table, limits)}
     return replace(draft, summary=Message({}, arrays))
 
 
-def _excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
+def excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
     """For each criterion: the rows that fail it, and those for which a blank leaves it unknown.
 
     A count that covers too few patients is given as none, however many rows they have.

@@ -92,7 +92,10 @@ class CohortMembership:
         about = [asked.cohort, asked.treatment, asked.outcome, asked.follow_up, asked.derived or None]
         is_short = asked.follow_up and any(map(gt, census.unknown, census.reached))
         return replace(
-            census, followed=self._followed() if is_short else (), about=canonical_json(about).decode()
+            census,
+            followed=self._followed() if is_short else (),
+            about=canonical_json(about).decode(),
+            is_pooled=asked.is_pooled,
         )
 
     def _followed(self) -> tuple[Followed, ...]:

@@ -13,7 +13,7 @@ from fedeffect.cohort.flat.short_follow_up import Followed
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.table.masks import Masks
-from fedeffect.disclosure.decisions import are_enough, is_enough, is_out_of_reach
+from fedeffect.disclosure.decisions import are_enough, is_enough, is_out_of_reach, leeway
 from fedeffect.disclosure.small_cells import is_small, rounded
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
@@ -25,6 +25,9 @@ from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, Question
 from fedeffect.study.table import Labels, Table, read_columns, to_precision
+
+_SHOWS_AN_EMPTY_ARM = 100
+"""Patients. A smaller site may well have nobody in an arm by chance."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +57,8 @@ class Census(Struct, frozen=True):
     followed: tuple[Followed, ...] = ()  # each arm and then both, if most were censored in either
     about: str = ""  # all in the question that decides these counts, which keys the decisions on them
 
+    is_pooled: bool = False  # the study asks for sums that a site can seal
+
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
         """The rows lost at each step, with small counts masked.
 
@@ -69,7 +74,8 @@ class Census(Struct, frozen=True):
 
     def cells(self, limits: Limits) -> dict[str, list[int]]:
         shown = [count for count in self.lost_patients if not is_small(count, limits)]
-        return {"arms": list(self.patients), "attrition": shown}
+        arms = [self.eligible_patients] if self._joins_a_total(limits) else list(self.patients)
+        return {"arms": arms, "attrition": shown}
 
     def check(self, limits: Limits) -> None:
         """Raises NotEstimable if the cohort is too small, or its follow-up too short.
@@ -80,7 +86,7 @@ class Census(Struct, frozen=True):
         if not is_enough(self.eligible_patients, limits, "eligible", self.about):
             is_foregone = is_out_of_reach(self.eligible_patients, limits)
             raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
-        if not are_enough(self.patients, limits, "arms", self.about).all():
+        if not self._has_both_arms(limits):
             reason = (
                 f"The site has only one arm, or too few patients with a recorded outcome in an arm. {few}"
             )
@@ -90,6 +96,18 @@ class Census(Struct, frozen=True):
                 "Its follow-up stops short of the horizon in an arm. An earlier horizon would include it."
             )
             raise NotEstimable(reason, sum(self.rows))
+
+    def _joins_a_total(self, limits: Limits) -> bool:
+        return self.is_pooled and limits.seals
+
+    def _has_both_arms(self, limits: Limits) -> bool:
+        """Where the floor applies to the network's total, a site is left out only for all but lacking an
+        arm."""
+        if not self._joins_a_total(limits):
+            return bool(are_enough(self.patients, limits, "arms", self.about).all())
+        if not is_enough(self.eligible_patients, limits, "both arms", self.about, least=_SHOWS_AN_EMPTY_ARM):
+            return True
+        return bool((self.patients > leeway(2, limits, "arms", self.about)).all())
 
 
 def condition_masks(text: str, table: Table) -> Masks:
@@ -155,10 +173,10 @@ def select(question: Question, table: Table, start: int, stop: int) -> Selection
     return selection
 
 
-def _followed_up(
-    selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
-) -> Selection:
-    """With a landmark, the arms are fixed there, and only those still followed up are compared."""
+def follow_up_of(
+    event: Truth, plan: FollowUp, table: Table, span: blocks.Span
+) -> tuple[Floats, NDArray[np.uint8]]:
+    """Each row's share of the period that it lived through, which is NaN if unrecorded, and its `Ending`."""
     time = numbers(table, plan.time, *span).astype(np.float64)
     origin, horizon = to_precision([plan.landmark or 0.0, plan.horizon]).tolist()  # as the times are held
     ending = np.full(len(time), Ending.CENSORED, np.uint8)
@@ -168,12 +186,20 @@ def _followed_up(
     ending[(time > horizon) | ((time == horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
     recorded = time >= 0  # were those with a blank event dropped too, only early endings would be
     ending[~recorded] = Ending.CENSORED
-    lived = np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan)
+    return np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan), ending
+
+
+def _followed_up(
+    selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
+) -> Selection:
+    """With a landmark, the arms are fixed there, and only those still followed up are compared."""
+    lived, ending = follow_up_of(event, plan, table, span)
     selection = dataclasses.replace(selection, outcome=lived, ending=ending)
     if plan.treatment_time is None:
         return selection
+    origin = float(to_precision(plan.landmark or 0.0))
     started = numbers(table, plan.treatment_time, *span)
     eligible, assigned, _ = selection.passed
     assigned = assigned & ~(selection.treated & np.isnan(started))
-    passed = (eligible, assigned, assigned & ~(time <= origin))
+    passed = (eligible, assigned, assigned & ~(lived == 0))
     return dataclasses.replace(selection, passed=passed, treated=selection.treated & (started <= origin))

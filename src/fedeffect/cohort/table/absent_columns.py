@@ -12,6 +12,7 @@ from fedeffect.study.computing import WithDerived
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import every_test, formulas, reads
 from fedeffect.study.table import Table, Values
 
@@ -36,7 +37,7 @@ class WithBlanks(CachedTable):
         super().__init__(table, table_cache)
         self._present = table.kinds
         self.kinds = {column: self._present.get(column, "blank") for _, column in reads(question)}
-        for role, column in reads(question):
+        for role, column in reads(modelled(question)):
             if role not in OPTIONAL and column not in self._present:
                 raise NotEstimable(
                     f"It has no column {column!r}, which the study's {role.replace('_', '-')} needs."

@@ -34,11 +34,12 @@ from fedeffect.combining.estimate.unseen import unseen
 from fedeffect.combining.estimate.warnings import warnings
 from fedeffect.combining.estimate.weights import published, weights_of
 from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.combining.totals import assemble as from_totals
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import NonContributor
-from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.request import ScoreRequest, question_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Table
@@ -58,6 +59,26 @@ def combine(
 
     A site that lacks a confounder may be listed as not estimable though it sent a summary.
     """
+    question = question_of(request)
+    if question.is_pooled:
+        estimate = from_totals.combine(
+            request, summaries, totals_of(request, summaries, opening), non_contributors
+        )
+    else:
+        estimate = _from_sites(request, summaries, non_contributors, opening)
+    if question.is_omop:
+        sources, cautions = omop.describe(question, summaries)
+        cautions = [omop.adjustment_warning(question), *estimate.warnings, *cautions]
+        estimate = structs.replace(estimate, omop=sources, warnings=tuple(cautions))
+    return structs.replace(estimate, opening=sha256(opening.encode()) if opening else UNSET)
+
+
+def _from_sites(
+    request: Message,
+    summaries: Mapping[str, Message],
+    non_contributors: Sequence[NonContributor],
+    opening: Message | None,
+) -> Estimate:
     listed = [*summaries, *(site.site for site in non_contributors)]
     if not summaries or len(set(listed)) < len(listed):
         raise ValueError("An estimate needs at least one summary, and each site listed once.")
@@ -107,13 +128,8 @@ def combine(
         transfer=published(network.names, weights),
         omissions=left_out,
         site_choice=network.request.question.sites,
-        opening=sha256(opening.encode()) if opening else UNSET,
         outcome_bounds=outcome_bounds(network.request, network.sums),
     )
-    if (question := network.request.question).is_omop:
-        sources, cautions = omop.describe(question, summaries)
-        cautions = [omop.adjustment_warning(question), *estimate.warnings, *cautions]
-        estimate = structs.replace(estimate, omop=sources, warnings=tuple(cautions))
     return _described(estimate, network)
 
 
@@ -163,6 +179,10 @@ def effects_or_causes(
     opening: Message | None = None,
 ) -> list[Interval | str]:
     """As `predict`, but a row for which the study has no effect gets a sentence that says why."""
+    if question_of(request).is_pooled:
+        raise PredictionError(
+            "A study of OMOP tables, or with `estimand` or further outcomes, has no profiles."
+        )
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:

@@ -70,29 +70,29 @@ def _shared(request: ScoreRequest, sites: Sites, whose: str) -> list[Diagnostic]
     return checks + [_controls(request, sites, whose)] * bool(request.question.negative_controls)
 
 
-def _verdict(name: str, value: float, passes: bool, finding: str, consequence: str) -> Diagnostic:
+def verdict(name: str, value: float, passes: bool, finding: str, consequence: str) -> Diagnostic:
     return Diagnostic(
         name, float(value), "pass" if passes else "fail", finding if passes else f"{finding} {consequence}"
     )
 
 
-def _unevaluated(name: str) -> Diagnostic:
+def unevaluated(name: str) -> Diagnostic:
     return Diagnostic(
         name, None, "not_evaluated", "There are too few patients to release the sums for this check."
     )
 
 
 @cache
-def _critical(tests: int) -> float:
+def critical(tests: int) -> float:
     return float(normal_quantile(1 - FALSE_ALARM / (2 * tests)))
 
 
 def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
     found = standardised_differences(sites)
     if found is None or not len(shown := np.flatnonzero(~np.isnan(found[1]))):
-        return _unevaluated("balance")
+        return unevaluated("balance")
     sizes, errors = np.abs(found[0][1]), found[1]
-    sure = sizes - _critical(len(shown)) * errors
+    sure = sizes - critical(len(shown)) * errors
     passes = not sure[shown].max() > BALANCE_LIMIT
     worst = int(shown[(sizes if passes else sure)[shown].argmax()])
     name = balance_terms(request.encoding)[worst].name
@@ -109,13 +109,13 @@ def _balance(request: ScoreRequest, sites: Sites) -> Diagnostic:
 def _support(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     found = [(site.arm_rows, site.checks.support) for site in sites if site.checks.support is not None]
     if not found:
-        return [_unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
+        return [unevaluated(name) for name in ("equipoise", "overlap", "effective_sample_size")]
     control, treated = map(sum, zip(*(rows for rows, _ in found), strict=True))
     supports = [support for _, support in found]
     share = min(sum(support.equipoise for support in supports) / (control + treated), 1.0)
     effective = [*map(sum, zip(*(support.effective for support in supports), strict=True))]
     return [
-        _verdict(
+        verdict(
             "equipoise",
             share,
             share >= LEAST_EQUIPOISE,
@@ -123,7 +123,7 @@ def _support(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
             f"Under {LEAST_EQUIPOISE:.0%}, the arms are different kinds of patient. {_REMEDY}",
         ),
         _positivity(supports, control + treated, _is_bounded(request, sites)),
-        _verdict(
+        verdict(
             "effective_sample_size",
             min(effective),
             min(effective[0] / control, effective[1] / treated) >= LEAST_EFFECTIVE_SHARE,
@@ -157,7 +157,7 @@ def _unobserved(request: ScoreRequest, sites: Sites) -> list[Diagnostic]:
     seen = "was followed to the horizon" if request.times else "has the outcome recorded"
     kind = "" if cause == request.question.outcome else f" They differ from the rest most in {cause!r}."
     return [
-        _verdict(
+        verdict(
             "unobserved_outcomes",
             min(count / sum(site.rows for site in sites), 1.0),
             not _would_show(request, sites, count),
@@ -201,7 +201,7 @@ def _positivity(supports: Sequence[Support], rows: int, bounded: bool) -> Diagno
             f"One arm has nobody like about {causes.total():,} patients, who differ from the rest most in "
             f"{cause!r}. The data cannot show their effect, so the interval is widened to allow for any."
         )
-    return _verdict(
+    return verdict(
         "overlap",
         stuck,
         stuck <= MOST_WITHOUT_CHOICE and off_support <= MOST_OFF_SUPPORT * rows and not bounded,
@@ -218,10 +218,10 @@ def _model_fit(sites: Sites) -> Diagnostic:
     """
     found = [(site.rows, *site.checks.explained) for site in sites if site.checks.explained is not None]
     if not found:
-        return _unevaluated("model_fit")
+        return unevaluated("model_fit")
     rows, *shares = np.array(found).T
     treatment, outcome = total(rows * shares) / total(rows)
-    return _verdict(
+    return verdict(
         "model_fit",
         outcome,
         min(treatment, outcome) > -0.05 - 3 / math.sqrt(total(rows)),
@@ -248,7 +248,7 @@ def _bias(request: ScoreRequest, sites: Sites) -> Diagnostic:
     finding = (
         f"The interval allows {effect.allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias."
     )
-    return _verdict(
+    return verdict(
         "model_bias",
         ratio,
         slight,
@@ -264,10 +264,10 @@ def _loss(request: ScoreRequest, sites: Sites) -> Diagnostic:
     # Rounding to the smallest cell adds noise of its own, which the second term covers.
     error = math.sqrt(total(shares * (1 - shares) / rows + 10 * len(sites) / (1.0 * rows * rows)))
     what = "Follow-up ends before the horizon" if request.times else "The outcome is missing"
-    return _verdict(
+    return verdict(
         "differential_loss",
         gap,
-        gap <= MOST_LOSS_GAP or gap <= _critical(1) * error,
+        gap <= MOST_LOSS_GAP or gap <= critical(1) * error,
         f"{what} for about {shares[1]:.1%} of treated and {shares[0]:.1%} of untreated patients.",
         "Loss differs by arm. Weighting corrects that only if the covariates explain who is lost.",
     )
@@ -277,7 +277,7 @@ def _follow_up(request: ScoreRequest, sites: Sites) -> Diagnostic:
     """Of those who had no event, the share seen to the horizon, in the arm where it is smaller."""
     reached, censored = np.sum([(site.checks.reached, site.checks.unknown) for site in sites], axis=0)
     if not (reached + censored).all():
-        return _unevaluated("follow_up")
+        return unevaluated("follow_up")
     shares, rows = reached / (reached + censored), np.sum([site.arm_rows for site in sites], axis=0)
     is_complete = reached + censored < FEW_EVENT_FREE * rows
     share = float(np.min(shares))
@@ -285,8 +285,8 @@ def _follow_up(request: ScoreRequest, sites: Sites) -> Diagnostic:
         finding = (
             f"Few reached the horizon, since over {1 - FEW_EVENT_FREE:.0%} of an arm had an event first."
         )
-        return _verdict("follow_up", share, True, finding, "")
-    return _verdict(
+        return verdict("follow_up", share, True, finding, "")
+    return verdict(
         "follow_up",
         share,
         share >= LEAST_FOLLOWED,
@@ -316,7 +316,7 @@ def _controls(request: ScoreRequest, sites: Sites, whose: str) -> Diagnostic:
     `whose` follows a figure for all the sites, if the result's own is not that.
     """
     if not (released := pooled_controls(request, sites)):
-        return _unevaluated("negative_controls")
+        return unevaluated("negative_controls")
     effects = {name: effect for name, effect in released.items() if can_show_bias(effect)}
     if not effects:
         sentence = "Too few patients have the negative controls for them to show a bias."
@@ -333,7 +333,7 @@ def _controls(request: ScoreRequest, sites: Sites, whose: str) -> Diagnostic:
             moved.append(f"{name} ({effect.estimate:+.2g}{whose})")
         elif name in complete and is_moved(complete[name]):
             moved.append(f"{name} ({complete[name].estimate:+.2g} at the sites that lack no covariate)")
-    return _verdict(
+    return verdict(
         "negative_controls",
         len(moved),
         not moved,

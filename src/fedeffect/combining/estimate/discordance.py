@@ -7,6 +7,7 @@ journal/discordant-sites.md has the rule's error rates, and the trials behind th
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Protocol
 
 import numpy as np
 
@@ -14,7 +15,6 @@ from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.combining.transfer.posterior import Borrowing
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, t_quantile, total
-from fedeffect.messages.score.moments import Effect
 
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome. It is a
@@ -29,6 +29,22 @@ OUTLIER, OUTLIER_IF_APART = 0.7, 0.3
 since that fit also sees how its effect varies with the modifiers."""
 
 
+class Estimated(Protocol):
+    """A site's own effect."""
+
+    @property
+    def estimate(self) -> float: ...
+
+    @property
+    def standard_error(self) -> float: ...
+
+    @property
+    def degrees_of_freedom(self) -> float: ...
+
+    @property
+    def allowance(self) -> float: ...
+
+
 @dataclass(frozen=True)
 class Discordance:
     unlike: Flags
@@ -41,7 +57,7 @@ class Discordance:
         return self.unlike & self.has_majority
 
 
-def judge(borrowing: Borrowing, effects: Sequence[Effect], by_risk: Floats | None = None) -> Discordance:
+def judge(borrowing: Borrowing, effects: Sequence[Estimated], by_risk: Floats | None = None) -> Discordance:
     """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN.
 
     A site's patients' risk may move its effect by anything up to `by_risk`, which is then no part of its gap.

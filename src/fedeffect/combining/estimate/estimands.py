@@ -63,7 +63,7 @@ def estimands(network: Contributors, headline: Interval) -> Estimands:
     return Estimands(
         risk_ratio=risk_ratio(network, everyone) if risk else None,
         odds_ratio=network.state(everyone, _odds_ratio) if risk else None,
-        number_needed_to_treat=_number_needed(headline) if risk else None,
+        number_needed_to_treat=number_needed(headline) if risk else None,
         treated=difference(lambda site: site.treated),
         overlap=difference(lambda site: site.overlap),
         equal_hospitals=network.possible(_equal_hospitals(network)),
@@ -152,7 +152,7 @@ def _odds_ratio(effect: Effect) -> Interval | None:
     return _ratio(effect, linked, min(effect.arms.min(), 1 - effect.arms.max()))
 
 
-def _number_needed(effect: Interval) -> NumberNeeded | None:
+def number_needed(effect: Interval) -> NumberNeeded | None:
     if abs(effect.estimate) < 1e-12:
         return None
     more = effect.estimate > 0

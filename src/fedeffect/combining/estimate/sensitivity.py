@@ -38,9 +38,21 @@ def sensitivity(
         return Sensitivity(None, None, (), None, None, None)
     parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
     moments = reduce(add, parts) if parts else None
+    return of_moments(moments, headline, risk_ratio, calibrated, is_risk=network.is_risk)
+
+
+def of_moments(
+    moments: Moments | None,
+    headline: Interval,
+    risk_ratio: Interval | None,
+    calibrated: Interval | None,
+    *,
+    is_risk: bool,
+) -> Sensitivity:
+    """The means of `moments` are the effect, sigma^2 and nu^2."""
     if moments is None or moments.weight < 1 or moments.means[1:].min() < _NEGLIGIBLE:
         return Sensitivity(None, None, (), *_e_values(risk_ratio), calibrated)
-    if not network.is_risk:  # VanderWeele and Ding's conversion of a standardised difference
+    if not is_risk:  # VanderWeele and Ding's conversion of a standardised difference
         ends = np.array([headline.estimate, headline.low, headline.high])
         risk_ratio = Interval(*exp(np.clip(0.91 * ends / math.sqrt(moments.means[1]), -50, 50)).tolist())
     bounds = tuple(_bound(moments, headline, strength) for strength in STRENGTHS)
@@ -117,7 +129,7 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
     ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
     own = log_risk_ratio(main) if network.is_risk else None
     if own is not None and len(ratios) >= FEWEST_CONTROLS:
-        bias, doubt = _systematic_error(*np.array(ratios).T, common=common)
+        bias, doubt = systematic_error(*np.array(ratios).T, common=common)
         sampling = own[1] * (headline.high - headline.low) / (2 * main.standard_error)
         found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
         ratio = exp(np.clip([found.estimate, found.low, found.high], -50, 50))
@@ -127,7 +139,7 @@ def calibrate(network: Contributors, headline: Interval) -> Interval | None:
         ends = untreated * (ratio - 1)
         return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
     standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])
-    bias, doubt = (_score_sd(main) * value for value in _systematic_error(*standardised.T, common=common))
+    bias, doubt = (_score_sd(main) * value for value in systematic_error(*standardised.T, common=common))
     sampling = (headline.high - headline.low) / 2
     return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
 
@@ -143,7 +155,7 @@ def _score_sd(effect: Effect) -> float:
     return effect.standard_error * math.sqrt(effect.rows)
 
 
-def _systematic_error(effects: Floats, errors: Floats, *, common: float) -> tuple[float, float]:
+def systematic_error(effects: Floats, errors: Floats, *, common: float) -> tuple[float, float]:
     """The controls' mean effect, and half the width of a 95% prediction interval for one more.
 
     Their variance is Paule and Mandel's: the one at which their scatter is just what would be expected.

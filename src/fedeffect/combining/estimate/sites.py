@@ -15,8 +15,8 @@ from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.protocol import NonContributor
 
-_QUANTILES = (0.973, 0.997)
-"""The near and far quantiles of `_leaning`, for a 97% interval. A borrowed interval that is cut to it then
+QUANTILES = (0.973, 0.997)
+"""The near and far quantiles of `leaning`, for a 97% interval. A borrowed interval that is cut to it then
 still covers: journal/sharp-intervals.md."""
 
 
@@ -32,20 +32,20 @@ def site_entries(
     lent = weights.times(bias) if isinstance(weights, LowRank) else matmul(weights, bias)
     margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(lent)))
     effects = floored(network.request, network.sums)
-    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *_QUANTILES))
+    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *QUANTILES))
     entries = [Site(b.site, b.status, b.reason, expected_rows=b.rows) for b in non_contributors]
     for index, (name, sums) in enumerate(zip(network.names, network.sums, strict=True)):
         own = sums.everyone.estimate
         borrowed = around(borrowing.effect[index], margins[index])
-        leaning = _leaning(own, near[index], far[index], float(borrowing.expected[index]))
-        borrowed = _cut(borrowed, leaning)
-        valid = spanning(borrowed, leaning)
+        alone = leaning(own, near[index], far[index], float(borrowing.expected[index]))
+        borrowed = cut(borrowed, alone)
+        valid = spanning(borrowed, alone)
         discordant = network.discordant[index]
         entries.append(
             Site(
                 site=name,
                 status="discordant" if discordant else "included",
-                reason=_discordance(own, borrowing.implied[index]) if discordant else None,
+                reason=discordance(own, borrowing.implied[index]) if discordant else None,
                 rows=sums.rows,
                 family=int(borrowing.family[index]) + 1,
                 summary=files[name][0],
@@ -60,7 +60,7 @@ def site_entries(
     return tuple(sorted(entries, key=lambda entry: entry.site))
 
 
-def _leaning(centre: float, near: float, far: float, expected: float) -> Interval:
+def leaning(centre: float, near: float, far: float, expected: float) -> Interval:
     """An interval that keeps its level whatever the truth, and is shortest when the others predict well.
 
     It follows Yu and Hoff (2018). A candidate effect on one side of `expected` is tested with nine tenths of
@@ -71,7 +71,7 @@ def _leaning(centre: float, near: float, far: float, expected: float) -> Interva
     return Interval(centre, low, max(min(expected, centre + far), centre + near))
 
 
-def _cut(borrowed: Interval, valid: Interval) -> Interval:
+def cut(borrowed: Interval, valid: Interval) -> Interval:
     """`borrowed`, cut to `valid`. It keeps a quarter of each side, so that its estimate stays inside it."""
     centre, least = borrowed.estimate, (borrowed.high - borrowed.estimate) / 4
     low, high = (
@@ -81,7 +81,7 @@ def _cut(borrowed: Interval, valid: Interval) -> Interval:
     return Interval(centre, low, high)
 
 
-def _discordance(own: float, implied: float) -> str:
+def discordance(own: float, implied: float) -> str:
     return (
         f"Its own patients give an effect of {own:.3g}, where the other sites imply {implied:.3g} for such "
         "patients. Its data may be biased or miscoded, or its effect may truly differ."

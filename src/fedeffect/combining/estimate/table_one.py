@@ -83,7 +83,7 @@ def _covariate(terms: ColumnTerms, pool: _Pool, means: Floats, units: Floats) ->
     blank, least = means[..., -1] * column.blanks, _least(noise, pool.rows)
     filled = _Filled(np.maximum(1 - blank, 1e-9), pool.rows, least, noise, pool.sampling)
     if isinstance(column, Number):
-        limits = Range(*map(_tidy, terms.limits.tolist())) if column.typical else None
+        limits = Range(*map(tidy, terms.limits.tolist())) if column.typical else None
         yield Characteristic(column.name, "mean", None, *filled.number(column, means, units), limits)
     for level in sorted(levels, key=lambda level: (level == OTHER, level)):
         if level != "0" or {*levels} != {"0", "1"}:
@@ -123,14 +123,14 @@ class _Filled:
             if counts[arm] < self.least[arm]:
                 return _UNKNOWN
             return ArmFigure(
-                _tidy(column.mean + column.scale * mean[when, arm]),
-                _tidy(column.scale * math.sqrt(spread[when, arm])) if is_clear[when, arm] else None,
+                tidy(column.mean + column.scale * mean[when, arm]),
+                tidy(column.scale * math.sqrt(spread[when, arm])) if is_clear[when, arm] else None,
                 None if when else round(counts[arm]),
-                _tidy(column.scale * margins[when, arm], 2),
+                tidy(column.scale * margins[when, arm], 2),
                 None,
             )
 
-        return _compared(figure, mean, spread, margins)
+        return compared(figure, mean, spread, margins)
 
     def flag(self, means: Floats) -> tuple[Comparison, Comparison]:
         """A share that stands for few patients, or for all but a few, is given only as a range."""
@@ -143,16 +143,16 @@ class _Filled:
             if rows[arm] < 2 * least:
                 return _UNKNOWN
             if min(count, rows[arm] - count) < least:
-                edge = _tidy(min(least / rows[arm] + margins[0, arm], 1.0), 2)
-                within = Range(0.0, edge) if count < least else Range(_tidy(1 - edge), 1.0)
+                edge = tidy(min(least / rows[arm] + margins[0, arm], 1.0), 2)
+                within = Range(0.0, edge) if count < least else Range(tidy(1 - edge), 1.0)
                 return ArmFigure(None, None, None, None, None if when else within)
-            value, margin = _tidy(shares[when, arm]), _tidy(margins[when, arm], 2)
+            value, margin = tidy(shares[when, arm]), tidy(margins[when, arm], 2)
             return ArmFigure(value, None, None if when else _whole(count, margin * rows[arm]), margin, None)
 
-        return _compared(figure, shares, spread, margins)
+        return compared(figure, shares, spread, margins)
 
 
-def _compared(
+def compared(
     figure: Callable[[int, int], ArmFigure], means: Floats, variances: Floats, margins: Floats
 ) -> tuple[Comparison, Comparison]:
     """The arms compared, before and after weighting.
@@ -167,7 +167,7 @@ def _compared(
             return Comparison(treated, control, None, None)
         gap = round(float(means[when, 1] - means[when, 0]) / deviation, 4) + 0.0
         margin = math.sqrt(total(margins[when] * margins[when])) / deviation
-        return Comparison(treated, control, gap, _tidy(margin, 2))
+        return Comparison(treated, control, gap, tidy(margin, 2))
 
     return compare(0), compare(1)
 
@@ -177,6 +177,6 @@ def _whole(count: float, margin: float) -> int:
     return int(round(count, min(2 - len(str(int(margin))), 0)))
 
 
-def _tidy(value: float | Floats, digits: int = 7) -> float:
+def tidy(value: float | Floats, digits: int = 7) -> float:
     """A value rounded to so many significant digits, which keeps an estimate's JSON short."""
     return float(f"{float(value):.{digits}g}") + 0.0

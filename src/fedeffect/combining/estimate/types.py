@@ -16,7 +16,7 @@ from fedeffect.combining.estimate.omop import OmopSource
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.messages.cohort.encoding import BoundsSource
-from fedeffect.study.model import SiteChoice
+from fedeffect.study.model import Estimand, SiteChoice
 from fedeffect.support.caching import cached_property
 
 Status = Literal["included", "discordant", "absent", "declined", "not_estimable"]
@@ -62,6 +62,18 @@ class Subgroup(msgspec.Struct, frozen=True):
     simultaneous: Range | None = None
     arms: Arms | UnsetType | None = UNSET
     risk_ratio: Interval | UnsetType | None = UNSET
+    hazard_ratio: Interval | UnsetType | None = UNSET
+
+
+class SecondaryOutcome(msgspec.Struct, frozen=True):
+    """A `simultaneous` range holds at 95% together with those of all the study's other outcomes."""
+
+    effect: Interval | None
+    risk_ratio: Interval | None
+    hazard_ratio: Interval | None
+    arms: Arms | None
+    simultaneous: Range | None
+    simultaneous_hazard_ratio: Range | None
 
 
 class Contrast(msgspec.Struct, frozen=True):
@@ -245,6 +257,7 @@ class Site(msgspec.Struct, frozen=True):
     borrowed: Interval | None = None
     attrition: tuple[Attrition, ...] = ()
     diagnostics: tuple[Diagnostic, ...] = ()
+    hazard_ratio: Interval | UnsetType | None = UNSET
 
 
 class NumberNeeded(msgspec.Struct, frozen=True):
@@ -265,6 +278,7 @@ class Estimands(msgspec.Struct, frozen=True):
     treated: Interval | None = None
     overlap: Interval | None = None
     equal_hospitals: Interval | None = None
+    hazard_ratio: Interval | UnsetType | None = UNSET
 
 
 class Heterogeneity(msgspec.Struct, frozen=True):
@@ -293,6 +307,8 @@ class Sensitivity(msgspec.Struct, frozen=True):
     e_value: float | None
     e_value_interval: float | None
     calibrated: Interval | None
+    calibrated_risk_ratio: Interval | UnsetType | None = UNSET
+    calibrated_hazard_ratio: Interval | UnsetType | None = UNSET
 
 
 class SurvivalPoint(msgspec.Struct, frozen=True):
@@ -377,6 +393,8 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     table_one: TableOne | UnsetType | None = UNSET
     criteria: tuple[Criterion, ...] | UnsetType = UNSET
     rates: Rates | UnsetType | None = UNSET
+    estimand: Estimand | UnsetType = UNSET
+    secondary_outcomes: dict[str, SecondaryOutcome] | UnsetType = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any

@@ -1,6 +1,7 @@
 """The sentences that a reader must see beside the headline."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from msgspec import UNSET
@@ -13,7 +14,18 @@ from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
 from fedeffect.combining.estimate.unadjusted_flags import unadjusted_allowance
 from fedeffect.combining.transfer.evidence import median
+from fedeffect.study.model import Question
 from fedeffect.study.spelling import some_of
+
+DISCORDANT = (
+    "Discordant with the other sites, for like patients: {}. The headline replaces each by what the others "
+    "imply for its patients, and its interval also spans face_value, which takes every site as it reports. "
+    "The data cannot tell bias from a true difference."
+)
+FAMILIES = (
+    "The sites form {} families with different effects for like patients. Nobody is replaced, and the "
+    "headline averages over them: read each site's own effect."
+)
 
 _MOST_NAMED = 12
 _ASKED_FOR = ("modifiers.", "negative_controls.", "survival.")
@@ -30,8 +42,8 @@ def warnings(
 ) -> tuple[str, ...]:
     """The warnings. `spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     return (
-        *_chosen(network),
-        *_missing(network, sites),
+        *chosen(network.request.question),
+        *missing(network.everyone.rows, sites),
         *_unassigned(network),
         *_same_patients(network),
         *cut_warnings(network.request, network.sums),
@@ -41,26 +53,25 @@ def warnings(
         *(check.sentence for check in checks if check.verdict == "fail"),
         *_rare_flags(network),
         *_empty_controls(network),
-        *_calibration(spanned),
-        *_failed_at_sites(network, sites, checks),
+        *calibration(spanned),
+        *failed_at_sites(sites, checks, partial(holds_much, network)),
         *_withheld(network, subgroups),
         *_partial(network, omissions),
     )
 
 
-def _chosen(network: Contributors) -> Iterator[str]:
-    if (choice := network.request.question.sites) is not UNSET:
-        what = f"use only {_names(choice.only)}" if choice.only else f"leave out {_names(choice.exclude)}"
+def chosen(question: Question) -> Iterator[str]:
+    if (choice := question.sites) is not UNSET:
+        what = f"use only {names_of(choice.only)}" if choice.only else f"leave out {names_of(choice.exclude)}"
         yield f"The study chose to {what}. No figure, share or range here speaks for the sites left out."
 
 
-def _missing(network: Contributors, sites: Sequence[Site]) -> Iterator[str]:
+def missing(rows: int, sites: Sequence[Site]) -> Iterator[str]:
     groups = {word: [s.site for s in sites if s.status == status] for status, word in _MISSING.items()}
     count = sum(map(len, groups.values()))
     if count:
-        rows = network.everyone.rows
         share = rows / (rows + sum(site.expected_rows or 0 for site in sites))
-        listed = "; ".join(f"{word}: {_names(names)}" for word, names in groups.items() if names)
+        listed = "; ".join(f"{word}: {names_of(names)}" for word, names in groups.items() if names)
         yield (
             f"{count} of {len(sites)} sites did not contribute ({listed}). The effect is for the other "
             f"sites' patients, {100 * share:.4g}% of all; whole_network allows for the rest."
@@ -74,7 +85,7 @@ def _unassigned(network: Contributors) -> Iterator[str]:
         lost = sum(map(unassigned, network.sums))
         share = lost / (lost + network.everyone.rows)
         yield (
-            f"The treatment is blank for over a fifth of the cohort at {_names(sites)}. No figure or "
+            f"The treatment is blank for over a fifth of the cohort at {names_of(sites)}. No figure or "
             f"range here speaks for such patients, who are {100 * share:.3g}% of the contributing sites'."
         )
 
@@ -82,7 +93,7 @@ def _unassigned(network: Contributors) -> Iterator[str]:
 def _same_patients(network: Contributors) -> Iterator[str]:
     for names in sorted({site.same_patients for site in network.sums if site.same_patients}):
         yield (
-            f"These sites seem to hold the very same patients: {_names(names)}. Intervals count them "
+            f"These sites seem to hold the very same patients: {names_of(names)}. Intervals count them "
             "once, but the rows and the estimate's weights count them at each site. Leave out all but one."
         )
 
@@ -91,21 +102,13 @@ def _disagreement(network: Contributors, sites: Sequence[Site]) -> Iterator[str]
     discordant = [site.site for site in sites if site.status == "discordant"]
     families = len({site.family for site in sites if site.family is not None})
     if discordant:
-        yield (
-            f"Discordant with the other sites, for like patients: {_names(discordant)}. The headline "
-            "replaces each by what the others imply for its patients, and its interval also spans "
-            "face_value, which takes every site as it reports. "
-            "The data cannot tell bias from a true difference."
-        )
+        yield DISCORDANT.format(names_of(discordant))
     elif families > 1 and not network.discordance.has_majority:
-        yield (
-            f"The sites form {families} families with different effects for like patients. Nobody is "
-            "replaced, and the headline averages over them: read each site's own effect."
-        )
+        yield FAMILIES.format(families)
     elif unlike := network.named(network.discordance.unlike & ~network.apart):
         yield (
-            f"Unlike the other sites, for like patients: {_names(unlike)}. The sites that agree are too few, "
-            "or hold too few patients, to overrule that, so the headline takes every site at face value."
+            f"Unlike the other sites, for like patients: {names_of(unlike)}. The sites that agree are too "
+            "few, or hold too few patients, to overrule that, so the headline takes every site at face value."
         )
     elif _vary_widely(network) and not network.apart.any():
         yield (
@@ -119,13 +122,13 @@ def _apart(network: Contributors) -> Iterator[str]:
     off_scale = np.array([bool(site.off_scale) for site in network.sums])
     if names := network.named(network.apart & off_scale):
         yield (
-            f"A modifier is not on the network's scale at {_names(names)}, and the effect there is unlike "
+            f"A modifier is not on the network's scale at {names_of(names)}, and the effect there is unlike "
             "the other sites'. That may come of other patients, or of other units and a bias, so intervals "
             "also span the other sites' estimate."
         )
     if names := network.named(network.apart & ~off_scale):
         yield (
-            f"The effect at {_names(names)} lies clearly apart from the other sites', for like patients. "
+            f"The effect at {names_of(names)} lies clearly apart from the other sites', for like patients. "
             "The estimate takes that site as it reports, and intervals also span the estimate without it. "
             "The data cannot tell a true difference from a fault, so check its coding."
         )
@@ -134,7 +137,7 @@ def _apart(network: Contributors) -> Iterator[str]:
 def _mirrored(network: Contributors) -> Iterator[str]:
     if network.mirrored:
         yield (
-            f"The covariates or the risks run against the other sites' at {_names(network.mirrored)}, as "
+            f"The covariates or the risks run against the other sites' at {names_of(network.mirrored)}, as "
             "they do if the arms are swapped or the outcome is reversed. Intervals allow for the opposite "
             "effect there. Check the coding."
         )
@@ -161,12 +164,12 @@ def _empty_controls(network: Contributors) -> Iterator[str]:
     controls = pooled_controls(network.request, network.sums)
     if empty := [name for name, effect in controls.items() if not can_show_bias(effect)]:
         yield (
-            f"Next to no patient has these negative controls, or next to all do: {_names(empty)}. They can "
+            f"Next to no patient has these negative controls, or next to all do: {names_of(empty)}. They can "
             "show no bias, so neither the check nor the calibration counts them. Check their codes."
         )
 
 
-def _calibration(spanned: Interval | None) -> Iterator[str]:
+def calibration(spanned: Interval | None) -> Iterator[str]:
     if spanned is not None:
         yield (
             f"With a bias like the negative controls', the effect is {spanned.estimate:.3g} "
@@ -174,8 +177,8 @@ def _calibration(spanned: Interval | None) -> Iterator[str]:
         )
 
 
-def _failed_at_sites(
-    network: Contributors, sites: Sequence[Site], checks: Sequence[Diagnostic]
+def failed_at_sites(
+    sites: Sequence[Site], checks: Sequence[Diagnostic], hold_much: Callable[[Sequence[str]], bool]
 ) -> Iterator[str]:
     """Names the sites at which each check failed.
 
@@ -189,8 +192,8 @@ def _failed_at_sites(
             if check.verdict == "fail":
                 failed.setdefault(check.name, []).append(site.site)
     for name, where in sorted(failed.items()):
-        if name in overall or (name != "model_bias" and holds_much(network, where)):
-            yield f"The {name.replace('_', ' ')} check failed at {_names(where)}."
+        if name in overall or (name != "model_bias" and hold_much(where)):
+            yield f"The {name.replace('_', ' ')} check failed at {names_of(where)}."
 
 
 def _withheld(network: Contributors, subgroups: Mapping[str, Subgroup]) -> Iterator[str]:
@@ -199,7 +202,7 @@ def _withheld(network: Contributors, subgroups: Mapping[str, Subgroup]) -> Itera
         if subgroup.estimate is None:
             yield f"Subgroup {name} has no estimate: no site has enough patients in it to release."
         elif holds_much(network, subgroup.omitted):
-            yield f"Subgroup {name} leaves out {_names(subgroup.omitted)}, which could not release it."
+            yield f"Subgroup {name} leaves out {names_of(subgroup.omitted)}, which could not release it."
 
 
 def _partial(network: Contributors, omissions: Sequence[Omission]) -> Iterator[str]:
@@ -213,10 +216,10 @@ def _partial(network: Contributors, omissions: Sequence[Omission]) -> Iterator[s
             parts.setdefault(omission.sites, []).append(omission.part)
     for sites, names in parts.items():
         yield (
-            f"These parts of the result leave out {_names(sites)}, which lack the column or could not "
+            f"These parts of the result leave out {names_of(sites)}, which lack the column or could not "
             f"release it: {some_of(names, _MOST_NAMED)}."
         )
 
 
-def _names(names: Sequence[str]) -> str:
+def names_of(names: Sequence[str]) -> str:
     return some_of((f"'{name}'" for name in names), _MOST_NAMED)

@@ -58,7 +58,7 @@ class Pooled:
         return Expectations(
             centre=measure.what.mean,
             usual_weight=measure.usual_weight,
-            spread=None if self.plan.is_risk else measure.what.spread,
+            spread=None if measure.is_risk else measure.what.spread,
             clusters=float(clusters.values[0]) if clusters and self.plan.rows_in_cluster else math.inf,
         )
 

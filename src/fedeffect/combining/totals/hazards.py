@@ -79,8 +79,9 @@ class Course:
         variance = self.variance(np.stack([-share, 1 - share]))
         return LogRatio(log_ratio, math.sqrt(variance) / information, rates.degrees)
 
-    def trend(self, log_ratio: float) -> float:
-        """The z score of a log hazard ratio that changes steadily from the first events to the last."""
+    def trend(self, log_ratio: float) -> tuple[float, float]:
+        """The z score of a log hazard ratio that changes steadily from the first events to the last, and
+        about how far it changes."""
         both = total(self.events, 0)
         share = self._share(floats(log_ratio))
         information = both * share * (1 - share)
@@ -88,7 +89,8 @@ class Course:
         rank = rank - dot(information, rank) / total(information)
         slopes = np.stack([-share, 1 - share]) * rank
         score = float(total(dot(slopes, self.events)))
-        return score / math.sqrt(max(self.variance(slopes, across_arms=False), 1e-300))
+        error = math.sqrt(max(self.variance(slopes, across_arms=False), 1e-300))
+        return score / error, score / max(float(dot(information, rank * rank)), 1e-300)
 
     def risks(self, by: int) -> TwoArms:
         """Each arm's Aalen-Johansen risk of the event by the edge at this place."""

@@ -14,8 +14,9 @@ DIFFERENCE = floats([-1.0, 1.0])
 
 _DOUBT = 0.5
 """How far, as a share of itself, a sum of squares may be from what the arm's mean and weights imply."""
-_LEAST_SQUARES = 0.05
-"""Noise can take a sum of squares to nothing, so it is kept above its own error times this."""
+_SURE = 2.0  # standard deviations of the noise
+_LEAST_SQUARES = 0.001
+"""Noise can take a sum of squares to nothing, so it is kept above this share of that guess."""
 _MOST_CORRELATION = 0.999
 _LEAST_DEGREES = 2.0
 _MOST_DEGREES = 1e6
@@ -90,8 +91,9 @@ def _squares(part: Noisy, gaps: Floats, values: Floats, known: Expectations) -> 
     observed, noise = _observed(part, gaps)
     guess = _guess(part, values, known)
     doubts = _DOUBT * floats([guess[0], guess[1], math.sqrt(guess[0] * guess[1])])
-    doubts *= 1.0 if known.spread is None else 2.0
-    prior = np.diag(doubts * doubts)
+    # The guess gives way where the sums are further from it than their noise can explain.
+    surprise = np.square(observed - matvec(_OBSERVED, floats([*guess, 0.0]))) - _SURE * _SURE * noise
+    prior = np.diag(np.maximum(doubts * doubts, floats([surprise[0], surprise[1], surprise[:2].min()])))
     crossed = matmul(prior, _OBSERVED.T)
     spread = matmul(_OBSERVED, crossed) + np.diag(noise)
     gain = solve(spread, crossed.T).T

@@ -2,7 +2,10 @@
 
 from collections.abc import Hashable, Mapping
 
+from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.exact.message import Message
+from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.request import header_of
 
 
 def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str, Hashable]:
@@ -10,4 +13,8 @@ def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str
 
     It is a pure function of the request and of the open parts of all the round's summaries.
     """
-    return dict.fromkeys(summaries)
+    header = header_of(request)
+    if header.step == "score" and header.totals:
+        return Agreement.of(PooledScore.read(request), summaries).standing
+    places = {site: place for place, group in enumerate(header.groups) for site in group}
+    return {site: places.get(site, len(header.groups) - 1) for site in summaries}

@@ -189,6 +189,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
 
     A continuous outcome can follow a covariate however far it goes, and 8 bits cannot hold both ranges.
     """
+    others: tuple[Outcome, ...] = ()
+    """The scaling of each continuous secondary outcome."""
 
     @property
     def described(self) -> tuple[Number | Category, ...]:

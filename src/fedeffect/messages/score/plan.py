@@ -6,14 +6,14 @@ roughly right. journal/summary-format.md has the reasons for the constants.
 
 import math
 from dataclasses import dataclass
-from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, floats
-
-Estimand = Literal["ate", "att", "overlap"]
+from fedeffect.messages.sums import COUNT_NOISE
+from fedeffect.study.model import Estimand, OutcomeType
 
 LEAST_NOISE = 2.0
 """In usual patients' contributions. Each figure then tells a quarter of a mu squared about one of them."""
@@ -39,6 +39,7 @@ class PopulationPlan(Struct, frozen=True):
 class OutcomePlan(Struct, frozen=True):
     """An outcome in standardised units, in which a risk is itself."""
 
+    kind: OutcomeType
     mean: float
     spread: float
     reach: float = 1.0
@@ -54,7 +55,6 @@ class ScorePlan(Struct, frozen=True):
 
     populations: tuple[PopulationPlan, ...]
     outcomes: tuple[OutcomePlan, ...]
-    is_risk: bool
     rows_each: float = 1.0
     """The mean number of a patient's rows."""
     rows_in_cluster: float = 0.0
@@ -63,6 +63,23 @@ class ScorePlan(Struct, frozen=True):
     """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
     evidence: int = 0
     """How many kinds of evidence of bias the learner gives."""
+    criteria: int = 0
+    """How many of the cohort's criteria are counted apart."""
+    shares: tuple[float, ...] = ()
+    """For each term of Table 1, about how many of the patients have it, or 1 for a number's."""
+    is_own: bool = False
+    """Whether it is for the sums that one site sends in the open, and not for the network's."""
+
+    def for_site(self, rows: tuple[float, float]) -> "ScorePlan":
+        """The plan of a site's own effect, given its noisy rows in each arm."""
+        population = PopulationPlan(rows, self.populations[0].estimand)
+        return replace(
+            self, populations=(population,), outcomes=self.outcomes[:1], evidence=0, shares=(), is_own=True
+        )
+
+    @property
+    def headline(self) -> "Measure":
+        return Measure(self, 0, 0)
 
     @property
     def is_survival(self) -> bool:
@@ -105,13 +122,17 @@ class Measure:
         return self.population > 0 and self.whom.subgroup is None
 
     @property
+    def is_risk(self) -> bool:
+        return self.what.kind != "continuous"
+
+    @property
     def has_means(self) -> bool:
         """Another outcome's risk by the horizon follows from its hazards."""
-        return self.outcome == 0 or not self.plan.is_survival
+        return self.outcome == 0 or self.what.kind != "survival"
 
     @property
     def has_hazards(self) -> bool:
-        return self.plan.is_survival and not self.is_restated
+        return self.what.kind == "survival" and not self.is_restated
 
     @property
     def edges(self) -> Floats:
@@ -142,12 +163,23 @@ class Measure:
         return self.usual_weight * np.maximum(least, sampling)
 
     @property
+    def counts_events(self) -> bool:
+        return self.is_risk and not self.is_restated and not self.plan.is_own
+
+    @property
+    def event_noise(self) -> Floats:
+        """That on each arm's unweighted counts."""
+        return np.full(2, COUNT_NOISE * self.plan.rows_each * math.sqrt(self._alike))
+
+    @property
     def furthest(self) -> Floats:
         return FURTHEST * self.noise
 
     @property
     def _alike(self) -> int:
         """The figures that tell of the same outcome and so share one allowance of privacy."""
+        if self.plan.is_own:
+            return 2
         if self.population == 0:
             return 1
         others = self.plan.populations[1:]

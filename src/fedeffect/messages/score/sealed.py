@@ -15,6 +15,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.exact.maths import Floats, floats
+from fedeffect.messages.cohort.criteria import STEPS
+from fedeffect.messages.score.balance_terms import BINS
 from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
 
@@ -32,7 +34,21 @@ EVENTS, COMPETING, EXPOSED = range(3)
 """The rows of an interval part. A patient whose follow-up ends by either kind of event is exposed for the
 whole of that interval, and one who is censored for her share of it."""
 
-_DETAIL = 1.5
+UNKNOWN, REACHED = range(2)
+"""The rows of the part "followed": an outcome that is missing or censored, and follow-up to the horizon."""
+
+TAILS = (0.02, 0.05, 0.1)
+"""Chances of being in an arm, were the arms of one size. One under the first is next to none."""
+UNLIKELY, AGAINST_ODDS = range(2)
+"""The part "tails" counts, for each of those and each arm, who had less chance of the arm; and then those of
+them who were in it all the same."""
+
+_EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
+_CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
+_TAIL_NOISE = 4.0
+_TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
+"""Of a term's sampling error. More would show imbalances that are not there."""
+DETAIL = 1.5
 """A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
 _STEPS_IN_NOISE = 10  # bits
 
@@ -64,14 +80,17 @@ def count_total(plan: ScorePlan) -> int:
     return len(ARMS) + 4 * subgroups + 2 * (len(plan.outcomes) - 1)
 
 
-@lru_cache(maxsize=4)
-def effects_layout(plan: ScorePlan) -> Layout:
+@lru_cache(maxsize=8)
+def score_layout(plan: ScorePlan) -> Layout:
     measures = plan.measures()
     parts = [each for measure in measures for each in _parts(measure)]
     headline = float(measures[0].noise.max())
-    parts.append(part("evidence 0.0", np.full(plan.evidence, headline / 2)))
+    parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
     parts.append(part("freedom", [COUNT_NOISE]))
     parts.append(part("clusters", [COUNT_NOISE] * bool(plan.rows_in_cluster)))
+    parts += _checks(plan)
+    if plan.shares:
+        parts.append(part("table", table_noise(plan)))
     return Layout(tuple(parts), count_total(plan))
 
 
@@ -86,18 +105,60 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
     if measure.is_restated:
         return
-    count = np.full(2, COUNT_NOISE * plan.rows_each)
+    count = measure.event_noise
     if measure.outcome == 0:
         yield part(f"rows {measure.name}", count, needs)
-    if plan.is_risk:
+    if plan.is_own:
+        return
+    if measure.counts_events:
         yield part(f"events {measure.name}", count, needs)
     if measure.is_headline and plan.is_survival:
-        yield part("time at risk 0.0", count, needs)
+        yield part("time at risk", count, needs)
+
+
+def tail_chances(plan: ScorePlan) -> Floats:
+    """(tails, arms): `TAILS`, lowered in proportion for a rare arm."""
+    arms = floats(plan.populations[0].rows)
+    return floats(TAILS)[:, None] * np.minimum(2 * arms / (arms[0] + arms[1]), 1.0)
+
+
+def _checks(plan: ScorePlan) -> Iterator[Part]:
+    count = _CHECK_NOISE * plan.rows_each
+    yield part("lost", np.full(len(STEPS) - 1, COUNT_NOISE * plan.rows_each))
+    yield part("excluded", np.full((plan.criteria, 2), COUNT_NOISE * plan.rows_each))
+    yield part("followed", np.full((2, 2), count))
+    yield part("equipoise", [count])
+    yield part("tails", np.full((2, len(TAILS), 2), _TAIL_NOISE * plan.rows_each))
+    yield part("errors", [count, error_noise(plan)])
+    if plan.is_own:
+        yield part("expected", [float(plan.headline.noise.max()) * _EXPECTED_NOISE])
+    else:
+        yield part("propensities", np.full((2, BINS), count))
+
+
+def error_noise(plan: ScorePlan) -> float:
+    """On the sum of the main outcome's squared residuals."""
+    reach = plan.outcomes[0].reach
+    return max(_CHECK_NOISE, reach * reach / FURTHEST) * plan.rows_each
+
+
+def table_noise(plan: ScorePlan) -> Floats:
+    """(before weighting and what weighting adds, arms, terms).
+
+    A patient is in many terms, so a common one takes noise in proportion to its sampling error. A rare one
+    then needs only a count's.
+    """
+    shares = floats(plan.shares)
+    patients = np.maximum(floats(plan.populations[0].rows) / plan.rows_each, 1.0)[:, None]
+    fraction = np.sqrt(np.maximum(len(shares) / patients, _TABLE_SHARE * _TABLE_SHARE))
+    spread = np.sqrt(np.where(shares < 1, shares * (1 - shares), 1.0) * patients)
+    noise = np.maximum(np.minimum(fraction, _MOST_TABLE_SHARE) * spread, COUNT_NOISE) * plan.rows_each
+    return np.stack([noise, noise])
 
 
 def _ratio_noise(measure: Measure) -> Floats:
     """One patient moves each entry by at most `FURTHEST` times its noise."""
-    denominators = _DETAIL * measure.noise
+    denominators = DETAIL * measure.noise
     deviations = np.concatenate([denominators, measure.noise])
     furthest = FURTHEST * deviations
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
@@ -112,5 +173,5 @@ def _ratio_noise(measure: Measure) -> Floats:
 def _interval_noise(measure: Measure) -> Floats:
     """An event falls in one interval, but takes a patient out of the exposure of all that follow."""
     intervals = len(measure.edges) - 1
-    by_row = _DETAIL * floats([1.0, 1.0, math.sqrt(intervals)])
+    by_row = DETAIL * floats([1.0, 1.0, math.sqrt(intervals)])
     return np.broadcast_to(by_row[:, None, None] * measure.noise[:, None], (3, 2, intervals))

@@ -1,1 +1,1 @@
-"""A site's additive sums for the Score round. Start at `site_sums.effect_sums`."""
+"""A site's additive sums for the Score round. Start at `site_sums.score_vectors`."""

@@ -73,8 +73,9 @@ class Censoring:
         # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
         standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGE_CELLS[:, None] < cells))
 
-        event = exp(indices[1])
-        leaving = total(exp(indices[1:-1]), 0)
+        hazards_by_cause = exp(indices[:-1]) / _stretch(total(exp(indices[:-1]), 0), time_scale)
+        event = hazards_by_cause[1]
+        leaving = total(hazards_by_cause[1:], 0)
         risks = _risk_ahead(event, leaving, 1.0)
         own_event = np.where(block.treated, event[1], event[0])
         own_leaving = np.where(block.treated, leaving[1], leaving[0])
@@ -106,6 +107,21 @@ class Censoring:
 
 def _fit_arm(sample: Floats) -> Hazard:
     return hazards.fit_hazard(sample[2:], sample[0].astype(np.intp), sample[1] > 0, _CENSORED)
+
+
+def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
+    """A patient's expected time at risk on the network's scale, over that in plain time.
+
+    It is above 1 for one who is likely to be followed only while the hazard is high.
+    """
+    edges = floats(FINE_EDGES)
+    on_scale = np.zeros_like(leaving)
+    plain = np.zeros_like(leaving)
+    for start, stop, step in zip(edges, edges[1:], np.diff(time_scale), strict=False):
+        staying = 1 / np.square(np.square(1 + leaving * ((start + stop) / 8)))  # near enough an exponential
+        on_scale += staying * step
+        plain += staying * (stop - start)
+    return on_scale / plain
 
 
 def _risk_ahead(event: Floats, leaving: Floats, time_left: Floats | float) -> Floats:

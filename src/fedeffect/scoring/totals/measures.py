@@ -10,11 +10,8 @@ from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, Measure
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.ratios import ratio_sums
-from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
+from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, rounded, summed
 from fedeffect.study.conditions import Mask
-
-Sums = dict[str, Whole]
-"""By the kind of part."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +36,7 @@ def weighted_means(rows: WeightedRows, values: Floats) -> Whole:
     return ratio_sums(rows, weights, weights * values, rows.weights)
 
 
-def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Sums:
+def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
     """Weighted events and time at risk: in all for their variance, and by interval for their course."""
     weights = rows.weights
     edges = measure.edges

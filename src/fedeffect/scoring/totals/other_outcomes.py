@@ -1,7 +1,7 @@
 """Secondary outcomes and negative controls, each of which costs only the rows that it lists.
 
 The block is summed once as if nobody had any outcome. For each outcome, the few patients who differ from that
-are taken out and put back as they are. Sums are whole numbers, so this equals summing every row again.
+are taken out and put back as they are. Named are whole numbers, so this equals summing every row again.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,8 +11,8 @@ import numpy as np
 from fedeffect.cohort.rows import Ending, FollowUp, OtherOutcome, Places
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.score.plan import Measure
-from fedeffect.scoring.totals.measures import Sums, crude_sum, hazard_sums, weighted_means
-from fedeffect.scoring.totals.weighted import WeightedRows
+from fedeffect.scoring.totals.measures import crude_sum, hazard_sums, weighted_means
+from fedeffect.scoring.totals.weighted import Named, WeightedRows
 
 
 def other_sums(
@@ -20,12 +20,12 @@ def other_sums(
     rows: WeightedRows,
     outcomes: Sequence[OtherOutcome],
     at_risk: FollowUp | None,
-) -> Iterator[tuple[Measure, Sums]]:
+) -> Iterator[tuple[Measure, Named]]:
     """Terms that add up to every measure's sums."""
     if not measures:
         return
     nothing = np.zeros(len(rows.treated))
-    everyone = _sums(measures[0], rows, nothing, at_risk)
+    everyone: dict[str, Named] = {}  # by the kind of outcome
     patient = np.cumsum(rows.first) - 1
     starts = np.append(np.flatnonzero(rows.first), len(patient))
     heaviest = rows.heaviest()
@@ -39,7 +39,9 @@ def other_sums(
         few = rows.take(places)
         followed = at_risk and FollowUp(at_risk.lived[places], at_risk.ending[places])
         as_if_none = _sums(measure, few, nothing[places], followed)
-        yield measure, everyone
+        if measure.what.kind not in everyone:
+            everyone[measure.what.kind] = _sums(measure, rows, nothing, at_risk)
+        yield measure, everyone[measure.what.kind]
         yield measure, {kind: -sums for kind, sums in as_if_none.items()}
         yield measure, _as_they_are(measure, few, places, outcome, followed)
 
@@ -52,7 +54,7 @@ def _rows_of(patients: Places, starts: Places) -> Places:
 
 def _as_they_are(
     measure: Measure, rows: WeightedRows, places: Places, outcome: OtherOutcome, followed: FollowUp | None
-) -> Sums:
+) -> Named:
     listed = np.searchsorted(places, outcome.rows)
     values = np.zeros(len(places))
     values[listed] = outcome.values
@@ -66,13 +68,14 @@ def _as_they_are(
     return _sums(measure, rows.only(kept).limited(measure.furthest, values), values, followed)
 
 
-def _sums(measure: Measure, rows: WeightedRows, values: Floats, followed: FollowUp | None) -> Sums:
+def _sums(measure: Measure, rows: WeightedRows, values: Floats, followed: FollowUp | None) -> Named:
     sums = {"patients": rows.patients(rows.inside)}
-    if followed is not None:
+    if measure.has_hazards:
+        assert followed is not None
         sums |= hazard_sums(measure, rows, followed)
         sums["events"] = crude_sum(measure, rows, followed.ending == Ending.EVENT)
         return sums
     sums["means"] = weighted_means(rows, values)
-    if measure.plan.is_risk:
+    if measure.is_risk:
         sums["events"] = crude_sum(measure, rows, values)
     return sums

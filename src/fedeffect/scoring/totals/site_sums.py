@@ -1,6 +1,6 @@
-"""One pass over a site's cohort, which gives its sums for every effect."""
+"""One pass over a site's cohort, which gives its sums for the Score round."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 
@@ -10,70 +10,71 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted, SiteFit
+from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure, ScorePlan
+from fedeffect.messages.sums import Vector
+from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.censoring import Censoring
-from fedeffect.scoring.totals.measures import Modelled, Sums, crude_sum, hazard_sums, modelled_means
+from fedeffect.scoring.totals.checks import check_sums
+from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
 from fedeffect.scoring.totals.ratios import count_clusters, ratio_part
-from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
+from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed
 
 _LEAST_RECORDED = 0.05
 """The floor on a row's chance of having its outcome recorded, as a share of the network's."""
 
-_Named = dict[tuple[str, str], Whole]  # by the kind of part, and the measure
+
+@dataclass(frozen=True)
+class Losses:
+    """The rows of a site's table that are not in its cohort."""
+
+    by_step: Floats
+    by_criterion: Floats  # (criteria, 2): those that fail it, and those that a blank leaves out
 
 
 @dataclass(frozen=True)
-class EffectSums:
-    """What `sealed.effects_layout` packs."""
+class _Scored:
+    """A block, with all that the models say of it."""
 
-    patients: Floats
-    parts: dict[str, Floats]
+    block: Block
+    fitted: Fitted
+    outcome: Modelled
+    retention: Floats | None
 
 
-def effect_sums(plan: ScorePlan, cohort: Cohort, models: SiteFit) -> EffectSums:
-    censoring = Censoring.fit(cohort, models) if plan.is_survival else None
+def score_vectors(
+    plans: Sequence[ScorePlan], encoding: Encoding, cohort: Cohort, models: SiteFit, losses: Losses
+) -> list[Vector]:
+    """The exact sums in each plan's layout. The plans must be of one study."""
+    censoring = Censoring.fit(cohort, models) if plans[0].is_survival else None
 
-    def of_block(start: int, stop: int) -> _Named:
+    def of_block(start: int, stop: int) -> list[Named]:
+        block = cohort.block(start, stop)
         fitted = models.predict(cohort.read(start, stop))
-        terms = _block_sums(plan, cohort.block(start, stop, ()), fitted, censoring)
-        return _added({(kind, measure.name): sums[kind] for kind in sums} for measure, sums in terms)
+        if censoring is None:
+            scored = _Scored(block, fitted, _uncensored(plans[0], block, fitted), None)
+        else:
+            scored = _Scored(
+                block, fitted, *censoring.scores(block, fitted.means, floats(plans[0].time_scale))
+            )
+        return [added(_block_sums(plan, encoding, scored)) for plan in plans]
 
-    sums = _added(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace))
-    parts = _parts(plan, sums)
-    parts["freedom"] = floats([models.freedom])
-    return EffectSums(_patients(plan, sums), parts)
+    sums: list[Named] = [{} for _ in plans]
+    for terms in blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace):
+        sums = [added(pair) for pair in zip(sums, terms, strict=True)]
 
-
-def _added(terms: Iterable[_Named]) -> _Named:
-    """A block lists clusters only up to the last that it holds, so its sums may be shorter."""
-    totals: _Named = {}
-    for term in terms:
-        for name, sums in term.items():
-            shorter, longer = sorted((totals.get(name, sums[:0]), sums), key=len)
-            totals[name] = longer.copy()
-            totals[name][: len(shorter)] += shorter
-    return totals
-
-
-def _block_sums(
-    plan: ScorePlan, block: Block, fitted: Fitted, censoring: Censoring | None
-) -> Iterator[tuple[Measure, Sums]]:
-    retention = None
-    if censoring is None:
-        outcome = _uncensored(plan, block, fitted)
-    else:
-        outcome, retention = censoring.scores(block, fitted.means, floats(plan.time_scale))
-    measures = plan.measures()
-    populations = len(plan.populations)
-    for measure in measures[:populations]:
-        rows = WeightedRows.of(block, fitted, plan.populations[0].estimand, measure.whom)
-        rows = replace(rows, retention=retention)
-        yield measure, _main_sums(measure, block, rows, outcome)
-        if measure.is_headline:
-            yield measure, {"evidence": _evidence(measure, rows, fitted.evidence)}
-            yield from other_sums(measures[populations:], rows, block.others, block.at_risk)
+    vectors = []
+    for plan, summed_up in zip(plans, sums, strict=True):
+        parts = _parts(plan, encoding, summed_up)
+        parts |= {
+            "freedom": floats([models.freedom]),
+            "lost": losses.by_step,
+            "excluded": losses.by_criterion,
+        }
+        vectors.append(sealed.score_layout(plan).pack(_patients(plan, summed_up), parts))
+    return vectors
 
 
 def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
@@ -86,7 +87,33 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     return Modelled(means, residual * block.known, block.known / chance)
 
 
-def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Modelled) -> Sums:
+def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterator[Named]:
+    block = scored.block
+    measures = plan.measures()
+    populations = len(plan.populations)
+    for measure in measures[:populations]:
+        rows = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
+        rows = replace(rows, retention=scored.retention)
+        yield _named(measure, _main_sums(measure, block, rows, scored.outcome))
+        if not measure.is_headline:
+            continue
+        yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
+        yield {"evidence": _evidence(measure, rows, scored.fitted.evidence[: plan.evidence])}
+        if plan.is_own:
+            yield {"expected": summed(rounded(rows.members * scored.fitted.expected)[None])}
+        if plan.is_survival:
+            yield {"time at risk": crude_sum(measure, rows, block.outcome)}
+        if plan.shares:
+            yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
+        for other, sums in other_sums(measures[populations:], rows, block.others, block.at_risk):
+            yield _named(other, sums)
+
+
+def _named(measure: Measure, by_kind: Named) -> Named:
+    return {f"{kind} {measure.name}": sums for kind, sums in by_kind.items()}
+
+
+def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Modelled) -> Named:
     sums = {"means": modelled_means(measure, rows, outcome)}
     if measure.is_restated:
         return sums
@@ -97,8 +124,7 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
         follow_up = FollowUp(block.outcome, block.ending)
         sums |= hazard_sums(measure, rows.limited(measure.furthest), follow_up)
         sums["events"] = crude_sum(measure, rows, block.ending == Ending.EVENT)
-        sums["time at risk"] = crude_sum(measure, rows, block.outcome)
-    elif measure.plan.is_risk:
+    elif measure.is_risk:
         sums["events"] = crude_sum(measure, rows, block.outcome)
     return sums
 
@@ -108,34 +134,31 @@ def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     return summed(np.clip(rows.by_patient(rounded(evidence)), -furthest, furthest))
 
 
-def _parts(plan: ScorePlan, sums: _Named) -> dict[str, Floats]:
-    measures = {measure.name: measure for measure in plan.measures()}
+def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats]:
     is_clustered = bool(plan.rows_in_cluster)
-    parts = {}
-    for (kind, name), whole in sums.items():
-        what = measures[name].what
-        if kind == "means":
-            values = ratio_part(whole, what.mean, is_clustered=is_clustered)
-        elif kind == "rates":
-            values = ratio_part(whole, what.rate, is_clustered=is_clustered)
-        elif kind == "intervals":
-            values = whole.reshape(3, 2, -1) / ONE
-        else:
-            values = whole / ONE
-        parts[f"{kind} {name}"] = values
-    parts["clusters"] = floats([count_clusters(sums["means", "0.0"])] if is_clustered else [])
+    parts = {"clusters": floats([count_clusters(sums["means 0.0"])] if is_clustered else [])}
+    for measure in plan.measures():
+        for kind, centre in (("means", measure.what.mean), ("rates", measure.what.rate)):
+            name = f"{kind} {measure.name}"
+            if name in sums:
+                parts[name] = ratio_part(sums[name], centre, is_clustered=is_clustered)
+    if plan.shares:
+        parts["table"] = table.term_sums(encoding, sums["table"])
+    for part in sealed.score_layout(plan).parts:
+        if part.name in sums and part.name not in parts:
+            parts[part.name] = (sums[part.name] / ONE).reshape(part.shape)
     return parts
 
 
-def _patients(plan: ScorePlan, sums: _Named) -> Floats:
+def _patients(plan: ScorePlan, sums: Named) -> Floats:
     patients = np.zeros(sealed.count_total(plan))
     for measure in plan.measures():
         if measure.is_restated:
             continue
-        inside = sums["patients", measure.name]
+        inside = sums[f"patients {measure.name}"]
         if measure.whom.subgroup is None:
             patients[list(sealed.outcome_counts(plan, measure.outcome))] = inside
         else:
             places = list(sealed.subgroup_counts(measure.whom.subgroup))
-            patients[places] = np.concatenate([inside, sums["outside", measure.name]])
+            patients[places] = np.concatenate([inside, sums[f"outside {measure.name}"]])
     return patients / ONE

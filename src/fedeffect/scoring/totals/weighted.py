@@ -1,5 +1,6 @@
 """Rows with their weights in one population, and sums over them that no order can change."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,13 +9,16 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats
 from fedeffect.learner.interface import Fitted
-from fedeffect.messages.score.plan import Estimand, PopulationPlan
+from fedeffect.messages.score.plan import PopulationPlan
 from fedeffect.study.conditions import Mask
+from fedeffect.study.model import Estimand
 
 ONE = 2.0**20
 """Each row's term is rounded to a whole multiple of one part in this, and only whole numbers are added."""
 
 Whole = NDArray[np.int64]
+Named = dict[str, Whole]
+"""Flat arrays of sums, by name."""
 
 
 def rounded(values: Floats) -> Floats:
@@ -25,6 +29,17 @@ def rounded(values: Floats) -> Floats:
 def summed(whole_values: Floats) -> Whole:
     """Along the last axis."""
     return whole_values.astype(np.int64).sum(axis=-1)
+
+
+def added(terms: Iterable[Named]) -> Named:
+    """A block lists clusters only up to the last that it holds, so its sums may be shorter."""
+    totals: Named = {}
+    for term in terms:
+        for name, sums in term.items():
+            shorter, longer = sorted((totals.get(name, sums[:0]), sums), key=len)
+            totals[name] = longer.copy()
+            totals[name][: len(shorter)] += shorter
+    return totals
 
 
 @dataclass(frozen=True)

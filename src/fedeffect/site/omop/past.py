@@ -124,6 +124,7 @@ def _renamed(asked: Asked, names: Mapping[str, str]) -> Asked:
     plan = asked.follow_up
     assert plan and plan.competing and asked.cohort
     started = plan.treatment_time and names[plan.treatment_time]
+    times = {names[outcome]: names[time] for outcome, time in (plan.times or {}).items()}
     return Question(
         treatment=names[asked.treatment],
         outcome=names[asked.outcome],
@@ -132,8 +133,13 @@ def _renamed(asked: Asked, names: Mapping[str, str]) -> Asked:
         cohort=renamed(asked.cohort, names),
         negative_controls=each(asked.negative_controls),
         subgroups={name: renamed(text, names) for name, text in asked.subgroups.items()},
+        secondary_outcomes=each(asked.secondary_outcomes or ()) or UNSET,
         follow_up=replace(
-            plan, time=names[plan.time], competing=names[plan.competing], treatment_time=started
+            plan,
+            times=times or UNSET,
+            time=names[plan.time],
+            competing=names[plan.competing],
+            treatment_time=started,
         ),
         derived={name: renamed(text, names) for name, text in (asked.derived or {}).items()} or UNSET,
     )

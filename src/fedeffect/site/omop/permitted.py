@@ -10,6 +10,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import Events
+from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Listed, Values, fold
 
@@ -18,7 +19,7 @@ def check_usable(cohort: StoredCohort, question: Question) -> None:
     """Raises `Unusable`. A set that the site lacks is blank where it can be, but a denied one has no role."""
     design = cohort.manifest.design
     for name, problem in cohort.manifest.problems.items():
-        roles = {role for role, column in uses(question) if column in design.columns_of(name)}
+        roles = {role for role, column in uses(modelled(question)) if column in design.columns_of(name)}
         is_denied = problem.is_denied and (roles or name in design.outcomes)
         if is_denied or roles.difference(OPTIONAL):
             raise Unusable(problem)

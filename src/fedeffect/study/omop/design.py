@@ -81,4 +81,6 @@ def design_of(question: Question) -> Design:
 
 
 def outcomes_of(question: Question) -> tuple[str, ...]:
-    return tuple(dict.fromkeys((question.outcome, *question.negative_controls)))
+    return tuple(
+        dict.fromkeys((question.outcome, *(question.secondary_outcomes or ()), *question.negative_controls))
+    )

@@ -67,8 +67,9 @@ def lowered(study: Study) -> Study:
     if not study.is_omop:
         return study
     study = _with_folded_sections(study)
-    assert study.follow_up
-    _check_horizon(study.follow_up)
+    follow_up = study.follow_up
+    assert follow_up
+    _check_horizon(follow_up)
     design = design_of(study)
     _check_concepts(design)
     _check_index(design)
@@ -77,8 +78,10 @@ def lowered(study: Study) -> Study:
     flags = {name: design.flag(name) for name in design.outcomes}
     modifiers = tuple(flags.get(name, name) for name in study.modifiers)
     covariates = (*columns.DEMOGRAPHICS, *(flags.get(name, name) for name in study.covariates), *modifiers)
+    times = {name: columns.days_to(name) for name in design.outcomes[1:]}
     return replace(
         study,
+        follow_up=replace(follow_up, times=times or UNSET),
         cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
         covariates=tuple(dict.fromkeys(covariates)),
         modifiers=modifiers,

@@ -12,7 +12,7 @@ from fedeffect.learner.interface import Fitted
 from fedeffect.learner.search.local import terms_beyond
 from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
-from fedeffect.learner.site.stages.own_effects import OwnDesign, fit_own
+from fedeffect.learner.site.stages.own_effects import OwnDesign, fit_own, mean_of
 from fedeffect.learner.site.stages.passes import Sample, in_order
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
 from fedeffect.messages.learner.linear import Linear
@@ -48,7 +48,9 @@ class SiteModels:
         }
         residuals = (sample.labels[OUTCOME] - fine.observed(fine.means[:, OUTCOME])) * sample.worth[OUTCOME]
         balanced = (2 * fine.treated - 1) * (weights - fine.weights) * residuals / self.known_share
-        return Fitted(fine.propensity, weights, means, np.array([_removed(coarse, fine), balanced]))
+        control, treated = mean_of(fine.shared[:, OUTCOME], models.logistic[OUTCOME])
+        expected = treated - control
+        return Fitted(fine.propensity, weights, means, expected, np.array([_removed(coarse, fine), balanced]))
 
 
 def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:

@@ -1,0 +1,77 @@
+# The form of the sums that sites send
+
+## The problem
+
+Sealed sums can only be added. The Score summary of 0.4.0 cannot be: it holds means, centred squares and shrunk
+variances, and each site sets its noise from figures that it has just made noisy. Three things had to change together.
+
+- The noise must be fixed before any site answers, from public figures alone.
+- Every variance must follow from totals.
+- Hazard ratios, a chosen population and up to 1,000 outcomes must fit in the same form, at 500 bytes an outcome.
+
+## The choice
+
+**One container.** `messages/sums.py` packs named arrays into one vector of whole numbers. Counts of patients come first, and
+decide which parts open. The learner's rounds, the Census round and Score all use it, and so does a site's own effect. So there
+is one floor and one kind of noise, applied either to one site's vector or once to a total.
+
+**One kind of figure.** Every effect compares two ratios: a weighted sum of outcomes over a sum of weights, or weighted events
+over weighted time. Sixteen numbers hold their sums and products, over patients or clusters. A subgroup, an estimand and a
+secondary outcome differ only in their weights and numerators.
+
+**One rule for noise and outliers.** With *u* a usual patient's weight, an arm's sum gets noise of
+
+    sigma = max(2 u, reach x u, 0.2 x its sampling error)
+
+and no patient may move it by over 2.5 sigma. Her weight is lowered if she would. A term z that is cut at L loses at most
+z^2 / 4L, so the bias of an arm is at most S / (4 x 2.5 x 0.2 sqrt S), which is half of a standard error, whatever the distribution.
+In the trials below it was too small to see. The sampling error is guessed by a Census round, whose totals have noise of eight patients.
+
+**Hazards from pooled intervals.** Sites send weighted events, competing events and initial exposure in 12 intervals (five for any
+figure but the headline). The Cox score and Aalen-Johansen risks are worked out once, from the totals.
+
+## What else was considered
+
+| Option | Why it lost |
+|---|---|
+| A cap of three usual weights, as in the prototype | It does not grow with the study, and the prototype saw a null drug become significant in 23% of runs |
+| Lowering the same kinds of patient in both arms | It changes the population, and needs a second mechanism for continuous outcomes. With a cap that grows as the root of the events, plain lowering showed no bias |
+| The Cox score at 16 fixed ratios, stratified by site | Sixteen nearly equal numbers each need noise. A site with six treated patients has no usable risk sets |
+| A doubly robust score for each point of the curve | An early event shows in all ten. The curve can fall. Sites fitted their own baseline hazards, which gives a risk of 0 where an arm is empty |
+| Sending the product of the arms' numerators | The variance of their difference then has 12% noise. Sending the squared difference has 5% |
+
+These were rejected by calculation, and not built.
+
+## Trials
+
+One confounder, true models, default noise, 400 draws a row, unless the row says otherwise. "SE" is the mean standard error over
+the estimates' standard deviation.
+
+| World | Figure | Bias, in SD | SE | Coverage |
+|---|---|--:|--:|--:|
+| Binary, 4,500 rows | Headline; subgroup; secondary | 0.04; 0.02; -0.07 | 0.98; 1.01; 0.98 | 94.5; 93.8; 93.8 |
+| Binary, 400 rows | The same | 0.00; 0.01; 0.07 | 0.97; 1.01; 1.01 | 93.8; 96.7; 94.0 |
+| About 95 events in 20,000 | The same | 0.05; 0.07; 0.03 | 1.00; 1.02; 0.93 | 96.3; 95.0; 92.5 |
+| Survival, 4,500 rows | Risk; hazard ratio | -0.03; -0.02 | 0.99; 1.03 | 94.5; 96.0 |
+| The same, about 90 events | Risk; hazard ratio | -0.01; 0.03 | 1.00; 0.99 | 95.0; 95.8 |
+| The same, ATT; overlap | Hazard ratio | 0.01; -0.02 | 0.98; 1.00 | 95.8; 94.3 |
+| 60 sites of 20 rows, 300 draws | Risk; hazard ratio | -0.08; -0.04 | 0.95; 0.94 | 93.7; 91.7 |
+
+With noise, the hazard ratio's standard error is 1.02 times a pooled weighted Cox fit's at 4,500 rows, and 1.04 times at 90 events.
+Without noise, at 20,000 rows, the log ratio is within 0.0025 of that fit (root mean square), and the standard error within 0.1%.
+
+## Wrong guesses
+
+- **I limited a weight by its largest value over follow-up.** Under informative censoring late weights are large but seldom used, so
+  that cut too much: the hazard ratio was biased by 0.28 SD. Limiting each interval's weight gave 0.04.
+- **I thought the time scale could be ignored in a rate's variance.** With 45% events and a steeply falling hazard, the standard
+  error was 15% too large. The network's own scale mended the main outcome (1%). The others share one base and cannot each have a scale,
+  so the combiner now divides out the misfit that the intervals show (0.4%).
+- **I shrank noisy sums of squares towards a fixed guess.** For a heavy tail the guess can be 25 times too small. Its weight now gives
+  way where the sums are further from it than noise can explain.
+
+## A site's own effect
+
+A site with enough patients in both arms sends the same layout for the headline alone, in the open, with its own noise. Those
+effects decide who borrows from whom and who is discordant, and so which sites are opened together. That cannot use any sealed
+total. So patient mix is carried by one number: the mean effect that the shared models predict for the site's patients.

@@ -1,0 +1,99 @@
+"""Adds a study's secondary outcomes and negative controls to its cohort, from the table's own columns."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+
+import numpy as np
+from msgspec import structs
+
+from fedeffect.cohort.blocks import Span
+from fedeffect.cohort.flat.encoded import EncodedCohort
+from fedeffect.cohort.flat.selection import follow_up_of, numbers, truth
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome, Places
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.cohort.encoding import Encoding, Outcome
+from fedeffect.study.model import LARGEST_OUTCOME, Question
+from fedeffect.study.other_outcomes import Other, other_outcomes
+from fedeffect.study.table import BLOCK_ROWS, Table
+
+_NOBODY = np.zeros(0, np.intp)
+_MOST_TABLE_ROWS = 16 * BLOCK_ROWS
+"""Read at a time, since a block of a narrow cohort may span much of the table."""
+
+
+@dataclass(frozen=True)
+class WithOtherOutcomes:
+    """A `Cohort`. The models read `encoded`, which has the main outcome alone."""
+
+    encoded: EncodedCohort
+    question: Question
+    encoding: Encoding
+    table: Table
+
+    @property
+    def rows(self) -> int:
+        return self.encoded.rows
+
+    @property
+    def workspace(self) -> Workspace:
+        return self.encoded.workspace
+
+    def runs(self) -> list[list[Span]]:
+        return self.encoded.runs()
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        return self.encoded.read(start, stop)
+
+    def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
+        block = self.encoded.block(start, stop, only)
+        others = other_outcomes(self.question)
+        if not others:
+            return block
+        rows = self.encoded.table_rows(start, stop)
+        pieces = np.split(rows, np.flatnonzero(np.diff(rows // _MOST_TABLE_ROWS)) + 1)
+        at_risk = None
+        if self.question.follow_up:
+            endings = np.where(block.ending == Ending.EVENT, np.uint8(Ending.CENSORED), block.ending)
+            at_risk = FollowUp(block.outcome, endings)
+        listed = []
+        for place, other in enumerate(others):
+            read = np.hstack([self._read(place, other, piece) for piece in pieces])
+            listed.append(_listed(read, at_risk if other.kind == "survival" else None))
+        return replace(block, others=tuple(listed), at_risk=at_risk)
+
+    def _read(self, place: int, other: Other, rows: Places) -> np.ndarray:
+        """Each row's value, which is NaN if it is unknown. For survival, its time and its ending follow."""
+        span = int(rows[0]), int(rows[-1]) + 1
+        rows = rows - span[0]
+        if other.kind == "continuous":
+            return _standardised(numbers(self.table, other.text, *span)[rows], self.encoding.others[place])[
+                None
+            ]
+        event = truth(other.text, self.table, *span)
+        values = np.where(event.known[rows], event.holds[rows], np.nan)
+        if other.time is None:
+            return values[None]
+        assert self.question.follow_up is not None
+        plan = structs.replace(self.question.follow_up, time=other.time)
+        lived, ending = follow_up_of(event, plan, self.table, span)
+        lived = lived[rows]
+        ending = ending[rows]
+        # With a landmark, whoever had this outcome by then is not at risk of it.
+        is_out = np.isnan(values) | np.isnan(lived) | ((lived == 0) & bool(plan.landmark))
+        return np.array([np.where(is_out, np.nan, ending == Ending.EVENT), lived, ending])
+
+
+def _standardised(values: np.ndarray, scaling: Outcome) -> np.ndarray:
+    values = np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan)
+    return (np.clip(values, *scaling.bounds) - scaling.centre) / scaling.scale
+
+
+def _listed(read: np.ndarray, at_risk: FollowUp | None) -> OtherOutcome:
+    is_missing = np.isnan(read[0])
+    differs = read[0] != 0
+    if at_risk is not None:
+        differs |= (read[1] != at_risk.lived) | (read[2] != at_risk.ending)
+    rows = np.flatnonzero(differs & ~is_missing)
+    follow_up = None if at_risk is None else FollowUp(read[1, rows], read[2, rows].astype(np.uint8))
+    return OtherOutcome(rows, read[0, rows], follow_up, np.flatnonzero(is_missing), _NOBODY)

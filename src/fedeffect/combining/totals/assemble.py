@@ -1,0 +1,124 @@
+"""Putting an estimate together from totals. Everything here is a pure function of its arguments."""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import UNSET, structs
+
+from fedeffect.combining.estimate.intervals import spanning
+from fedeffect.combining.estimate.types import Diagnostic, Estimate, Heterogeneity, Omission
+from fedeffect.combining.totals import diagnostics, outcomes, sites, survival, table
+from fedeffect.combining.totals.controls import Controls, sensitivity
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.warnings import warnings
+from fedeffect.exact.message import Message, sha256
+from fedeffect.messages.methods import METHOD
+from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.protocol import NonContributor
+from fedeffect.messages.sums import Total
+from fedeffect.study.spelling import some_of
+
+_MOST_NAMED = 5
+
+
+def combine(
+    request: Message,
+    summaries: Mapping[str, Message],
+    totals: Sequence[Total],
+    non_contributors: Sequence[NonContributor],
+) -> Estimate:
+    """A site whose batch stayed closed is listed as not estimable, though it sent a summary."""
+    asked = PooledScore.read(request)
+    question = asked.question
+    network = Network.of(asked, summaries, totals)
+    everyone = network.everyone
+    main = network.plan.headline
+    entries = sites.site_entries(network, [each for each in non_contributors if each.site not in summaries])
+    arms = outcomes.arms(network, main)
+    assert arms is not None
+    table_one = table.table_one(everyone)
+
+    controls = Controls.of(network)
+    checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
+    checks += [controls.diagnostic()] * bool(question.negative_controls)
+    checks.append(_coding(network))
+    risk_ratio = outcomes.risk_ratio(network, main)
+    headline = network.headline
+    calibrated = controls.calibrated(headline, risk_ratio)
+    has_bias = any(check.name == "negative_controls" and check.verdict == "fail" for check in checks)
+    spanned = calibrated if has_bias else None
+    if spanned is not None:
+        headline = spanning(headline, spanned)
+
+    estimands = outcomes.estimands(network, headline, sites.equal_hospitals(entries))
+    robustness = structs.replace(
+        sensitivity(network, headline, risk_ratio, calibrated),
+        calibrated_risk_ratio=controls.calibrated_ratio(risk_ratio, of_hazards=False),
+        calibrated_hazard_ratio=controls.calibrated_ratio(estimands.hazard_ratio or None, of_hazards=True),
+    )
+    whole_network, assumption = sites.whole_network(network, headline, entries)
+    omissions = _omissions(network)
+    scale = asked.encoding.outcome.scale
+    borrowing = network.agreement.borrowing
+    return Estimate(
+        method=METHOD,
+        round=sha256(request.encode()),
+        features=asked.header.features,
+        outcome_type=question.outcome_type,
+        estimand=question.whom,
+        rows=arms.treated.rows + arms.control.rows,
+        effect=headline,
+        face_value=network.face_value.difference(),
+        consensus=network.consensus,
+        standard_error=network.face_value.standard_error * scale,
+        bias_allowance=network.face_value.allowance * scale,
+        whole_network=whole_network,
+        whole_network_assumes=assumption,
+        arms=arms,
+        warnings=tuple(warnings(network, entries, checks, omissions, spanned)),
+        diagnostics=tuple(checks),
+        attrition=table.attrition(everyone),
+        criteria=table.criteria(question, everyone),
+        balance=table.balance(table_one),
+        overlap=table.overlap(everyone),
+        table_one=table_one,
+        subgroups=outcomes.subgroups(network),
+        contrasts=outcomes.contrasts(network),
+        modifiers={},
+        negative_controls=controls.effects(),
+        secondary_outcomes=outcomes.secondary_outcomes(network) or UNSET,
+        estimands=estimands,
+        heterogeneity=Heterogeneity(None, 0, None, borrowing.spread * scale if borrowing else None),
+        sensitivity=robustness,
+        survival=survival.survival(network, headline),
+        rates=survival.rates(network, arms),
+        sites=entries,
+        transfer=sites.transfer(network),
+        omissions=omissions,
+        site_choice=question.sites,
+    )
+
+
+def _omissions(network: Network) -> tuple[Omission, ...]:
+    controls = network.request.question.negative_controls
+    measures = {f"subgroups.{name}": each for name, each in outcomes.subgroup_measures(network).items()}
+    for name, measure in outcomes.other_measures(network).items():
+        measures[f"{'negative_controls' if name in controls else 'secondary_outcomes'}.{name}"] = measure
+    found = (Omission(part, outcomes.omitted(network, measure)) for part, measure in measures.items())
+    return tuple(omission for omission in found if omission.sites)
+
+
+def _coding(network: Network) -> Diagnostic:
+    covariates = network.request.question.covariates
+    odd = []
+    for site in network.sites:
+        flags = network.summaries[site].arrays["odd"]
+        odd += [
+            f"column {name!r} at {site!r}" for name, is_odd in zip(covariates, flags, strict=True) if is_odd
+        ]
+    if not odd:
+        return Diagnostic(
+            "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
+        )
+    where = some_of(odd, _MOST_NAMED)
+    sentence = f"There are other units or codes than the network's in {where}. Check the mapping."
+    return Diagnostic("coding", float(len(odd)), "fail", sentence)

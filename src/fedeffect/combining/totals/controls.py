@@ -1,0 +1,143 @@
+"""What the negative controls show, and how much unmeasured confounding the estimate could stand."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.combining.estimate import sensitivity as bounds
+from fedeffect.combining.estimate.diagnostics import FALSE_ALARM, MOST_CONTROL_RATIO, verdict
+from fedeffect.combining.estimate.intervals import around
+from fedeffect.combining.estimate.types import Diagnostic, Interval, Sensitivity
+from fedeffect.combining.totals.hazards import LogRatio
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.outcomes import omitted, other_measures
+from fedeffect.combining.totals.stating import Contrast
+from fedeffect.exact.maths import exp, floats, log, total
+from fedeffect.messages.score import sealed
+from fedeffect.messages.score.moments import Moments
+from fedeffect.messages.score.plan import Measure
+from fedeffect.study.spelling import some_of
+
+_MOST_NAMED = 5
+_MOST_OMITTED = 0.2
+"""Of the rows. A control shows the bias of the sites that record it, which need not be that of the others."""
+
+
+@dataclass(frozen=True)
+class Controls:
+    """Those that have enough events in both arms to say anything, in the agreeing sites."""
+
+    network: Network
+    measures: dict[str, Measure]
+    contrasts: dict[str, Contrast]
+
+    @classmethod
+    def of(cls, network: Network) -> "Controls":
+        everything = other_measures(network)
+        measures = {name: everything[name] for name in network.request.question.negative_controls}
+        contrasts = {}
+        for name, measure in measures.items():
+            contrast = network.readings[0].contrast(measure)
+            if contrast is not None and (contrast.arms.values > 3 * np.sqrt(contrast.arms.noise)).any():
+                contrasts[name] = contrast
+        return cls(network, measures, contrasts)
+
+    def effects(self) -> dict[str, Interval | None]:
+        return {name: self.network.difference(measure) for name, measure in self.measures.items()}
+
+    def diagnostic(self) -> Diagnostic:
+        """Fails if some are surely and materially moved, or if all lean one way."""
+        if not self.contrasts:
+            sentence = "Too few patients had any of the negative controls for them to show a bias."
+            return Diagnostic("negative_controls", None, "not_evaluated", sentence)
+        quantile = 1 - FALSE_ALARM / (2 * len(self.contrasts))
+        moved = []
+        for name, contrast in self.contrasts.items():
+            found = contrast.difference(quantile)
+            is_material = abs(found.estimate) > MOST_CONTROL_RATIO * contrast.arms.values[0]
+            if is_material and not found.low <= 0 <= found.high:
+                moved.append(f"{name} ({found.estimate:+.2g})")
+        return verdict(
+            "negative_controls",
+            len(moved),
+            not moved,
+            f"The treatment seems to affect {len(moved)} of {len(self.contrasts)} negative controls.",
+            f"It cannot affect {some_of(moved, _MOST_NAMED)}, so some confounding probably remains.",
+        )
+
+    def calibrated_ratio(self, ratio: Interval | None, *, of_hazards: bool) -> Interval | None:
+        """A ratio, if its bias is one more draw from the distribution of the controls' own."""
+        errors = self._systematic_error(of_hazards)
+        if ratio is None or errors is None:
+            return None
+        bias, doubt = errors
+        centre, low, high = log([ratio.estimate, ratio.low, ratio.high]).tolist()
+        found = around(centre - bias, math.sqrt((high - low) * (high - low) / 4 + doubt * doubt))
+        return Interval(*exp(np.clip([found.estimate, found.low, found.high], -50, 50)).tolist())
+
+    def calibrated(self, headline: Interval, risk_ratio: Interval | None) -> Interval | None:
+        """The same for the headline. Risks are compared as ratios, and other outcomes in standard
+        deviations."""
+        main = self.network.readings[0].headline
+        assert main is not None
+        ratio = self.calibrated_ratio(risk_ratio, of_hazards=False)
+        if ratio is not None and risk_ratio is not None:
+            ratios = floats([ratio.estimate, ratio.low, ratio.high])
+            rows = self.network.readings[0].rows
+            # Confounding hides only what the treated would have had without treatment.
+            treated = 1.0 if self.network.request.question.whom == "att" else rows[1] / total(rows)
+            untreated = main.arms.values[0] * (1 + treated * (risk_ratio.estimate / ratios - 1))
+            ends = untreated * (ratios - 1) + headline.estimate - main.estimate
+            return self.network.possible(Interval(*ends.tolist()))
+        usable = list(self._representative().values())
+        if len(usable) < bounds.FEWEST_CONTROLS:
+            return None
+        in_errors = floats([each.estimate / each.standard_error for each in usable])
+        bias, doubt = bounds.systematic_error(in_errors, np.ones(len(usable)), common=0.0)
+        error = main.standard_error * main.scaling.scale
+        reach = (headline.high - headline.low) / 2
+        found = around(
+            headline.estimate - bias * error, math.sqrt(reach * reach + doubt * error * doubt * error)
+        )
+        return self.network.possible(found)
+
+    def _representative(self) -> dict[str, Contrast]:
+        network = self.network
+        rows = sum(map(network.rows_of, network.sites))
+        return {
+            name: contrast
+            for name, contrast in self.contrasts.items()
+            if sum(map(network.rows_of, omitted(network, self.measures[name]))) <= _MOST_OMITTED * rows
+        }
+
+    def _systematic_error(self, of_hazards: bool) -> tuple[float, float] | None:
+        ratios: list[LogRatio | None] = []
+        for name, contrast in self._representative().items():
+            course = self.network.readings[0].course(self.measures[name]) if of_hazards else None
+            ratios.append(course.hazard_ratio() if course else contrast.log_risk_ratio())
+        known = [(ratio.estimate, ratio.standard_error) for ratio in ratios if ratio is not None]
+        if len(known) < bounds.FEWEST_CONTROLS:
+            return None
+        return bounds.systematic_error(*floats(known).T, common=0.0)
+
+
+def sensitivity(
+    network: Network, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
+) -> Sensitivity:
+    """From sigma^2, the mean squared residual, and nu^2, the mean squared weight."""
+    reading = network.readings[0]
+    errors = reading.totals.part("errors")
+    means = reading.totals.part("means 0.0")
+    main = reading.headline
+    assert errors and means and main
+    rows = float(total(reading.rows))
+    size = float(main.arms.denominators[0])
+    scale = main.scaling.scale
+    to_mean = floats([scale * scale / rows, rows / (size * size) / network.plan.rows_each])
+    squares = floats([errors.values[1], total(means.values[sealed.SQUARED_WEIGHTS])]) * to_mean
+    noise = floats([errors.variances[1], total(means.variances[sealed.SQUARED_WEIGHTS])]) * to_mean * to_mean
+    point = floats([1.0, headline.estimate, *np.maximum(squares, np.sqrt(noise))])
+    variances = floats([0.0, np.square(main.standard_error * scale), *noise])
+    moments = Moments(rows * point, rows * point[:, None] * point + np.diag(variances * (rows * rows)))
+    return bounds.of_moments(moments, headline, risk_ratio, calibrated, is_risk=main.is_risk)

@@ -1,0 +1,209 @@
+"""The figures of one measure: its arms, its ratios, and the subgroups and outcomes that are made of them."""
+
+import math
+from functools import partial
+from itertools import combinations
+
+import numpy as np
+from msgspec import UNSET
+
+from fedeffect.combining.estimate.estimands import CONTROL, TREATED, number_needed, shown_events
+from fedeffect.combining.estimate.intervals import UPPER_95, around
+from fedeffect.combining.estimate.types import (
+    Arm,
+    Arms,
+    Contrast,
+    Estimands,
+    Interval,
+    Range,
+    SecondaryOutcome,
+    Subgroup,
+)
+from fedeffect.combining.totals import stating
+from fedeffect.combining.totals.batches import added
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.reading import Reading
+from fedeffect.exact.maths import t_quantile, total
+from fedeffect.messages.score.plan import Measure
+from fedeffect.messages.score.sealed import outcome_counts
+from fedeffect.study.model import Estimand
+from fedeffect.study.other_outcomes import other_outcomes
+
+
+def arms(network: Network, measure: Measure) -> Arms | None:
+    rows = _rows(network, measure)
+    if rows is None:
+        return None
+    events = network.everyone.totals.part(f"events {measure.name}")
+
+    def describe(arm: int) -> Arm:
+        shown = None
+        if events is not None:
+            shown = shown_events(round(events.values[arm]), rows[arm], float(events.variances[arm]))
+        return Arm(network.of_measure(measure, partial(stating.Contrast.arm, arm=arm)), rows[arm], shown)
+
+    return Arms(treated=describe(TREATED), control=describe(CONTROL))
+
+
+def _rows(network: Network, measure: Measure) -> list[int] | None:
+    """Another outcome's are those that are at risk of it and have it recorded."""
+    if measure.outcome == 0:
+        counted = network.everyone.totals.part(f"rows {measure.name}")
+        return None if counted is None else [max(round(each), 0) for each in counted.values.tolist()]
+    batches = [batch for batch in network.batches if _first_part(measure) in batch.sums]
+    if not batches:
+        return None
+    patients = total(
+        [batch.patients[list(outcome_counts(network.plan, measure.outcome))] for batch in batches], 0
+    )
+    return [max(round(each * network.plan.rows_each), 0) for each in patients.tolist()]
+
+
+def _first_part(measure: Measure) -> str:
+    return f"means {measure.name}" if measure.has_means else f"rates {measure.name}"
+
+
+def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
+    return network.of_measure(measure, lambda contrast: contrast.risk_ratio(quantile))
+
+
+def hazard_ratio_in(reading: Reading, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
+    course = reading.course(measure)
+    contrast = reading.contrast(measure)
+    if course is None or contrast is None:
+        return None
+    return contrast.ratio(course.hazard_ratio(), quantile)
+
+
+def hazard_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
+    return network.state(partial(hazard_ratio_in, measure=measure, quantile=quantile))
+
+
+def estimands(network: Network, headline: Interval, equal_hospitals: Interval | None) -> Estimands:
+    main = network.plan.headline
+
+    def restated(estimand: Estimand) -> Interval | None:
+        if estimand == main.whom.estimand:
+            return headline
+        measures = (each for each in network.plan.measures() if each.is_restated)
+        return network.difference(next(each for each in measures if each.whom.estimand == estimand))
+
+    return Estimands(
+        risk_ratio=risk_ratio(network, main),
+        odds_ratio=network.of_measure(main, stating.Contrast.odds_ratio),
+        number_needed_to_treat=number_needed(headline) if main.is_risk else None,
+        treated=restated("att"),
+        overlap=restated("overlap"),
+        equal_hospitals=equal_hospitals,
+        hazard_ratio=hazard_ratio(network, main),
+    )
+
+
+def subgroup_measures(network: Network) -> dict[str, Measure]:
+    measures = [each for each in network.plan.measures() if each.whom.subgroup is not None]
+    return dict(zip(sorted(network.request.question.subgroups), measures, strict=True))
+
+
+def other_measures(network: Network) -> dict[str, Measure]:
+    measures = [each for each in network.plan.measures() if each.outcome]
+    return dict(
+        zip((other.text for other in other_outcomes(network.request.question)), measures, strict=True)
+    )
+
+
+def omitted(network: Network, measure: Measure) -> tuple[str, ...]:
+    """The sites that lack its column, or whose batch had too few of its patients to open."""
+    subgroups = len(network.request.question.subgroups)
+    place = subgroups + measure.outcome - 1 if measure.outcome else measure.whom.subgroup
+    opened = added(network.batches, _first_part(measure))
+    inside = opened[0].sites if opened else frozenset()
+    return tuple(
+        site for site in network.sites if site not in inside or network.summaries[site].arrays["lacks"][place]
+    )
+
+
+def subgroups(network: Network) -> dict[str, Subgroup]:
+    measures = subgroup_measures(network)
+    found = {}
+    for name, measure in measures.items():
+        effect = network.difference(measure)
+        by_arm = arms(network, measure)
+        rows = by_arm.treated.rows + by_arm.control.rows if by_arm else 0
+        left_out = omitted(network, measure)
+        if effect is None:
+            found[name] = Subgroup(None, None, None, rows, left_out, None, by_arm, None)
+            continue
+        found[name] = Subgroup(
+            effect.estimate,
+            effect.low,
+            effect.high,
+            rows,
+            left_out,
+            _range(network.difference(measure, stating.for_all_of(len(measures)))),
+            by_arm,
+            risk_ratio(network, measure),
+            hazard_ratio(network, measure) if measure.has_hazards else UNSET,
+        )
+    return found
+
+
+def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
+    names = network.request.question.secondary_outcomes or ()
+    measures = other_measures(network)
+    together = stating.for_all_of(1 + len(names))
+    found = {}
+    for name in names:
+        measure = measures[name]
+        found[name] = SecondaryOutcome(
+            effect=network.difference(measure),
+            risk_ratio=risk_ratio(network, measure),
+            hazard_ratio=hazard_ratio(network, measure),
+            arms=arms(network, measure),
+            simultaneous=_range(network.difference(measure, together)),
+            simultaneous_hazard_ratio=_range(hazard_ratio(network, measure, together)),
+        )
+    return found
+
+
+def _range(found: Interval | None) -> Range | None:
+    return None if found is None else Range(found.low, found.high)
+
+
+def contrasts(network: Network) -> tuple[Contrast, ...]:
+    """Each subgroup against everyone else, and against each other subgroup."""
+    measures = subgroup_measures(network)
+    pairs: list[tuple[str, str | None]] = [(name, None) for name in measures]
+    pairs += combinations(measures, 2)
+    found = []
+    for name, against in pairs:
+        other = None if against is None else measures[against]
+        difference = network.state(partial(_between, first=measures[name], second=other))
+        left_out = {*omitted(network, measures[name]), *(omitted(network, other) if other else ())}
+        if difference is not None:
+            found.append(Contrast(name, against, difference, tuple(sorted(left_out))))
+    return tuple(found)
+
+
+def _between(reading: Reading, first: Measure, second: Measure | None) -> Interval | None:
+    """Two subgroups are taken to share no patients, which gives the wider interval."""
+    inside = reading.contrast(first)
+    other = reading.contrast(second or first.plan.headline)
+    if inside is None or other is None:
+        return None
+    gap = inside.estimate - other.estimate
+    variance = _square(inside.standard_error) + _square(other.standard_error)
+    if second is None:
+        share = float(inside.arms.denominators[0] / other.arms.denominators[0])
+        if share >= 1:
+            return None
+        sampling = _square(inside.standard_error) - float(total(inside.arms.noise))
+        noise = float(total(inside.arms.noise + other.arms.noise))
+        variance = max(variance - 2 * share * sampling, noise) / ((1 - share) * (1 - share))
+        gap /= 1 - share
+    critical = float(t_quantile(UPPER_95, np.minimum(inside.arms.degrees, other.arms.degrees)))
+    reach = critical * math.sqrt(variance) + inside.allowance + other.allowance
+    return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
+
+
+def _square(value: float) -> float:
+    return value * value

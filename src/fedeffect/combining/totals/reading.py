@@ -1,0 +1,101 @@
+"""The effects that one set of batches gives, each with its allowance for bias."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.bias_rule import bias_bound
+from fedeffect.messages.score import sealed
+from fedeffect.messages.score.plan import Measure
+from fedeffect.messages.score.summary import FURTHEST_MEAN
+from fedeffect.support.caching import cached_property
+
+MOST_WITHOUT_CHOICE = 0.05
+"""The share of patients who may have next to no chance of an arm, before overlap counts as poor."""
+_EMPTY = 0.002
+"""An arm is empty among such patients if it holds under this share of them, beyond the noise."""
+_SURPRISE = 3.0
+_SURE = 2.0  # standard deviations of the noise
+
+
+@dataclass(frozen=True)
+class Reading:
+    totals: Pooled
+    encoding: Encoding
+    model_bias: float | None = None
+    """For a site's own sums, which have no evidence of it: the network's, in standardised units."""
+
+    def contrast(self, measure: Measure) -> Contrast | None:
+        arms = self.totals.means(measure)
+        if arms is None:
+            return None
+        if measure.outcome:
+            scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
+            return Contrast(arms, 0.0, scaling, measure.is_risk)
+        allowance = self.bias + self._extrapolated(measure)
+        return Contrast(arms, allowance, self.encoding.outcome, measure.is_risk)
+
+    def course(self, measure: Measure) -> Course | None:
+        return self.totals.course(measure) if measure.has_hazards else None
+
+    @cached_property
+    def headline(self) -> Contrast | None:
+        return self.contrast(self.totals.plan.headline)
+
+    @cached_property
+    def rows(self) -> Floats:
+        """In each arm."""
+        counted = self.totals.part("rows 0.0")
+        rows = np.array(self.totals.plan.populations[0].rows) if counted is None else counted.values
+        return np.maximum(rows, 1.0)
+
+    @cached_property
+    def bias(self) -> float:
+        """The bound on what the models leave."""
+        if self.model_bias is not None:
+            return self.model_bias
+        evidence = self.totals.part("evidence")
+        arms = self.totals.means(self.totals.plan.headline)
+        if evidence is None or arms is None:
+            return 0.0
+        size = float(arms.denominators[0])
+        return bias_bound(evidence.values / size, evidence.variances / (size * size), arms.standard_error())
+
+    @cached_property
+    def off_support(self) -> Floats:
+        """For each arm, the rows of a kind of which it has nobody. A thin tail does not count."""
+        tails = self.totals.part("tails")
+        if tails is None:
+            return np.zeros(2)
+        unlikely = tails.values[sealed.UNLIKELY]
+        nobody = _EMPTY * unlikely + _SURE * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
+        is_empty = tails.values[sealed.AGAINST_ODDS] <= nobody
+        is_many = unlikely > np.maximum(MOST_WITHOUT_CHOICE * (self.rows[0] + self.rows[1]), nobody)
+        # A wider tail counts only if the arm would surely have had some of it, had it been merely thin.
+        is_many[1:] &= (unlikely * sealed.tail_chances(self.totals.plan) > _SURPRISE * nobody)[1:]
+        return np.where(is_empty & is_many, unlikely, 0.0).max(axis=0)
+
+    def _extrapolated(self, measure: Measure) -> float:
+        """Manski's bound on the error in the models' guess for those rows. They could all be in a
+        subgroup."""
+        whom = measure.whom
+        needed = {
+            "ate": self.off_support[0] + self.off_support[1],
+            "att": self.off_support[0],
+            "overlap": 0.0,
+        }
+        stands_for = whom.rows[1] if whom.estimand == "att" else whom.rows[0] + whom.rows[1]
+        planned = math.fsum(self.totals.plan.populations[0].rows)
+        share = needed[whom.estimand] / (stands_for * (self.rows[0] + self.rows[1]) / planned)
+        mean = measure.what.mean
+        furthest = max(mean, 1 - mean) if measure.is_risk else min(FURTHEST_MEAN, measure.what.reach)
+        return min(float(share), 1.0) * furthest
+
+    def with_bias_of(self, network: "Reading") -> "Reading":
+        return replace(self, model_bias=network.bias)

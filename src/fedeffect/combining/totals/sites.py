@@ -1,0 +1,165 @@
+"""Each site's entry in an estimate, the weights by which it borrows, and a range for those that are
+missing."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import UNSET, structs
+
+from fedeffect.combining.estimate import sites as intervals
+from fedeffect.combining.estimate.intervals import around, spanning, with_bias
+from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
+from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
+from fedeffect.combining.totals.diagnostics import diagnostics
+from fedeffect.combining.totals.network import Network, mixed
+from fedeffect.combining.totals.outcomes import hazard_ratio_in
+from fedeffect.combining.totals.table import attrition
+from fedeffect.combining.transfer.posterior import LowRank
+from fedeffect.exact.linalg import matmul
+from fedeffect.exact.maths import Z_95, floats, t_quantile, total
+from fedeffect.exact.message import sha256
+from fedeffect.messages.protocol import NonContributor
+
+UNOPENED = "It answered, but its batch of sites has too few patients in an arm for their total to be opened."
+
+
+def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -> tuple[Site, ...]:
+    """Every site in the study, by name."""
+    entries = [
+        Site(each.site, each.status, each.reason, expected_rows=each.rows) for each in non_contributors
+    ]
+    contributing = set(network.sites)
+    places = {site: at for at, site in enumerate(network.agreement.names)}
+    like_any = _like_any(network)
+    for site in network.summaries:
+        encoded = network.summaries[site].encode()
+        rows = network.rows_of(site)
+        entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
+        if site not in contributing:
+            entry = structs.replace(
+                entry, status="not_estimable", reason=UNOPENED, rows=None, expected_rows=rows
+            )
+        elif site in places:
+            entry = _with_own_effect(network, places[site], entry)
+        else:
+            entry = structs.replace(entry, family=1, borrowed=like_any)
+        entries.append(entry)
+    return tuple(sorted(entries, key=lambda entry: entry.site))
+
+
+def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
+    agreement = network.agreement
+    borrowing = agreement.borrowing
+    reading = agreement.own[place].with_bias_of(network.everyone)
+    own = reading.headline
+    assert borrowing is not None and own is not None
+    scale = own.scaling.scale
+    expected = float(agreement.expected[place])
+
+    reach = with_bias(Z_95, math.sqrt(borrowing.variance[place]), own.allowance)
+    borrowed = around((borrowing.effect[place] + expected) * scale, reach * scale)
+    near, far = (
+        scale * float(with_bias(t_quantile(quantile, own.arms.degrees), own.standard_error, own.allowance))
+        for quantile in intervals.QUANTILES
+    )
+    leaning = intervals.leaning(
+        own.estimate * scale, near, far, (borrowing.expected[place] + expected) * scale
+    )
+    borrowed = intervals.cut(borrowed, leaning)
+    is_discordant = agreement.standing[entry.site] == "discordant"
+    implied = (borrowing.implied[place] + expected) * scale
+    return structs.replace(
+        entry,
+        status="discordant" if is_discordant else "included",
+        reason=intervals.discordance(own.estimate * scale, implied) if is_discordant else None,
+        family=int(borrowing.family[place]) + 1,
+        own=own.difference(),
+        effect=network.possible(_plain(spanning(borrowed, leaning))),
+        borrowed=network.possible(_plain(borrowed)),
+        attrition=attrition(reading),
+        diagnostics=tuple(diagnostics(reading)),
+        hazard_ratio=hazard_ratio_in(reading, reading.totals.plan.headline)
+        if network.plan.is_survival
+        else UNSET,
+    )
+
+
+def _plain(found: Interval) -> Interval:
+    return Interval(float(found.estimate), float(found.low), float(found.high))
+
+
+def _like_any(network: Network, quantile: float = 0.975) -> Interval:
+    """For a site that shows nothing of its own: the network's effect, give or take the spread between sites.
+
+    Where too few sites show that spread, it is taken to be as large as the effect.
+    """
+    agreement = network.agreement
+    headline = network.consensus
+    reach = (headline.high - headline.low) / 2
+    agreeing = [at for at, site in enumerate(agreement.names) if agreement.standing[site] != "discordant"]
+    if agreement.borrowing is None or len(agreeing) < 2:
+        between = float(t_quantile(quantile, 3.0)) * max(abs(headline.estimate), reach) / 2
+    else:
+        effects = (agreement.borrowing.effect + agreement.expected)[agreeing]
+        deviations = effects - total(effects) / len(effects)
+        scatter = total(deviations * deviations + agreement.borrowing.variance[agreeing]) / (len(effects) - 1)
+        between = float(t_quantile(quantile, max(len(effects) - 1, 3))) * math.sqrt(
+            scatter * (1 + 1 / len(effects))
+        )
+        between *= network.request.encoding.outcome.scale
+    return network.possible(around(headline.estimate, math.sqrt(reach * reach + between * between)))
+
+
+def transfer(network: Network) -> Transfer:
+    """A site with no effect of its own takes the network's, so it borrows from all by their rows."""
+    agreement = network.agreement
+    sites = network.sites
+    rows = floats([network.rows_of(site) for site in sites])
+    rows *= [agreement.standing[site] != "discordant" for site in sites]
+    places = {site: at for at, site in enumerate(sites)}
+    with_own = [at for at, site in enumerate(agreement.names) if site in places]
+    chosen = [places[agreement.names[at]] for at in with_own]
+    left = np.ones((len(sites), 1))
+    left[chosen] = 0.0
+    right = (rows / total(rows))[:, None]
+    own = np.zeros(len(sites))
+    if agreement.borrowing is not None:
+        among_own = agreement.borrowing.low_rank()
+        further = np.zeros((2, len(sites), among_own.left.shape[1]))
+        further[:, chosen] = among_own.left[with_own], among_own.right[with_own]
+        left = np.hstack([left, further[0]])
+        right = np.hstack([right, further[1]])
+        own[chosen] = among_own.own[with_own]
+    if len(sites) > MOST_IN_FULL:
+        return published(tuple(sites), LowRank(left, right, own))
+    return published(tuple(sites), matmul(left, right.T) + np.diag(own))
+
+
+def equal_hospitals(entries: Sequence[Site]) -> Interval | None:
+    """The plain mean of the sites' own effects, if all have one and none is discordant."""
+    contributing = [entry for entry in entries if entry.rows is not None]
+    effects = [entry.own for entry in contributing if entry.own and entry.status == "included"]
+    if len(effects) < len(contributing):
+        return None
+    reaches = floats([(effect.high - effect.low) / 2 for effect in effects])
+    mean = total([effect.estimate for effect in effects]) / len(effects)
+    return around(mean, math.sqrt(total(reaches * reaches)) / len(effects))
+
+
+def whole_network(network: Network, headline: Interval, entries: Sequence[Site]) -> tuple[Range, str]:
+    """The range, and a sentence on what it assumes. No data can check that assumption."""
+    missing = sum(entry.expected_rows or 0 for entry in entries)
+    if missing == 0:
+        return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
+    share = missing / (missing + float(total(network.everyone.rows)))
+    like = spanning(_like_any(network, 0.99), headline)
+    for entry in entries:
+        if entry.status == "included" and entry.borrowed:
+            like = spanning(like, around(entry.borrowed.estimate, 0.0))
+    found = mixed(headline, like, share)
+    return Range(found.low, found.high), (
+        f"It assumes that the mean effect among the {100 * share:.3g}% of patients at sites that did not "
+        f"contribute is between {like.low:.3g} and {like.high:.3g}, as it would be at a hospital like those "
+        f"that did. If it is outside, the network's effect may be too, by up to {share:.2g} times as much."
+    )

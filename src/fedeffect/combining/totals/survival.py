@@ -1,0 +1,98 @@
+"""The main outcome over time: its curves, the time that it takes away, and its crude rates."""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from fedeffect.combining.estimate.estimands import CONTROL, TREATED
+from fedeffect.combining.estimate.types import ArmRate, Arms, Interval, Rates, Survival, SurvivalPoint
+from fedeffect.combining.totals.hazards import Course, LogRatio
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.ratios import TwoArms
+from fedeffect.combining.totals.reading import Reading
+from fedeffect.combining.totals.stating import Contrast, exponentiated
+from fedeffect.exact.maths import log
+from fedeffect.messages.request import CURVE_POINTS
+from fedeffect.messages.score.plan import FINE_EDGES
+
+Figure = Callable[[Course], TwoArms]
+Show = Callable[[Contrast], Interval]
+
+_DEGREES = 1e6
+
+
+def survival(network: Network, headline: Interval) -> Survival | None:
+    follow_up = network.request.question.follow_up
+    if follow_up is None:
+        return None
+    origin = follow_up.landmark or 0.0
+    period = follow_up.horizon - origin
+
+    def state(figure: Figure | None, show: Show) -> Interval | None:
+        return network.state(lambda reading: _shown(reading, figure, show))
+
+    curve = []
+    for point in range(1, CURVE_POINTS + 1):
+        is_last = point == CURVE_POINTS
+        figure = None if is_last else partial(Course.risks, by=FINE_EDGES.index(point / CURVE_POINTS))
+        curve.append(
+            SurvivalPoint(
+                follow_up.horizon if is_last else origin + period * point / CURVE_POINTS,
+                state(figure, partial(Contrast.arm, arm=TREATED)),
+                state(figure, partial(Contrast.arm, arm=CONTROL)),
+                headline if is_last else state(figure, Contrast.difference),
+            )
+        )
+    gone = state(partial(Course.time_lost, to_either=True), Contrast.difference)
+    lost = state(partial(Course.time_lost, to_either=False), Contrast.difference)
+    return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
+
+
+def _shown(reading: Reading, figure: Figure | None, show: Show) -> Interval | None:
+    """A figure of the weighted curves, moved as far as they must be to end at the doubly robust risks."""
+    headline = reading.headline
+    course = reading.course(reading.totals.plan.headline)
+    if headline is not None and figure is None:
+        return show(headline)
+    if headline is None or course is None or figure is None:
+        return None
+    ends = np.maximum(course.risks(len(course.edges) - 1).values, 1e-12)
+    arms = figure(course)
+    accrued = np.minimum(arms.values / ends, 1.0)
+    values = arms.values + accrued * (np.clip(headline.arms.values, 0.0, 1.0) - ends)
+    return show(Contrast(replace(arms, values=values), headline.allowance * float(accrued.max())))
+
+
+def _times(found: Interval | None, factor: float) -> Interval | None:
+    if found is None:
+        return None
+    low, high = sorted((found.low * factor, found.high * factor))
+    return Interval(found.estimate * factor, low, high)
+
+
+def rates(network: Network, arms: Arms) -> Rates | None:
+    """Each arm's crude rate and their ratio. Intervals take the events as Poisson, and add the noise."""
+    follow_up = network.request.question.follow_up
+    events = network.everyone.totals.part("events 0.0")
+    periods = network.everyone.totals.part("time at risk")
+    if follow_up is None or events is None or periods is None:
+        return None
+    period = follow_up.horizon - (follow_up.landmark or 0.0)
+    logs: dict[int, LogRatio] = {}
+    by_arm = {}
+    for arm, shown in ((TREATED, arms.treated.events), (CONTROL, arms.control.events)):
+        time = max(float(periods.values[arm]), 0.0)
+        if shown is not None and time > max(2 * math.sqrt(periods.variances[arm]), 1e-6):
+            variance = (shown + events.variances[arm]) / (shown * shown) + periods.variances[arm] / (
+                time * time
+            )
+            logs[arm] = LogRatio(float(log(shown / (time * period))), math.sqrt(variance), _DEGREES)
+        by_arm[arm] = ArmRate(time * period, shown, exponentiated(logs[arm]) if arm in logs else None)
+    ratio = None
+    if len(logs) == 2:
+        error = math.sqrt(math.fsum(each.standard_error * each.standard_error for each in logs.values()))
+        ratio = exponentiated(LogRatio(logs[TREATED].estimate - logs[CONTROL].estimate, error, _DEGREES))
+    return Rates(by_arm[TREATED], by_arm[CONTROL], ratio)

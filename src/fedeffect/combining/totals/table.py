@@ -1,0 +1,181 @@
+"""Table 1, balance and attrition, from the network's totals."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.combining.estimate.attrition import by_criterion, steps
+from fedeffect.combining.estimate.estimands import least_shown
+from fedeffect.combining.estimate.table_one import compared, tidy
+from fedeffect.combining.estimate.types import (
+    ArmFigure,
+    Attrition,
+    Balance,
+    Characteristic,
+    Comparison,
+    Criterion,
+    Overlap,
+    Range,
+    TableOne,
+)
+from fedeffect.combining.sums.types import Excluded
+from fedeffect.combining.totals.reading import Reading
+from fedeffect.exact.maths import Z_95, Floats, total
+from fedeffect.messages.cohort.encoding import Number
+from fedeffect.messages.score import sealed
+from fedeffect.messages.score.balance_terms import BINS
+from fedeffect.messages.score.baseline_terms import OTHER
+from fedeffect.messages.score.table_terms import SQUARE_UNIT, TableColumn, table_columns
+from fedeffect.study.model import Question
+
+_UNKNOWN = ArmFigure(None, None, None, None, None)
+_SURE = 3.0  # standard deviations of the noise, within which a count is shown as none
+
+
+@dataclass(frozen=True)
+class _Sum:
+    """A term's sum and the variance of its noise, (before and after weighting, arms)."""
+
+    values: Floats
+    noise: Floats
+
+    def less(self, other: "_Sum") -> "_Sum":
+        return _Sum(self.values - other.values, self.noise + other.noise)
+
+
+def table_one(reading: Reading) -> TableOne | None:
+    part = reading.totals.part("table")
+    if part is None:
+        return None
+    values = np.add.accumulate(part.values)
+    noise = np.add.accumulate(part.variances)
+    terms = [_Sum(values[..., at], noise[..., at]) for at in range(values.shape[-1])]
+    lines = [
+        line
+        for column in table_columns(reading.encoding)
+        for line in _lines(column, terms[column.terms], terms[-1])
+    ]
+    control, treated = (round(each) for each in reading.rows.tolist())
+    sentence = f"The table describes the whole cohort at the contributing sites, {control + treated:,} rows."
+    return TableOne(treated, control, control + treated, sentence, tuple(lines))
+
+
+def _lines(table_column: TableColumn, terms: list[_Sum], everyone: _Sum) -> Iterator[Characteristic]:
+    column = table_column.column
+    blank = terms[-1] if column.blanks and terms else None
+    filled = everyone.less(blank) if blank else everyone
+    if isinstance(column, Number):
+        limits = Range(*map(tidy, table_column.limits.tolist())) if column.typical else None
+        yield Characteristic(column.name, "mean", None, *_number(column, terms[0], terms[1], filled), limits)
+    elif table_column.levels:
+        later = terms[: len(table_column.levels) - 1]
+        first = filled
+        for term in later:
+            first = first.less(term)
+        levels = dict(zip(table_column.levels, (first, *later), strict=True))
+        if OTHER in table_column.levels[1:] and (levels[OTHER].values[0] < _least(levels[OTHER])).all():
+            del levels[OTHER]
+        for level in sorted(levels, key=lambda level: (level == OTHER, level)):
+            if level != "0" or {*levels} != {"0", "1"}:
+                yield Characteristic(column.name, "share", level, *_share(levels[level], filled), None)
+    if blank:
+        yield Characteristic(column.name, "blank", None, *_share(blank, everyone), None)
+
+
+def _least(count: _Sum) -> Floats:
+    """In each arm, the smallest count that is shown."""
+    return np.array([least_shown(variance) for variance in count.noise[0].tolist()])
+
+
+def _number(column: Number, values: _Sum, squares: _Sum, filled: _Sum) -> tuple[Comparison, Comparison]:
+    """A standard deviation is left out if the noise alone could have made it."""
+    counts = np.maximum(filled.values, 1.0)
+    mean = values.values / counts
+    variance = SQUARE_UNIT * squares.values / counts - mean * mean
+    doubt = np.sqrt(SQUARE_UNIT * SQUARE_UNIT * squares.noise + 4 * mean * mean * values.noise) / counts
+    spread = np.maximum(variance, doubt)
+    margins = Z_95 * np.sqrt(values.noise + mean * mean * filled.noise) / counts
+    least = _least(filled)
+
+    def figure(when: int, arm: int) -> ArmFigure:
+        if counts[0, arm] < least[arm]:
+            return _UNKNOWN
+        is_clear = variance[when, arm] >= 2 * doubt[when, arm]
+        return ArmFigure(
+            tidy(column.mean + column.scale * mean[when, arm]),
+            tidy(column.scale * math.sqrt(spread[when, arm])) if is_clear else None,
+            None if when else round(counts[0, arm]),
+            tidy(column.scale * margins[when, arm], 2),
+            None,
+        )
+
+    return compared(figure, mean, spread, margins)
+
+
+def _share(flagged: _Sum, among: _Sum) -> tuple[Comparison, Comparison]:
+    """A share that stands for few patients, or for all but a few, is given only as a range."""
+    rows = np.maximum(among.values, 1.0)
+    shares = np.clip(flagged.values / rows, 0.0, 1.0)
+    margins = Z_95 * np.sqrt(flagged.noise + shares * shares * among.noise) / rows
+    least = _least(flagged)
+
+    def figure(when: int, arm: int) -> ArmFigure:
+        count = float(shares[0, arm] * rows[0, arm])
+        if rows[0, arm] < 2 * least[arm]:
+            return _UNKNOWN
+        if min(count, rows[0, arm] - count) < least[arm]:
+            edge = tidy(min(least[arm] / rows[0, arm] + margins[0, arm], 1.0), 2)
+            within = Range(0.0, edge) if count < least[arm] else Range(tidy(1 - edge), 1.0)
+            return ArmFigure(None, None, None, None, None if when else within)
+        return ArmFigure(
+            tidy(shares[when, arm]), None, None if when else round(count), tidy(margins[when, arm], 2), None
+        )
+
+    return compared(figure, shares, shares * (1 - shares), margins)
+
+
+def name_of(line: Characteristic) -> str:
+    if line.statistic == "blank":
+        return f"{line.covariate} is blank"
+    return line.covariate if line.level in (None, "1") else f"{line.covariate} = {line.level}"
+
+
+def balance(table: TableOne | None) -> tuple[Balance, ...]:
+    lines = table.lines if table else ()
+    return tuple(Balance(name_of(line), line.before.difference, line.after.difference) for line in lines)
+
+
+def overlap(reading: Reading) -> Overlap | None:
+    part = reading.totals.part("propensities")
+    if part is None:
+        return None
+    control, treated = _shown(part.values, part.variances).tolist()
+    return Overlap(tuple(edge / BINS for edge in range(BINS + 1)), tuple(treated), tuple(control))
+
+
+def attrition(reading: Reading) -> tuple[Attrition, ...]:
+    lost = reading.totals.part("lost")
+    followed = reading.totals.part("followed")
+    if lost is None or followed is None:
+        return ()
+    counts = np.append(lost.values, total(followed.values[sealed.UNKNOWN]))
+    noise = np.append(lost.variances, total(followed.variances[sealed.UNKNOWN]))
+    rows = sum(round(each) for each in reading.rows.tolist())
+    *dropped, unknown = _shown(counts, noise).tolist()
+    return steps(rows, [[*dropped, min(unknown, rows)]])
+
+
+def criteria(question: Question, reading: Reading) -> tuple[Criterion, ...]:
+    excluded = reading.totals.part("excluded")
+    if excluded is None or not excluded.values.size:
+        return ()
+    counts = Excluded(_shown(excluded.values, excluded.variances), float(excluded.variances.max()))
+    return by_criterion(question, attrition(reading), [counts])
+
+
+def _shown(counts: Floats, variances: Floats) -> np.ndarray:
+    """Whole counts, with zero for any that is too small to show, or that the noise could have made."""
+    least = np.maximum(least_shown(0.0), _SURE * np.sqrt(variances))
+    return np.where(counts >= least, np.rint(counts), 0.0).astype(np.int64)

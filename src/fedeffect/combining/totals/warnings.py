@@ -1,0 +1,88 @@
+"""The sentences that a reader must see beside the headline."""
+
+from collections.abc import Iterator, Sequence
+
+from fedeffect.combining.estimate import warnings as shared
+from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site
+from fedeffect.combining.estimate.warnings import names_of
+from fedeffect.combining.totals.network import Network
+from fedeffect.exact.maths import total
+from fedeffect.study.spelling import some_of
+
+_MOST_NAMED = 8
+_MUCH = 0.2  # of the rows: too many for a part to leave out unremarked
+
+
+def warnings(
+    network: Network,
+    sites: Sequence[Site],
+    checks: Sequence[Diagnostic],
+    omissions: Sequence[Omission],
+    spanned: Interval | None,
+) -> Iterator[str]:
+    """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
+    yield from shared.chosen(network.request.question)
+    yield from shared.missing(round(float(total(network.everyone.rows))), sites)
+    yield from _unassigned(network)
+    yield from _disagreement(network, sites)
+    yield from _lacking(network)
+    yield from (check.sentence for check in checks if check.verdict == "fail")
+    yield from shared.calibration(spanned)
+    yield from shared.failed_at_sites(sites, checks, lambda where: _holds_much(network, where))
+    yield from _partial(network, omissions)
+
+
+def _holds_much(network: Network, sites: Sequence[str]) -> bool:
+    return sum(map(network.rows_of, sites)) > _MUCH * sum(map(network.rows_of, network.sites))
+
+
+def _unassigned(network: Network) -> Iterator[str]:
+    lost = network.everyone.totals.part("lost")
+    assert lost is not None
+    share = lost.values[1] / (max(lost.values[1], 0.0) + total(network.everyone.rows))
+    if share > _MUCH and lost.values[1] * lost.values[1] > 9 * lost.variances[1]:
+        yield f"The treatment is blank for {share:.0%} of the cohort. No figure speaks for such patients."
+
+
+def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
+    families = len({site.family for site in sites if site.family is not None})
+    if discordant := network.standing("discordant"):
+        yield shared.DISCORDANT.format(names_of(discordant))
+    elif families > 1 and not network.agreement.has_majority:
+        yield shared.FAMILIES.format(families)
+    if apart := network.standing("apart"):
+        yield (
+            f"Unlike the other sites, for like patients: {names_of(apart)}. The data cannot tell bias from a "
+            "true difference, so every interval spans the estimates with that site and without it."
+        )
+
+
+def _lacking(network: Network) -> Iterator[str]:
+    contributing = set(network.sites)
+    gaps = {site: gap for site, gap in network.agreement.gaps.items() if site in contributing}
+    if not gaps:
+        return
+    covariates = network.request.question.covariates
+    columns = [repr(covariates[at]) for at in sorted({at for gap in gaps.values() for at in gap})]
+    meaning = "Every interval spans the estimate of the sites that have all the covariates."
+    if len(gaps) == len(contributing):
+        meaning = "No site has all the covariates, so the bias that this may leave is not allowed for."
+    where = names_of(sorted(gaps))
+    yield f"There are next to no values of {some_of(columns, _MOST_NAMED)} at {where}. {meaning}"
+
+
+def _partial(network: Network, omissions: Sequence[Omission]) -> Iterator[str]:
+    """Parts that leave out the same sites share one sentence."""
+    parts: dict[tuple[str, ...], list[str]] = {}
+    for omission in omissions:
+        if _holds_much(network, omission.sites):
+            parts.setdefault(omission.sites, []).append(omission.part)
+    for sites, names in parts.items():
+        listed = some_of(names, _MOST_NAMED)
+        if len(sites) == len(network.sites):
+            yield f"These parts of the result have too few patients, in or out, to estimate: {listed}."
+        else:
+            yield (
+                f"These parts of the result leave out {names_of(sites)}, which lack the column or have too "
+                f"few such patients: {listed}."
+            )

@@ -1,0 +1,108 @@
+"""The requests and summaries of a study that is estimated from the network's totals, after its Profile round.
+
+Each summary has additive sums, which a site seals, and an open part. In the learner's rounds only a few large
+sites have an open part. In Score it holds the site's size and, if it is large enough, its own effect.
+"""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+from fedeffect.exact.message import Message
+from fedeffect.messages import layout
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.stages.request import Request
+from fedeffect.messages.request import Header, header_of
+from fedeffect.messages.score.basis import Basis
+from fedeffect.messages.score.census import census_layout
+from fedeffect.messages.score.plan import ScorePlan
+from fedeffect.messages.score.sealed import score_layout
+from fedeffect.messages.sealed import MOST_NOISE, Protection
+from fedeffect.messages.sums import LARGEST, Layout, Total
+from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import other_outcomes
+
+
+@dataclass(frozen=True, eq=False)
+class PooledScore:
+    """A Score request."""
+
+    message: Message
+    header: Header
+    encoding: Encoding
+    basis: Basis
+    plan: ScorePlan
+
+    @staticmethod
+    @lru_cache(maxsize=4)
+    def read(message: Message) -> "PooledScore":
+        header = header_of(message)
+        if header.encoding is None or header.basis is None or header.totals is None:
+            raise ValueError("This is not the request of a Score round.")
+        basis = Basis(header.basis, header.question, header.encoding)
+        return PooledScore(message, header, header.encoding, basis, header.totals)
+
+    @property
+    def question(self) -> Question:
+        return self.header.question
+
+    def own_plan(self, summary: Message) -> ScorePlan | None:
+        """That of a site's own sums, unless it has too few patients in an arm to send any."""
+        control, treated = summary.arrays["arms"].tolist()
+        return self.plan.for_site((control, treated)) if control and treated else None
+
+    def own_total(self, site: str, summary: Message, plan: ScorePlan) -> Total:
+        min_cell, noise_scale = summary.arrays["own_protection"].tolist()
+        floor = Protection(int(min_cell), noise_scale).floor
+        return score_layout(plan).read(summary.arrays["own"], (site,), floor, noise_scale)
+
+
+def is_pooled_round(header: Header) -> bool:
+    return header.question.is_pooled and header.step != "profile"
+
+
+@lru_cache(maxsize=4)
+def learner_request(request: Message) -> Request:
+    return Request.of(request)
+
+
+def sums_layout(request: Message) -> Layout:
+    header = header_of(request)
+    if header.step == "learn":
+        return learner_request(request).layout
+    if header.step == "census":
+        assert header.encoding is not None
+        question = header.question
+        return census_layout(header.encoding, len(question.subgroups), 1 + len(other_outcomes(question)))
+    return score_layout(PooledScore.read(request).plan)
+
+
+def open_shapes(request: Message, site: str) -> layout.Shapes:
+    header = header_of(request)
+    if header.step == "learn":
+        asked = learner_request(request)
+        return {**asked.open_shapes, "spoke": ("uint8", (1,))} if site in asked.speakers else {}
+    if header.step == "census":
+        return {}
+    question = header.question
+    return {
+        "rows": ("int64", (1,)),
+        "arms": ("int64", (2,)),
+        "own": ("int64", (score_layout(PooledScore.read(request).plan.for_site((1.0, 1.0))).size,)),
+        "own_protection": ("float64", (2,)),
+        "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it
+        "odd": ("uint8", (len(question.covariates),)),  # in other units or codes than the network's
+        "lacks": ("uint8", (len(question.subgroups) + len(other_outcomes(question)),)),
+    }
+
+
+def check_open(request: Message, summary: Message) -> None:
+    if header_of(request).step != "score":
+        return
+    layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
+    layout.check_range(summary, "arms", 0, layout.MOST_ROWS)
+    layout.check_range(summary, "own_protection", (1, 0), (layout.MOST_ROWS, MOST_NOISE))
+    layout.require((np.abs(summary.arrays["own"] / LARGEST) < 2).all(), "its own sums are out of range")
+    for name in ("odd", "lacks"):
+        layout.check_range(summary, name, 0, 1)

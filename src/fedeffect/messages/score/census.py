@@ -1,0 +1,41 @@
+"""The layout of the Census round: rough totals, from which the Score round's noise is set.
+
+Nothing is estimated from them, so their noise can be heavy, and they cost a patient little.
+"""
+
+import math
+from functools import lru_cache
+
+import numpy as np
+
+from fedeffect.exact.maths import floats
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.sealed import part
+from fedeffect.messages.score.table_terms import term_count
+from fedeffect.messages.sums import Layout
+
+NOISE = 8.0  # patients
+MOST_ROWS = 20
+"""Of one patient's, that count."""
+TABLE_ROWS = 4096
+"""The leading rows of each site, by which the terms of Table 1 are counted."""
+
+ABSENT, EVENTS, LIVED = range(3)
+"""An outcome's sums: the rows that lack it, its events, and the horizons for which rows were at risk."""
+
+
+@lru_cache(maxsize=4)
+def census_layout(encoding: Encoding, subgroups: int, outcomes: int) -> Layout:
+    intervals = len(FINE_EDGES) - 1
+    course = floats([[NOISE], [NOISE * math.sqrt(intervals)]]) * np.ones(intervals)
+    return Layout(
+        (
+            part("further rows", [NOISE]),  # beyond each patient's first
+            part("clusters", [NOISE]),
+            part("subgroups", np.full((subgroups, 2), NOISE * math.sqrt(max(subgroups, 1)))),
+            part("outcomes", np.full((outcomes, 3), NOISE)),
+            part("course", course),  # the main outcome's events and exposure, by interval
+            part("terms", np.full(term_count(encoding), NOISE)),
+        )
+    )

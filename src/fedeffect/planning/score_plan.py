@@ -1,0 +1,124 @@
+"""From the Census round's totals to the plan of the Score round."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.messages.cohort.criteria import criteria
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.bias_rule import EVIDENCE
+from fedeffect.messages.request import Header
+from fedeffect.messages.score import census
+from fedeffect.messages.score.plan import FINE_EDGES, OutcomePlan, PopulationPlan, ScorePlan
+from fedeffect.messages.score.table_terms import number_terms
+from fedeffect.messages.sums import Layout, Total
+from fedeffect.study.model import Estimand, OutcomeType
+from fedeffect.study.other_outcomes import other_outcomes
+
+_SURE = 3.0
+"""A count that could as well be zero is taken as zero, unless it passes so many deviations of its noise."""
+_MOST_GROWTH = 9.0
+"""Sites that missed the Census may yet be scored, so the plan allows for up to so many times the rows that
+were counted. An estimate without them then has noise of up to 0.6 of its sampling error."""
+_LEAST_ROWS = 11.0
+_RESTATED: tuple[Estimand, ...] = ("att", "overlap")
+
+
+def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: float) -> ScorePlan:
+    """`growth` is the rows that all the study's sites are thought to have, over those of the sites
+    counted."""
+    question = header.question
+    encoding = header.encoding
+    assert encoding is not None
+    counted = _Counted(layout, [each for each in totals if each.sums])
+    patients = np.maximum(counted.patients, _LEAST_ROWS)
+    rows_each = 1 + float(counted.surely("further rows")[0] / total(patients))
+    rows = patients * rows_each
+    everyone = float(total(rows))
+    growth = min(max(growth, 1.0), _MOST_GROWTH)
+
+    def population(
+        arms: Floats, subgroup: int | None = None, estimand: Estimand = question.whom
+    ) -> PopulationPlan:
+        control, treated = _tidy(np.maximum(arms, _LEAST_ROWS) * growth)
+        return PopulationPlan((control, treated), estimand, subgroup)
+
+    populations = [population(rows)]
+    populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
+    populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
+
+    kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
+    reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]
+    reaches += [1.0] * (len(kinds) - len(reaches))
+    sums = counted.sums("outcomes")
+    sums[:, census.ABSENT] = counted.surely("outcomes")[:, census.ABSENT]
+    outcomes = [_outcome(*each, everyone) for each in zip(kinds, reaches, sums, strict=True)]
+
+    in_cluster = everyone / max(float(counted.sums("clusters")[0]), 2.0) if question.cluster else 0.0
+    rows_each, in_cluster = _tidy([rows_each, in_cluster])
+    return ScorePlan(
+        tuple(populations),
+        tuple(outcomes),
+        rows_each=rows_each,
+        rows_in_cluster=in_cluster,
+        time_scale=_time_scale(counted) if question.follow_up else (),
+        evidence=len(EVIDENCE),
+        criteria=len(criteria(question)),
+        shares=_shares(encoding, counted.sums("terms")),
+    )
+
+
+class _Counted:
+    """The batches' totals together. With none, every sum is zero."""
+
+    def __init__(self, layout: Layout, totals: Sequence[Total]) -> None:
+        self._shapes = {part.name: part.shape for part in layout.parts}
+        self._totals = totals
+        self.patients = total([np.zeros(2), *(each.patients for each in totals)], 0)
+
+    def sums(self, name: str) -> Floats:
+        return total([np.zeros(self._shapes[name]), *(each.sums[name] for each in self._totals)], 0)
+
+    def variances(self, name: str) -> Floats:
+        return total([np.zeros(self._shapes[name]), *(each.variances[name] for each in self._totals)], 0)
+
+    def surely(self, name: str) -> Floats:
+        sums = self.sums(name)
+        return np.where(sums > _SURE * np.sqrt(self.variances(name)), sums, 0.0)
+
+
+def _outcome(kind: OutcomeType, reach: float, sums: Floats, rows: float) -> OutcomePlan:
+    recorded = max(rows - float(sums[census.ABSENT]), _LEAST_ROWS)
+    share = min(recorded / rows, 1.0)
+    if kind == "continuous":
+        return OutcomePlan(kind, 0.0, 1.0, *_tidy([reach, share]))
+    events = min(max(float(sums[census.EVENTS]), 1.0), recorded - 1)
+    risk = events / recorded
+    rate = events / max(float(sums[census.LIVED]), _LEAST_ROWS) if kind == "survival" else 0.0
+    return OutcomePlan(kind, *_tidy([risk, math.sqrt(risk * (1 - risk)), 1.0, share, rate]))
+
+
+def _time_scale(counted: _Counted) -> tuple[float, ...]:
+    """The cumulative hazard's shape, drawn towards a straight line as far as chance and noise can explain."""
+    events, exposure = counted.sums("course")
+    widths = np.diff(floats(FINE_EDGES))
+    exposure = np.maximum(np.maximum.accumulate(exposure[::-1])[::-1], _LEAST_ROWS) * widths
+    expected = exposure * max(float(total(events)), 1.0) / total(exposure)
+    trust = expected * expected / (expected * expected + expected + counted.variances("course")[0])
+    relative = 1 + trust * (np.maximum(events, 0.0) / expected - 1)
+    accrued = np.add.accumulate(np.maximum(relative, 0.01) * widths)
+    return (0.0, *_tidy(accrued / accrued[-1]))
+
+
+def _shares(encoding: Encoding, terms: Floats) -> tuple[float, ...]:
+    shares = np.clip(terms / max(float(terms[-1]), 1.0), 0.0, 0.999)
+    shares[number_terms(encoding)] = 1.0
+    shares[-1] = 0.0
+    return _tidy(shares) if encoding.columns else ()
+
+
+def _tidy(values: Floats | Sequence[float]) -> tuple[float, ...]:
+    """To four digits, which keeps a request short."""
+    return tuple(float(f"{value:.4g}") for value in floats(values).tolist())

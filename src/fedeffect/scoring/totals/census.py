@@ -1,0 +1,79 @@
+"""A site's sums for the Census round."""
+
+from itertools import chain
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.rows import Block, Cohort, Ending, OtherOutcome
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.score import census
+from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.table_terms import number_terms
+from fedeffect.messages.sums import Layout, Vector
+from fedeffect.scoring.totals import table
+from fedeffect.scoring.totals.weighted import ONE, Named, added, rounded, summed
+from fedeffect.study.conditions import Mask
+from fedeffect.study.model import OutcomeType
+
+
+def census_sums(layout: Layout, encoding: Encoding, kind: OutcomeType, cohort: Cohort) -> Vector:
+    def of_block(start: int, stop: int) -> Named:
+        return _block_sums(cohort.block(start, stop, ()), kind)
+
+    sums = added(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace))
+    parts = {
+        each.name: (sums[each.name] / ONE).reshape(each.shape) for each in layout.parts if each.name in sums
+    }
+    parts["clusters"] = floats([np.count_nonzero(sums["rows by cluster"])])
+    leading = cohort.block(0, census.TABLE_ROWS)
+    terms = table.term_sums(encoding, table.histograms(encoding, leading, floats([leading.first])))
+    parts["terms"] = terms[0, 0] + terms[0, 1]
+    parts["terms"][number_terms(encoding)] = 0.0
+    return layout.pack(sums["patients"] / ONE, parts)
+
+
+def _block_sums(block: Block, kind: OutcomeType) -> Named:
+    places = np.arange(len(block.first))
+    counted = places - np.maximum.accumulate(places * block.first) < census.MOST_ROWS
+    arms = np.stack([~block.treated, block.treated]) & counted
+    main = np.zeros((3, len(counted)))
+    main[census.ABSENT] = ~block.known
+    course = np.zeros((2, len(FINE_EDGES) - 1))
+    if kind == "survival":
+        main[census.EVENTS] = block.ending == Ending.EVENT
+        main[census.LIVED] = block.outcome
+        course = _course(block.outcome[counted], block.ending[counted] == Ending.EVENT)
+    elif kind == "binary":
+        main[census.EVENTS] = block.outcome
+    outcomes = [summed(rounded(main * counted))]
+    at_risk = np.zeros(len(counted)) if block.at_risk is None else rounded(block.at_risk.lived * counted)
+    in_all = at_risk.sum()
+    outcomes += [np.array(_of_other(other, counted, at_risk, in_all), np.int64) for other in block.others]
+    sums = {
+        "patients": summed(rounded(floats(arms & block.first))),
+        "further rows": summed(rounded(floats([counted & ~block.first]))),
+        "subgroups": summed(rounded(floats(block.subgroups.reshape(-1, 1, len(counted)) & arms))),
+        "outcomes": np.array(outcomes, np.int64),
+        "course": course.astype(np.int64),
+        "rows by cluster": np.bincount(np.zeros(0, int) if block.clusters is None else block.clusters),
+    }
+    return {name: each.ravel() for name, each in sums.items()}
+
+
+def _course(lived: Floats, had_event: Mask) -> Floats:
+    edges = floats(FINE_EDGES)
+    last = np.maximum(np.searchsorted(edges, lived[had_event]) - 1, 0)
+    exposure = np.clip((lived - edges[:-1, None]) / np.diff(edges)[:, None], 0.0, 1.0)
+    return floats([np.bincount(last, minlength=len(edges) - 1) * ONE, summed(rounded(exposure))])
+
+
+def _of_other(outcome: OtherOutcome, counted: Mask, at_risk: Floats, in_all: float) -> list[float]:
+    """`at_risk` holds whole numbers, so their sums are exact."""
+    absent = np.union1d(outcome.missing, outcome.excluded)
+    events = np.count_nonzero((outcome.values == 1) & counted[outcome.rows])
+    lived = in_all - at_risk[absent].sum() - at_risk[outcome.rows].sum()
+    if outcome.follow_up is not None:
+        lived += rounded(outcome.follow_up.lived * counted[outcome.rows]).sum()
+    return [np.count_nonzero(counted[absent]) * ONE, events * ONE, lived]

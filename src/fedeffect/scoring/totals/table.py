@@ -1,0 +1,48 @@
+"""A site's sums for Table 1, by way of each covariate's histogram."""
+
+import numpy as np
+
+from fedeffect.cohort.rows import Block
+from fedeffect.exact.linalg import matmul
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.score.table_terms import table_columns, term_count
+from fedeffect.messages.sums import COUNT_NOISE
+from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
+
+
+def table_weights(plan: ScorePlan, rows: WeightedRows) -> Floats:
+    """(2, rows): how much each row counts before weighting, and how much weighting adds to that."""
+    headline = plan.headline
+    most_rows = np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each)
+    plain = np.minimum(rows.room(np.ones(len(rows.weights)), most_rows), 1.0)
+    control, treated = headline.usual_weight * headline.what.recorded / plan.rows_each
+    relative = rows.limited(headline.furthest).weights / np.where(rows.treated, treated, control)
+    return np.stack([plain, relative - plain])
+
+
+def histograms(encoding: Encoding, block: Block, weights: Floats) -> Whole:
+    """For each row of `weights`: every covariate's bins in each arm, end to end, and then each arm's
+    total."""
+    whole = rounded(weights)
+    pieces = []
+    for column, codes in zip(table_columns(encoding), block.codes, strict=True):
+        cells = column.bins_of(codes) + column.bins * block.treated.astype(np.intp)
+        pieces.append(np.array([np.bincount(cells, each, 2 * column.bins) for each in whole]))
+    pieces.append(np.stack([summed(whole[:, ~block.treated]), summed(whole[:, block.treated])], axis=1))
+    return np.hstack(pieces).astype(np.int64).T.ravel()
+
+
+def term_sums(encoding: Encoding, sums: Whole) -> Floats:
+    """(rows of weights, arms, terms), from the sum of some `histograms`."""
+    columns = table_columns(encoding)
+    cells = (sums / ONE).reshape(sum(2 * column.bins for column in columns) + 2, -1).T
+    terms = np.empty((len(cells), 2, term_count(encoding)))
+    start = 0
+    for column in columns:
+        by_arm = cells[:, start : start + 2 * column.bins].reshape(-1, column.bins)
+        terms[..., column.terms] = matmul(by_arm, column.values().T).reshape(len(cells), 2, -1)
+        start += 2 * column.bins
+    terms[..., -1] = cells[:, start:]
+    return terms

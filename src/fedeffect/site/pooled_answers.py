@@ -1,0 +1,91 @@
+"""A site's answer to each round after Profile, in a study that is estimated from the network's totals."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedeffect.cohort.flat.encoded import EncodedCohort, encoded_cohort
+from fedeffect.cohort.flat.encoder import FEW
+from fedeffect.cohort.flat.exclusions import excluded_rows
+from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.draft import Draft
+from fedeffect.disclosure.own_part import stated_rows
+from fedeffect.exact.maths import floats
+from fedeffect.exact.message import Message, sha256
+from fedeffect.learner.site.stages import answers as learning
+from fedeffect.learner.site.stages.open_parts import open_part
+from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.messages import layout, pooled
+from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import core_of, header_of
+from fedeffect.scoring.totals.census import census_sums
+from fedeffect.scoring.totals.site_sums import Losses, score_vectors
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
+from fedeffect.study.table import Table
+
+
+def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    header = header_of(request)
+    assert header.encoding is not None
+    for_models = replace(header, question=modelled(header.question))
+    with encoded_cohort(for_models, table, limits, workspace) as encoded:
+        if header.step == "learn":
+            return _learn(request, site, encoded, limits)
+        cohort = WithOtherOutcomes(encoded, header.question, header.encoding, table)
+        if header.step == "score":
+            return _score(request, site, cohort, limits)
+        sums = census_sums(pooled.sums_layout(request), header.encoding, header.question.outcome_type, cohort)
+        return Draft(Message(), sums=sums)
+
+
+def _learn(request: Message, site: str, cohort: EncodedCohort, limits: Limits) -> Draft:
+    asked = pooled.learner_request(request)
+    sums = learning.answer(asked, cohort)
+    arrays = layout.zeros(pooled.open_shapes(request, site))
+    spoken = open_part(asked, site, cohort, limits)
+    if spoken is None:
+        return Draft(Message({}, arrays), sums=sums)
+    arrays |= {**spoken.summary.arrays, "spoke": np.ones(1, np.uint8)}
+    return Draft(Message({}, arrays), spoken.cells, spoken.parts, sums)
+
+
+def _score(request: Message, site: str, cohort: WithOtherOutcomes, limits: Limits) -> Draft:
+    """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
+    asked = pooled.PooledScore.read(request)
+    question = asked.question
+    encoded = cohort.encoded
+    census = encoded.census
+    arrays = layout.zeros(pooled.open_shapes(request, site))
+    arrays["rows"][:], arrays["arms"][:] = stated_rows(census.rows, census.patients, census.about, limits)
+    arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
+    arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
+    arrays["lacks"][:] = _lacks(question, cohort)
+    own_plan = asked.own_plan(Message({}, arrays))
+
+    key = sha256(core_of(request).encode()), encoded.coding
+    models = cohort.workspace.memo.recall(
+        ("site fit", key), lambda: fit_site(SharedModels.of(request), encoded)
+    )
+    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits))
+    plans = [asked.plan, own_plan] if own_plan else [asked.plan]
+    vectors = score_vectors(plans, asked.encoding, cohort, models, losses)
+    if own_plan:
+        arrays["own"] = vectors[1]
+    cells = {"patients": [census.eligible_patients], "arms": census.patients if own_plan else ()}
+    return Draft(Message({}, arrays), cells, sums=vectors[0])
+
+
+def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[bool]:
+    """For each subgroup, and then each other outcome: whether the site has no sound column for it."""
+    encoded = cohort.encoded
+    lacks = []
+    for _, condition in sorted(question.subgroups.items()):
+        columns = parse_condition(condition).columns()
+        lacks.append(any(encoded.filled[name] <= FEW or name in encoded.miscoded for name in columns))
+    for other in other_outcomes(question):
+        lacks.append(any(cohort.table.kinds[name] == "blank" for name in columns_of(other)))
+    return lacks

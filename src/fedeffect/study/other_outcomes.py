@@ -1,0 +1,68 @@
+"""A study's outcomes beyond the main one, in the order in which cohorts and summaries hold them."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from fedeffect.study.grammar import parse_condition
+from fedeffect.study.model import OutcomeType, Question
+from fedeffect.study.roles import without_unused
+from fedeffect.study.table import Kind
+
+
+class Other(NamedTuple):
+    text: str
+    """A condition, or a continuous outcome's column."""
+    kind: OutcomeType
+    time: str | None
+    """For survival: the column that has its time."""
+
+
+def other_outcomes(question: Question) -> list[Other]:
+    """The secondary outcomes, and then the negative controls.
+
+    A negative control is an event. In a survival study it is timed only if it has a time of its own.
+    """
+    follow_up = question.follow_up
+    times = (follow_up and follow_up.times) or {}
+    others = []
+    for text in question.secondary_outcomes or ():
+        time = times.get(text, follow_up.time) if follow_up else None
+        others.append(Other(text, question.outcome_type, time))
+    for text in question.negative_controls:
+        others.append(Other(text, "survival" if text in times else "binary", times.get(text)))
+    return others
+
+
+def columns_of(other: Other) -> tuple[str, ...]:
+    own = (other.text,) if other.kind == "continuous" else parse_condition(other.text).columns()
+    return (*own, other.time) if other.time else own
+
+
+def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
+    """A pooled question without the other outcomes that need a column in which a site has no value."""
+    if not question.is_pooled:
+        return question
+    others = other_outcomes(question)
+    kept = {other.text for other in others if all(kinds[name] != "blank" for name in columns_of(other))}
+    follow_up = question.follow_up
+    if follow_up and follow_up.times:
+        times = {text: time for text, time in follow_up.times.items() if text in kept}
+        follow_up = replace(follow_up, times=times or UNSET)
+    recorded = replace(
+        question,
+        estimand=question.whom,
+        secondary_outcomes=tuple(text for text in question.secondary_outcomes or () if text in kept) or UNSET,
+        negative_controls=tuple(text for text in question.negative_controls if text in kept),
+        follow_up=follow_up,
+    )
+    return without_unused(recorded)
+
+
+def modelled(question: Question) -> Question:
+    """The question without the outcomes that have no models, which a site encodes apart."""
+    follow_up = question.follow_up and replace(question.follow_up, times=UNSET)
+    alone = replace(question, secondary_outcomes=UNSET, negative_controls=(), follow_up=follow_up)
+    return without_unused(replace(alone, estimand=question.whom))
