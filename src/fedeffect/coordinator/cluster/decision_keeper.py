@@ -96,8 +96,8 @@ class DecisionKeeper:
         if news:
             await self._ledger_cache.sync()
 
-    def doubts_of_a_stranger(self, enrolled_at: float) -> list[Decision]:
-        """A site that the ledger does not know may have joined, and withdrawn, since a backup."""
+    def doubts_since(self, enrolled_at: float) -> list[Decision]:
+        """A site that the restored ledger did not know may have joined, and withdrawn, since a backup."""
         doubts = self._ledger_cache.roster.log(EVERY_SITE).standing("doubt")
         return [doubt for doubt in doubts if enrolled_at <= float(doubt.content)]
 
@@ -155,7 +155,7 @@ class DecisionKeeper:
         log.warning("the restore may have lost hospitals' decisions, so each must run `site rejoin`")
         roster = self._ledger_cache.roster
         doubt = Decision(kind="doubt", name=f"restore/{era}", content=b"%d" % self._calendar())
-        sites = sorted({EVERY_SITE, *roster.sites, *roster.logs})
+        sites = sorted({EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
         await self._enter_all(SiteDecision(site, doubt) for site in sites)
 
     async def _secure(self) -> None:

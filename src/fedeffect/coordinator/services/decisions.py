@@ -34,8 +34,7 @@ class DecisionService:
         held = self._roster.log(site).entries
         if len(held.keys() | {entry.id for entry in exchange.entries}) > MAX_ENTRIES:
             raise Denied(413, f"The log of {site} has its limit of {MAX_ENTRIES:,} decisions.")
-        if not held:
-            await self._keeper.enter(site, self._keeper.doubts_of_a_stranger(enrolled_at))
+        await self._keeper.enter(site, self._keeper.doubts_since(enrolled_at))
         await self._keeper.enter(site, exchange.entries)
         if self._may_take_over(site, exchange):
             key = records.turn_key(site, self._roster.lease(site).turn + 1)
