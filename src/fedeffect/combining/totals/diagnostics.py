@@ -150,16 +150,17 @@ _MISFIT = "One of them predicts worse than a constant would: look for miscoded c
 def _model_bias(reading: Reading, headline: Contrast) -> Diagnostic:
     """Fails if the allowance is large beside both the standard error and the effect, and twice it would bring
     zero into the interval."""
-    allowance = reading.bias * headline.scaling.scale
-    ratio = reading.bias / headline.standard_error
+    allowance = abs(reading.bias) * headline.scaling.scale
+    ratio = abs(reading.bias) / headline.standard_error
     interval = headline.difference()
-    clearance = max(interval.low, -interval.high)
+    clearance = -interval.high if reading.bias > 0 else interval.low
+    end = "high" if reading.bias > 0 else "low"
     is_slight = ratio <= 2 or allowance <= 0.1 * abs(interval.estimate) or not 0 < clearance < allowance
     return verdict(
         "model_bias",
         ratio,
         is_slight,
-        f"The interval allows {allowance:.2g}, or {ratio:.2f} standard errors, for the models' bias.",
+        f"The interval's {end} end allows {allowance:.2g}, or {ratio:.2f} standard errors, for bias.",
         "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate.",
     )
 

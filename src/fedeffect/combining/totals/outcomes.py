@@ -201,7 +201,7 @@ def _between(reading: Reading, first: Measure, second: Measure | None) -> Interv
         variance = max(variance - 2 * share * sampling, noise) / ((1 - share) * (1 - share))
         gap /= 1 - share
     critical = float(t_quantile(UPPER_95, np.minimum(inside.arms.degrees, other.arms.degrees)))
-    reach = critical * math.sqrt(variance) + inside.allowance + other.allowance
+    reach = critical * math.sqrt(variance) + inside.allowance
     return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
 
 

@@ -7,10 +7,10 @@ import numpy as np
 
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
-from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
+from fedeffect.combining.totals.stating import AS_IT_IS, UNBIASED, Contrast
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Encoding
-from fedeffect.messages.learner.bias_rule import bias_bound
+from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.score.summary import FURTHEST_MEAN
@@ -37,9 +37,10 @@ class Reading:
             return None
         if measure.outcome:
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
-            return Contrast(arms, 0.0, scaling, measure.is_risk)
-        allowance = self.bias + self._extrapolated(measure)
-        return Contrast(arms, allowance, self.encoding.outcome, measure.is_risk)
+            return Contrast(arms, UNBIASED, scaling, measure.is_risk)
+        either_way = self._extrapolated(measure)
+        allowances = either_way + max(-self.bias, 0.0), either_way + max(self.bias, 0.0)
+        return Contrast(arms, allowances, self.encoding.outcome, measure.is_risk)
 
     def course(self, measure: Measure) -> Course | None:
         return self.totals.course(measure) if measure.has_hazards else None
@@ -57,7 +58,8 @@ class Reading:
 
     @cached_property
     def bias(self) -> float:
-        """The bound on what the models leave."""
+        """How far above the estimate, or below it if this is negative, one with no bias of the models' may
+        lie."""
         if self.model_bias is not None:
             return self.model_bias
         evidence = self.totals.part("evidence")
@@ -65,7 +67,7 @@ class Reading:
         if evidence is None or arms is None:
             return 0.0
         size = float(arms.denominators[0])
-        return bias_bound(evidence.values / size, evidence.variances / (size * size), arms.standard_error())
+        return further_move(evidence.values / size, evidence.variances / (size * size))
 
     @cached_property
     def off_support(self) -> Floats:

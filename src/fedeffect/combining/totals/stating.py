@@ -4,25 +4,28 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from fedeffect.combining.estimate.intervals import UPPER_95, around, with_bias, within
+from fedeffect.combining.estimate.intervals import UPPER_95, with_bias, within
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
-from fedeffect.exact.maths import Floats, exp, log, logit, t_quantile
+from fedeffect.exact.maths import Floats, exp, floats, log, logit, t_quantile
 from fedeffect.messages.cohort.encoding import Outcome
 
 _WIDEST_LOG_RATIO = 14.0  # a ratio that is known only to within a factor of a million says nothing
 
 AS_IT_IS = Outcome()
+UNBIASED = (0.0, 0.0)
 
 
 @dataclass(frozen=True)
 class Contrast:
-    """Two arms, with the most bias that their difference is taken to have, in standardised units."""
+    """Two arms, in standardised units."""
 
     arms: TwoArms
-    allowance: float = 0.0
+    allowances: tuple[float, float] = UNBIASED
+    """How far below their difference, and how far above it, an unbiased estimate may lie."""
     scaling: Outcome = AS_IT_IS
     is_risk: bool = True
 
@@ -34,17 +37,21 @@ class Contrast:
     def standard_error(self) -> float:
         return self.arms.standard_error()
 
+    @property
+    def allowance(self) -> float:
+        return max(self.allowances)
+
     def difference(self, quantile: float = UPPER_95) -> Interval:
-        scale = self.scaling.scale
-        found = around(
-            self.estimate * scale, self._reach(self.standard_error, self.allowance, quantile) * scale
-        )
+        ends = _ends(self.estimate, self.standard_error, self.arms.degrees, floats(self.allowances), quantile)
+        found = Interval(*(ends * self.scaling.scale).tolist())
         return within(found, -1.0, 1.0) if self.is_risk else found
 
     def arm(self, arm: int) -> Interval:
+        """Either arm may hold all of the bias."""
         error = self.arms.standard_error(np.eye(2)[arm])
-        value = self.scaling.centre + self.scaling.scale * self.arms.values[arm]
-        found = around(value, self.scaling.scale * self._reach(error, self.allowance))
+        allowances = floats(self.allowances if arm else self.allowances[::-1])
+        ends = _ends(float(self.arms.values[arm]), error, self.arms.degrees, allowances, UPPER_95)
+        found = Interval(*(self.scaling.centre + self.scaling.scale * ends).tolist())
         return within(found, 0.0, 1.0) if self.is_risk else found
 
     def log_risk_ratio(self) -> LogRatio | None:
@@ -57,20 +64,18 @@ class Contrast:
         return self.ratio(self._linked(logit, lambda risks: 1 / (risks * (1 - risks))))
 
     def ratio(self, found: LogRatio | None, quantile: float = UPPER_95) -> Interval | None:
-        """Any ratio between these arms. Its allowance is as many of its standard errors as the
-        difference's."""
+        """Any ratio between these arms, with allowances of as many standard errors as the difference has.
+
+        It is None if they could take an arm's risk to nothing.
+        """
         if found is None:
             return None
-        room = float(self.arms.values.min())
-        if self.allowance and self.allowance >= room:
+        used = floats(self.allowances) / np.maximum(self.arms.values[::-1], 1e-300)
+        if used.max() >= 1:
             return None
-        allowance = self.allowance / self.standard_error * found.standard_error
-        if self.allowance:  # what the delta method misses of a large one
-            allowance -= float(log(1 - self.allowance / room)) + self.allowance / room
-        return exponentiated(found, allowance, quantile)
-
-    def _reach(self, error: float, allowance: float, quantile: float = UPPER_95) -> float:
-        return float(with_bias(t_quantile(quantile, self.arms.degrees), error, allowance))
+        allowances = floats(self.allowances) / self.standard_error * found.standard_error
+        allowances -= log(1 - used) + used  # what the delta method misses of a large one
+        return exponentiated(found, allowances, quantile)
 
     def _linked(self, link: Callable[[Floats], Floats], slope: Callable[[Floats], Floats]) -> LogRatio | None:
         """None unless both risks are surely above 0, and are below 1."""
@@ -78,16 +83,23 @@ class Contrast:
         if not self.is_risk or (risks <= np.sqrt(self.arms.noise) / 2).any() or risks.max() >= 1:
             return None
         control, treated = link(risks).tolist()
-        return LogRatio(
-            treated - control, self.arms.standard_error(slope(risks) * DIFFERENCE), self.arms.degrees
-        )
+        error = self.arms.standard_error(slope(risks) * DIFFERENCE)
+        return LogRatio(treated - control, error, self.arms.degrees)
 
 
-def exponentiated(found: LogRatio, allowance: float = 0.0, quantile: float = UPPER_95) -> Interval | None:
-    reach = float(with_bias(t_quantile(quantile, found.degrees), found.standard_error, allowance))
-    if reach > _WIDEST_LOG_RATIO:
+def _ends(estimate: float, error: float, degrees: float, allowances: Floats, quantile: float) -> Floats:
+    """The estimate, and its interval's low and high ends."""
+    below, above = with_bias(t_quantile(quantile, degrees), error, allowances).tolist()
+    return floats([estimate, estimate - below, estimate + above])
+
+
+def exponentiated(
+    found: LogRatio, allowances: ArrayLike = UNBIASED, quantile: float = UPPER_95
+) -> Interval | None:
+    ends = _ends(found.estimate, found.standard_error, found.degrees, floats(allowances), quantile)
+    if ends[2] - ends[1] > 2 * _WIDEST_LOG_RATIO:
         return None
-    return Interval(*exp([found.estimate, found.estimate - reach, found.estimate + reach]).tolist())
+    return Interval(*exp(ends).tolist())
 
 
 def for_all_of(count: int) -> float:

@@ -63,7 +63,8 @@ def _shown(reading: Reading, figure: Figure | None, show: Show) -> Interval | No
     arms = figure(course)
     accrued = np.minimum(arms.values / ends, 1.0)
     values = arms.values + accrued * (np.clip(headline.arms.values, 0.0, 1.0) - ends)
-    return show(Contrast(replace(arms, values=values), headline.allowance * float(accrued.max())))
+    below, above = (each * float(accrued.max()) for each in headline.allowances)
+    return show(Contrast(replace(arms, values=values), (below, above)))
 
 
 def _times(found: Interval | None, factor: float) -> Interval | None:
