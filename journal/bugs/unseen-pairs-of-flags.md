@@ -32,3 +32,7 @@ At eight sites of 1,500, which send the product, nothing changed.
 
 **What is left.** A joint effect that leaves no clear effect in each flag alone is not allowed for in full. The draw that first showed the bug among many modifiers is such a one: its rows give one flag 0.108 for 0.2, which is 3.4 standard errors low. It stays in `test_open_profiles.py`.
 Taking the larger of the two flags' bounds might pass it, but would be tuning to that draw.
+
+**A later attempt, which failed.** One draw misses, at 0.19 (-0.47 to 0.93) for 1. We let a flag's own effect count sooner, with `_BY_CHANCE` at 3 and 8 in place of 0.5.
+Of 20 studies, 19 covered at each setting, while the half-width where the flags do nothing went from 0.10 to 0.16 and 0.31. So coverage is as stated, and the miss is the one in twenty.
+The estimate stays far off until the flags' product is a term of the basis.

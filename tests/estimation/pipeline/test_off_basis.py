@@ -49,7 +49,7 @@ def coverage_and_width(shape):
 
 
 def unmeasured(shape):
-    with patch("fedeffect.combining.estimate.profiles._missed", return_value=0.0):
+    with patch("fedeffect.combining.estimate.profiles.missed_variance", return_value=0.0):
         return coverage_and_width(shape)
 
 

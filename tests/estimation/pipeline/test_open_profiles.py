@@ -20,19 +20,28 @@ def placed(random, rows, at):
     return {"site": np.full(rows, at)}
 
 
-@known("no grid reads three modifiers")
-def test_a_ripple_in_three_modifiers_is_covered():
+def ripple_coverage(rows):
     def ripple(columns):
         return np.sin(3 * columns["age"]) * np.sin(3 * columns["y"]) * np.sin(3 * columns["z"])
 
-    sites = network([6000] * 2, lambda r, n, at: dict(zip("yz", r.normal(size=(2, n)), strict=True)), ripple)
+    sites = network([rows] * 2, lambda r, n, at: dict(zip("yz", r.normal(size=(2, n)), strict=True)), ripple)
     names = ["age", "y", "z"]
     profiles = MemoryTable.of(
         dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (3, 200)), strict=True))
     )
     found = run(sites, covariates=names, modifiers=names).predict(profiles)
     truths = ripple({name: profiles.read(name, 0, 200) for name in names})
-    assert np.mean(list(map(covers, found, truths))) > 0.9
+    return np.mean(list(map(covers, found, truths)))
+
+
+@known("too few rows fall in each cell of a grid of three modifiers")
+def test_a_ripple_in_three_modifiers_is_covered():
+    assert ripple_coverage(6000) > 0.9
+
+
+def test_a_ripple_in_three_modifiers_is_mostly_covered_in_a_large_study():
+    """It is 0.92 on average over studies, and 0.29 without the grids of three."""
+    assert ripple_coverage(30_000) > 0.75
 
 
 @known("one small site cannot show that it differs by a standard error or two")

@@ -18,7 +18,7 @@ from fedeffect.combining.estimate.pooled_fourier import (
     modifier_columns,
     relative_variance,
 )
-from fedeffect.combining.estimate.profiles import Profiles
+from fedeffect.combining.estimate.profiles import Profiles, missed_variance
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.transfer.curve import fill_unknown
 from fedeffect.combining.transfer.population import SyntheticPopulation, matching
@@ -40,6 +40,10 @@ an assumption, and was not measured."""
 _MOST_FAVOUR = 3.0
 """In the fit for one site, no patient counts more than so many times their share of the network. Without a
 cap, a small site's noise took over: journal/fourier-effects.md."""
+_DETAIL_CREDIT = 3.0
+"""What sites measured off the small basis counts, less so many times the detail that the features found.
+So it counts only where they found under about half of it: journal/bugs/ripple-in-three-modifiers.md."""
+_SURELY_MISSED = 3.0  # the z score from which it counts at all
 _CHUNK = 4096  # profiles evaluated at once, which bounds memory
 
 _IntervalsOf = Callable[[Floats, Floats, Floats], list[Interval]]
@@ -51,7 +55,8 @@ expresses."""
 class _Fit:
     population: SyntheticPopulation
     posterior: KernelPosterior
-    psi: Floats  # the synthetic patients' small basis
+    explained: Floats  # the features' regression on the small basis
+    detail: float  # the variance of the fitted effect that the small basis cannot express
     sinusoids: PooledFourierSums
 
 
@@ -122,7 +127,16 @@ def _fit(profiles: Profiles, weights: Floats) -> _Fit | None:
     noise += gram * sinusoids.signal / _GRAM_ROWS + (sinusoids.noise + 1e-5 * noise.max()) * np.eye(len(gram))
     posterior = regress(features, gram, sinusoids.pull, noise, sinusoids.score_variance)
     rough = ROUGHNESS**2 * float(posterior.slope @ gram @ posterior.slope)
-    return _Fit(population, replace(posterior, omitted=posterior.omitted + rough), psi, sinusoids)
+    weighted = psi.T * population.weights
+    explained = np.linalg.solve(weighted @ psi + 1e-6 * np.eye(len(weighted)), weighted @ population.values)
+    explained = explained.astype(np.float64)
+    detail = population.values @ posterior.slope - psi @ (explained @ posterior.slope)
+    detail_variance = float(population.weights @ np.square(detail))
+    unexplained = (
+        missed_variance(profiles.network.agreeing, _SURELY_MISSED) - _DETAIL_CREDIT * detail_variance
+    )
+    posterior = replace(posterior, omitted=max(posterior.omitted + rough, unexplained))
+    return _Fit(population, posterior, explained, detail_variance, sinusoids)
 
 
 def _small_basis(profiles: Profiles, population: SyntheticPopulation) -> Floats:
@@ -164,12 +178,8 @@ def _at_site(profiles: Profiles, fit: _Fit, site: int) -> _IntervalsOf:
     """The site's own curve over the small basis, plus the detail that the basis cannot express."""
     fits = profiles.fits(site)
     curve = replace(fits.shrunk, omitted=0.0)
-    weighted, columns = fit.psi.T * fit.population.weights, modifier_columns(profiles)
-    explained = np.linalg.solve(
-        weighted @ fit.psi + 1e-6 * np.eye(len(columns)), weighted @ fit.population.values
-    ).astype(np.float64)
-    detail = fit.population.values @ fit.posterior.slope - fit.psi @ (explained @ fit.posterior.slope)
-    unlike = _OWN_DETAIL**2 * float(fit.population.weights @ np.square(detail))
+    columns, explained = modifier_columns(profiles), fit.explained
+    unlike = _OWN_DETAIL**2 * fit.detail
     subgroups = np.s_[1 : 1 + len(profiles.network.request.question.subgroups)]
 
     def reading(values: Floats, psi: Floats, omitted: Floats) -> list[Interval]:

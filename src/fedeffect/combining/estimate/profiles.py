@@ -253,10 +253,10 @@ def pool(network: Contributors, weights: Floats) -> Pooled | None:
         return None
     gram, pull, noise, bias, added = (total(np.array(part), 0) for part in zip(*parts, strict=True))
     widening = float(noise[0, 0] / (noise[0, 0] - added))
-    return Pooled(gram, pull, noise, bias, named, _missed(sites), widening)
+    return Pooled(gram, pull, noise, bias, named, missed_variance(sites), widening)
 
 
-def _missed(sites: Sequence[SiteSums]) -> float:
+def missed_variance(sites: Sequence[SiteSums], least_z: float = _LEAST_Z) -> float:
     """The variance of the effect off the basis: the most that any grid surely shows, times `_UNSEEN`."""
     measured = [
         (min(site.rows, ROWS), site.basis.off_basis)
@@ -269,6 +269,6 @@ def _missed(sites: Sequence[SiteSums]) -> float:
     shares = rows / np.maximum(total(rows, 0), 1)
     variances, errors = shares * np.array([found.T for _, found in measured]).swapaxes(0, 1)
     variance, error = total(variances, 0), np.sqrt(total(errors * errors, 0))
-    least = max(_LEAST_Z, float(normal_quantile(1 - _CHANCE / len(variance))))
+    least = max(least_z, float(normal_quantile(1 - _CHANCE / len(variance))))
     sure = np.clip(variance / np.maximum(error, 1e-100) - least, 0.0, 1.0)
     return _UNSEEN * float(np.max(sure * variance))

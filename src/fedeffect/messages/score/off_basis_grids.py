@@ -7,13 +7,16 @@ from fedeffect.messages.request import ScoreRequest
 ROWS = 1 << 16
 """A site measures on its first rows, which are a random sample. So many are enough:
 journal/profile-intervals.md."""
-_MOST_SINGLES, _MOST_PAIRS = 6, 10  # grids of one modifier and of two: judgements, which bound the time
+_MOST_SINGLES, _MOST_PAIRS, _MOST_TRIPLES = 6, 10, 4
+"""Grids of one modifier, of two and of three: judgements, which bound the time."""
 
 
 def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
-    """Each grid's covariates: a number alone, or any two. Modifiers that were listed first come first."""
+    """Each grid's covariates: a number alone, or any two or three. Those listed first come first."""
     terms = [term for term in request.basis.terms if term.kind != "subgroup"]
     sources = list(dict.fromkeys(term.source for term in terms))
-    pairs = sorted(combinations(range(len(sources)), 2), key=sum)[:_MOST_PAIRS]
-    singles = [(term.source,) for term in terms if term.kind == "number"][:_MOST_SINGLES]
-    return [*singles, *((sources[first], sources[second]) for first, second in pairs)]
+    found: list[tuple[int, ...]] = [(term.source,) for term in terms if term.kind == "number"][:_MOST_SINGLES]
+    for size, most in ((2, _MOST_PAIRS), (3, _MOST_TRIPLES)):
+        chosen = sorted(combinations(range(len(sources)), size), key=sum)[:most]
+        found += [tuple(sources[at] for at in places) for places in chosen]
+    return found

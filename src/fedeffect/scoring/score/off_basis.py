@@ -1,6 +1,6 @@
 """How much of the effect's variation the basis misses, which no sum over the basis can show.
 
-Each half of the patients has its scores regressed on the basis. Cut one or two modifiers into a grid of
+Each half of the patients has its scores regressed on the basis. Cut up to three modifiers into a grid of
 cells: if the halves' residuals rise and fall together over the cells, that is effect and not noise. With
 A and B their sums in a cell of a + b = n rows, sum(A B / n) / sum(a b / n) estimates its variance.
 """
@@ -27,7 +27,7 @@ from fedeffect.study.conditions import Mask
 # The sizes are judgements, between noise and the detail that can be seen.
 LEAST_ROWS, ROWS_PER_TERM = 300, 8
 _FINE, _COARSE = 36, 12
-"""A number's cells in a grid of one modifier, and of two. They span -2.4 to 2.4 normal scores, and one more
+"""A number's cells in a grid of one modifier, and of more. They span -2.4 to 2.4 normal scores, and one more
 holds the blanks."""
 
 
