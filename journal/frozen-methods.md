@@ -28,7 +28,7 @@ The compiled kernels' branches went first, and the checks of summaries other tha
 - We ran the tests of 0.3.0 and 0.4.0 with a hook that wrote a bundle of every estimate, and audited the 737 under 120 kB. All but six
   pass, before and after trimming. Those six come from tests that patch a constant.
 - With its branches deleted, the live combiner gave the bytes and predictions of all eleven stored bundles of method 4. That took out
-  384 lines net, besides `legacy.py` and `model_bias.py`.
+  563 lines net.
 
 **Stored bundles.** A greedy choice among those bundles, by new lines a byte, gave 24. Six more were made for what no test reached:
 204 sites, the probe (with an edited summary), a choice of sites, and profiles from formulas. They add 0.7 MB, of which the 204 sites

@@ -15,7 +15,8 @@ def grids(request: ScoreRequest) -> list[tuple[int, ...]]:
     """Each grid's covariates: a number alone, or any two or three. Those listed first come first."""
     terms = [term for term in request.basis.terms if term.kind != "subgroup"]
     sources = list(dict.fromkeys(term.source for term in terms))
-    found: list[tuple[int, ...]] = [(term.source,) for term in terms if term.kind == "number"][:_MOST_SINGLES]
+    singles = [(term.source,) for term in terms if term.kind == "number"][:_MOST_SINGLES]
+    found = list[tuple[int, ...]](singles)
     for size, most in ((2, _MOST_PAIRS), (3, _MOST_TRIPLES)):
         chosen = sorted(combinations(range(len(sources)), size), key=sum)[:most]
         found += [tuple(sources[at] for at in places) for places in chosen]
