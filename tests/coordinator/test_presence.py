@@ -69,10 +69,24 @@ async def test_a_coordinator_that_keeps_losing_touch_lets_a_sites_only_machine_r
         assert poll(presence, "only", now + 0.1, "lacking") == ()
 
 
-@pytest.mark.xfail(strict=True, reason="a machine that holds a study has not looked for its table")
-async def test_a_standby_that_only_holds_a_study_does_not_keep_it_waiting_for_a_lost_table():
-    poll(presence := started(), "standby", 10, "held")
-    assert poll(presence, "main", 10.1, "lacking") == ()
+@pytest.mark.parametrize(
+    ("main", "standby", "is_relieved"),
+    [
+        ({}, {}, False),
+        ({"state": "held"}, {}, False),
+        ({"state": "stuck", "trouble": "table"}, {}, True),
+        ({"state": "stuck", "trouble": "table"}, {"trouble": "policy"}, False),
+        ({"state": "computing", "trouble": "table"}, {}, False),
+        ({"state": "lacking"}, {}, True),
+        ({"state": "lacking"}, {"state": "lacking"}, False),
+        (None, {"trouble": "policy"}, True),
+    ],
+)
+async def test_a_standby_takes_over_only_from_a_machine_that_cannot_work(main, standby, is_relieved):
+    poll(presence := started(), "main", 1 if main is None else 10, **main or {})
+    poll(presence, "standby", 10.1, **{"state": "queued"} | standby)
+    assert presence.should_relieve("a", "main", "standby", 1, 10.2) == is_relieved
+    assert not presence.should_relieve("a", "main", "standby", 9, 10.2)  # its turn has only just begun
 
 
 async def test_a_coordinator_that_waited_long_for_a_majority_is_unsure_when_it_first_serves():

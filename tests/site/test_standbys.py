@@ -34,6 +34,36 @@ def test_a_standby_that_lacks_a_studys_table_leaves_it_to_the_main_machine(tmp_p
         assert "refusal" not in {entry.kind for entry in operator.release_log(standby)}
 
 
+def test_a_standby_answers_nothing_until_the_main_machine_has_gone(tmp_path):
+    def publish(seed):
+        result = network.json("submit", write_study(tmp_path / "s.toml", seed=seed), "--wait")
+        assert {site["status"] for site in result["sites"]} == {"included"}
+        return result["study"]
+
+    def summaries():
+        return {(e.study, e.recovered) for e in operator.release_log(standby) if e.kind == "summary"}
+
+    with Network(write_sites(tmp_path / "sites"), tmp_path / "home") as network:
+        home = network.home_of("county")
+        standby = shutil.copytree(home, tmp_path / "standby", ignore=shutil.ignore_patterns("data", "record"))
+        with running("site", standby):
+            eventually(lambda: len(operator.release_log(standby)) > 1)
+            first = publish(1)
+            assert not summaries()
+            network.kill("county")
+            second = publish(2)
+        assert summaries() == {(first, True), (second, False)}
+
+
+async def test_nobody_is_asked_to_approve_a_study_whose_table_is_gone(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nhold = true')
+        site.start()
+        site.script.post("s", PROFILE, round=1, pin="0" * 32)
+        await until(lambda: operator.held_studies(site.home.path) or site.script.sent("refuse"))
+        assert not operator.held_studies(site.home.path)
+
+
 async def test_a_machine_refuses_a_lost_table_once_no_other_covers_for_it(tmp_path):
     async with Hospital(tmp_path) as site:
         site.script.told = {"covered": ("s",)}

@@ -225,6 +225,8 @@ class Responder:
                 raise _Rejected
             cohorts = self._cohorts_of(task, question, policy, wanted)
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
+                if task.pin:  # nobody is asked to approve a study whose table is gone
+                    self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
                 table = cohorts.current(aside) if cohorts else self._snapshots.recent()
                 asked = "", task.owner, question, self._for_budget(table, policy), policy, lambda: None
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
