@@ -11,9 +11,9 @@ GI_BLEED = {
     "outcome": "gi_bleed",
     "concepts": {"celecoxib": [1118084], "diclofenac": [1124300], "gi_bleed": [192671]},
     "new_users": {"target": "celecoxib", "comparator": "diclofenac", "prior_observation_days": 0},
-    "follow_up": {"horizon": 36_500},
+    "follow_up": {"horizon": 365},
 }
-"""The study in The Book of OHDSI, which follows patients to the end of observation."""
+"""The study in The Book of OHDSI. It follows patients further, but every bleed comes within a year."""
 
 
 def unpacked(folder):

@@ -28,7 +28,7 @@ def hospital(seed, patients=2500):
         found = [
             (cdm.TARGET_PILL if is_treated else cdm.COMPARATOR_PILL, day0, None, 90),
             (cdm.CREATININE, day0 - draw.randint(1, 300), round(creatinine, 2), cdm.MG_DL),
-            (cdm.GUT_BLEED, day0 + math.ceil(draw.expovariate(hazard * HAZARD_RATIO**is_treated) % 9000)),
+            (cdm.GUT_BLEED, day0 + math.ceil(draw.expovariate(hazard * HAZARD_RATIO**is_treated))),
             (cdm.NAIL, day0 + draw.randint(-100, 3000)),
             (cdm.ASPIRIN, day0 + draw.randint(-700, 700)),
             (cdm.ADMISSION, day0 - draw.randrange(5)),

@@ -1,15 +1,19 @@
 """Runs against a real PostgreSQL server, and skips where none is installed."""
 
 import pytest
+import tomli_w
+from pyarrow import csv
 
 from fedeffect.data.omop import compiler
+from fedeffect.data.omop.cdm import TABLES
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
-from tests.omop import hospitals
+from tests.end_to_end.network import Network
+from tests.omop import eunomia, hospitals
 from tests.omop import records as cdm
 from tests.site.tables.test_postgres import dbapi, execute, pytestmark, server
 
@@ -76,3 +80,32 @@ def test_a_table_that_the_role_may_not_read_does_not_pass_for_empty(server, tmp_
         cdm.compiled(source, tmp_path)
     with pytest.raises(TableError, match="schema 'cmd' has no table person"):
         cdm.compiled(Source(postgres=server, schema="cmd"), tmp_path)
+
+
+def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_path):
+    files, sites = eunomia.unpacked(tmp_path), tmp_path / "sites"
+    sites.mkdir()
+    with dbapi.connect(server, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE SCHEMA eunomia")
+        for table in TABLES:
+            read = csv.read_csv(
+                files / f"{table.name.upper()}.csv", parse_options=csv.ParseOptions(newlines_in_values=True)
+            )
+            read = read.select([each.column.upper() for each in table.fields.values()])
+            cursor.adbc_ingest(table.name, read, db_schema_name="eunomia")
+    for part in range(4):
+        execute(server, f"CREATE SCHEMA part_{part}")
+        for table in (each for each in TABLES if "person" in each.fields):
+            rows = f'SELECT * FROM eunomia.{table.name} WHERE "PERSON_ID"::int8 % 4 = {part}'
+            execute(server, f"CREATE VIEW part_{part}.{table.name} AS {rows}")
+        source = {"postgres": server, "schema": f"part_{part}", "vocabulary_schema": "eunomia"}
+        (sites / f"part_{part}.source.toml").write_text(tomli_w.dumps(source))
+    concepts = eunomia.GI_BLEED["concepts"] | {"peptic_ulcer": [4027663]}
+    adjusted = eunomia.GI_BLEED | {"concepts": concepts, "covariates": ["peptic_ulcer"]}
+    (tmp_path / "study.toml").write_text(tomli_w.dumps(adjusted))
+    with Network(sites, tmp_path / "home") as network:
+        totals = network.json("dry-run", tmp_path / "study.toml")["totals"]
+        result = network.json("submit", tmp_path / "study.toml", "--wait")
+    assert (totals["treated"], totals["control"], totals["events"]) == pytest.approx((1800, 830, 479), abs=40)
+    assert [site["status"] for site in result["sites"]] == ["included"] * 4
+    assert result["estimands"]["risk_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)  # crude: 1.32

@@ -1,6 +1,7 @@
 """One site of OMOP tables, with a scripted coordinator."""
 
 import asyncio
+import os
 import shutil
 
 import msgspec
@@ -12,8 +13,17 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from fedeffect.planning.fit_cohort import first_step
 from fedeffect.site import operator
-from fedeffect.site.access.policy import Approval, ColumnRules, OmopRules, Policy, open_policy, write_policy
+from fedeffect.site.access.policy import (
+    Approval,
+    ColumnRules,
+    OmopRules,
+    Policy,
+    Resources,
+    open_policy,
+    write_policy,
+)
 from fedeffect.site.copies import cohorts_folder
+from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.end_to_end.network import fedeffect
@@ -22,6 +32,18 @@ from tests.omop import records as cdm
 from tests.site.harness import Hospital, until
 
 ALLOWED = Policy(omop=OmopRules(domains=("condition", "drug", "measurement")))
+SLOW_COMPILER = """
+import time
+from fedeffect.data.omop import compiler
+from fedeffect.support import checkpoints
+find_patients = compiler.find_patients
+def slowly(*arguments):
+    for _ in range(30):
+        time.sleep(0.05)
+        checkpoints.check()
+    return find_patients(*arguments)
+compiler.find_patients = slowly
+"""
 
 
 def question(**changes):
@@ -74,6 +96,30 @@ async def test_a_damaged_cohort_is_compiled_again_unless_its_tables_have_changed
     damage()
     lost = await site.script.ask("study", first_step(question(seed=2)), 2, pin=pin)
     assert "no longer has the version" in lost.refusal.reason
+
+
+async def test_a_late_task_that_pauses_while_it_compiles_holds_up_no_other(site):
+    site.start(SLOW_COMPILER)
+    site.script.post("late", first_step(question()), late=True)
+    await until(lambda: [*cohorts_folder(site.home).glob("tmp*/cohort")])
+    assert (
+        await site.script.ask("urgent", first_step(question(follow_up={"horizon": 90})))
+    ).route == "summary"
+    assert (await site.script.answer("late")).route == "summary"
+
+
+def test_unpinned_cohorts_go_when_old_or_when_room_is_short(tmp_path):
+    source = Source(path=str(hospitals.hospital(0, 2500)[0].write(tmp_path / "cdm")))
+    cohorts = Cohorts(tmp_path / "cohorts", lambda: source)
+    designs = (design_of(question(follow_up={"horizon": days})) for days in range(1, 7))
+    made = [cohorts.compiled(design, ALLOWED) for design in designs]
+    pinned, old, *_, last = made
+    for each in (pinned, old):
+        os.utime(each.folder, (0, 0))
+    cohorts.prune([pinned.version], Resources())
+    assert {*cohorts.versions()} == {each.version for each in made} - {old.version}
+    cohorts.prune([pinned.version], Resources(disk_mb=1))
+    assert cohorts.versions() == [last.version, pinned.version]
 
 
 @pytest.mark.parametrize(

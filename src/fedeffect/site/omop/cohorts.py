@@ -28,7 +28,6 @@ _SCRATCH = "tmp"
 _ENGINE_SHARE = 0.4
 """Of `memory_mb`, for DuckDB's own buffers. It needs more beside them: journal/omop-cohorts.md."""
 _KEPT_SHARE = 0.25  # of `disk_mb`, for cohorts to which no study is pinned; a judgement
-_LOOK_EVERY_S = 0.05
 
 
 def allowance(resources: Resources) -> Allowance:
@@ -74,13 +73,14 @@ class Cohorts:
         """The design's cohort in the tables as they are now. Raises `Unusable` and `TableError`."""
         source = self.source()
         access = policy.omop_access()
-        with self._alone():
-            state = sha256(canonical_json([FORMAT, source, sources.state(source), design, access]))
-            cohort = self.open(self._compiled[state]) if state in self._compiled else None
-            if cohort is None:
-                cohort = self._compile(source, design, access, allowance(policy.resources))
-                self._compiled[state] = cohort.version
-            os.utime(cohort.folder)
+        state = sha256(canonical_json([FORMAT, source, sources.state(source), design, access]))
+        if cohort := self._reused(state):
+            return cohort
+        # One compilation at a time has all of the allowance. A task that waits here must pass no checkpoint:
+        # it would count as moving, and the one that it waits for could stay paused for it.
+        with self._compiling:
+            cohort = self._reused(state) or self._compile(source, design, access, allowance(policy.resources))
+            self._compiled[state] = cohort.version
             return cohort
 
     def latest(self, design: Design, policy: Policy) -> StoredCohort:
@@ -122,15 +122,11 @@ class Cohorts:
         finally:
             self._compiling.release()
 
-    @contextmanager
-    def _alone(self) -> Iterator[None]:
-        """One compilation at a time has all of the site's allowance."""
-        while not self._compiling.acquire(timeout=_LOOK_EVERY_S):
-            checkpoints.check()
-        try:
-            yield
-        finally:
-            self._compiling.release()
+    def _reused(self, state: str) -> StoredCohort | None:
+        cohort = self.open(self._compiled[state]) if state in self._compiled else None
+        if cohort:
+            os.utime(cohort.folder)
+        return cohort
 
     def _compile(self, source: Source, design: Design, access: Access, allowed: Allowance) -> StoredCohort:
         from fedeffect.data.omop.compiler import compile_cohort  # a site of a flat table never loads DuckDB
@@ -144,6 +140,7 @@ class Cohorts:
                 give_back()
             version = StoredCohort(folder).version
             if kept := self.open(version):
+                os.utime(kept.folder)
                 return kept
             for path in (*folder.iterdir(), folder):
                 sync_path(path)
