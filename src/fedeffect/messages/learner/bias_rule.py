@@ -1,8 +1,10 @@
 """The one rule for the bias that the learner leaves. journal/bias-rule.md has the trials.
 
 The interval allows the estimate to move on, in the same direction, by twice as far as the last refinements
-moved it. Those are the weak shared terms, the sites' own terms and the balancing.
+moved it. Those are the weak terms, shared or a site's own, and the balancing.
 """
+
+import math
 
 from fedeffect.exact.maths import Floats, total
 
@@ -10,6 +12,15 @@ EVIDENCE = ("weak terms", "balancing")
 """The rows of `Fitted.evidence`: how far each of the last refinements moved the estimate."""
 
 _FURTHER = 2.0
+
+
+def least_strong(rows: int) -> float:
+    """A term fitted on so many rows is weak if it earns a smaller chi-squared, added over both guides.
+
+    It grows with the root of the rows, as does the chi-squared of a term that moves the estimate by a given
+    share of its standard error.
+    """
+    return 50 + 0.15 * math.sqrt(rows)
 
 
 def further_move(evidence: Floats, noise_variances: Floats) -> float:

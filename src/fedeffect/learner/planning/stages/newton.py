@@ -10,6 +10,7 @@ from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.stages.stepwise import Stepwise
 from fedeffect.learner.planning.stages.trust import Groups, agreement
+from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.stages.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
@@ -18,8 +19,6 @@ from fedeffect.messages.learner.terms import Term
 
 KEEP = 10.0
 """The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
-WEAK = 6.0
-"""A term that earns under so many times that is one that a study of a quarter the size would have missed."""
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
 
 
@@ -108,6 +107,7 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     The last `offered` of the learned terms are new, and at most `room` are kept.
     """
     quadratics = [Quadratic.of(models, m, groups) for m in range(len(models.coefficients))]
+    models = replace(models, rows=max(round(groups.trusted_rows), 1))
     choice = Choice.of(models, quadratics[GUIDES], offered, room)
     kept = choice.kept
     weights = groups.sum("means")
@@ -125,7 +125,6 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     is_kept = kept[len(models.fixed) :].tolist()
     after = replace(
         models,
-        rows=max(round(groups.trusted_rows), 1),
         learned=tuple(term for term, stays in zip(models.learned, is_kept, strict=True) if stays),
         coefficients=np.array([centred(m, kept) for m in range(len(quadratics))]),
         coarse=np.array([centred(m, choice.strong) for m in range(len(quadratics[GUIDES]))]),
@@ -155,7 +154,7 @@ class Choice:
         costs = KEEP * floats([0.6 if _is_simple(term) else 1.0 for term in models.learned])
         gain = search.select(costs, room)
         kept = np.append(fixed, search.kept)
-        search.select(np.where(search.kept, WEAK * costs, np.inf), room)
+        search.select(np.where(search.kept, costs * least_strong(models.rows) / KEEP, np.inf), room)
         return cls(kept, np.append(fixed, search.kept), gain)
 
 

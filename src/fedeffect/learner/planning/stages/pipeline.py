@@ -32,7 +32,9 @@ from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, Stage
 from fedeffect.messages.learner.terms import DesignColumns, Term, unpack
 from fedeffect.messages.sums import ARMS, Total
 
-_PROGRESS = 20.0  # the chi-squared that a cycle of the search must gain for another to follow
+_PROGRESS = 0.15
+"""For another cycle to follow, one must gain a term's cost and this times the root of the rows, in
+chi-squared. Terms that gain so little can move the estimate by under a tenth of a standard error."""
 _ROWS_TO_PROPOSE = 10_000  # at one site
 _SEARCHED_ROWS = 2_000_000
 """Over all sites, until the terms are settled. The last fit and the balancing read more."""
@@ -170,7 +172,8 @@ def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
 def _plan_after_fit(state: State, gain: float) -> tuple[Stage, ...]:
     """The search ends when a survey's offers gain little. The last fit is then only needed for more rows."""
     has_surveyed = state.plan.count("survey") < _SEARCH.count("survey")
-    if gain >= _PROGRESS or not (state.is_fitted and has_surveyed and "fit" in state.plan):
+    enough = newton.KEEP + _PROGRESS * math.sqrt(state.request.models.rows)
+    if gain >= enough or not (state.is_fitted and has_surveyed and "fit" in state.plan):
         return state.plan
     if state.request.rows < SITE_ROWS:
         return "fit", *_BALANCING

@@ -85,10 +85,14 @@ class OwnFit:
     factor: Floats  # of the effects' curvature, with their prior's
 
     @cached_property
+    def variances(self) -> Floats:
+        half = linalg.solve_lower(self.factor, np.eye(len(self.effects)))
+        return total(half * half, axis=0)
+
+    @property
     def freedom(self) -> Floats:
         """How far the rows determine each effect, from 0 to 1."""
-        half = linalg.solve_lower(self.factor, np.eye(len(self.effects)))
-        return 1 - total(half * half, axis=0) * self.precisions
+        return 1 - self.variances * self.precisions
 
     @property
     def heed(self) -> float:

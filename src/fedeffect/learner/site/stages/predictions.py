@@ -58,7 +58,8 @@ class Predictions:
     @cached_property
     def own_observed(self) -> OwnColumns:
         control, treated = self.own
-        return OwnColumns(np.where(self.codes[-1], treated.features, control.features), control.scales)
+        mask = -self.codes[-1].astype(np.int8)  # many times quicker than np.where on bytes
+        return OwnColumns(treated.features & mask | control.features & ~mask, control.scales)
 
     @cached_property
     def slopes(self) -> Floats:

@@ -12,9 +12,10 @@ from fedeffect.learner.interface import Fitted
 from fedeffect.learner.search.local import terms_beyond
 from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
-from fedeffect.learner.site.stages.own_effects import OwnDesign, fit_own, mean_of
+from fedeffect.learner.site.stages.own_effects import OwnDesign, OwnFit, fit_own, mean_of
 from fedeffect.learner.site.stages.passes import Sample, in_order
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
+from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
@@ -27,10 +28,11 @@ _ROWS_TO_SEARCH = 1000
 
 @dataclass(frozen=True)
 class SiteModels:
-    """A `SiteFit`. It keeps the coarse fit too, which lacks the weakest shared terms and the site's own."""
+    """A `SiteFit`. It keeps the coarse fit too, which lacks the weak terms."""
 
     design: OwnDesign
     effects: Floats  # (models, own columns)
+    coarse_design: OwnDesign
     coarse_effects: Floats
     own_balance: Floats
     known_share: float  # of the outcomes
@@ -40,7 +42,7 @@ class SiteModels:
         models = self.design.models
         sample = Sample.of_block(rows, models.problem)
         fine = Predictions.of(sample, self.design, models.coefficients, self.effects)
-        coarse = Predictions.of(sample, OwnDesign(models), models.coarse, self.coarse_effects)
+        coarse = Predictions.of(sample, self.coarse_design, models.coarse, self.coarse_effects)
         weights = np.maximum(corrected(fine, _shared_correction(sample, fine), self.own_balance), 0.0)
         means = {
             model.name: fine.means[:, m] if model.by_arm else fine.means[0, m]
@@ -63,12 +65,13 @@ def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> Sit
     design = OwnDesign(models, found)
     fits = fit_own(sample, design, models.coefficients)
     effects = np.array([fit.effects for fit in fits])
-    coarse_effects = np.array([fit.effects for fit in fit_own(sample, OwnDesign(models), models.coarse)])
+    coarse_design = OwnDesign(models, _strong(found, fits[GUIDES], sample.rows))
+    coarse_effects = np.array([fit.effects for fit in fit_own(sample, coarse_design, models.coarse)])
     guides = Predictions.of(sample, design, models.coefficients[GUIDES], effects)
     own_balance = Balancing(sample, design, guides).own_coefficients(_shared_correction(sample, guides))
     known_share = max(int(np.count_nonzero(sample.worth[OUTCOME])), 1) / sample.rows
     freedom = float(total(fits[OUTCOME].freedom)) + models.freedom * min(sample.rows / models.rows, 1.0)
-    return SiteModels(design, effects, coarse_effects, own_balance, known_share, freedom)
+    return SiteModels(design, effects, coarse_design, coarse_effects, own_balance, known_share, freedom)
 
 
 def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
@@ -80,6 +83,12 @@ def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
     except NotConverged:
         return ()
     return tuple(term for term in found if term not in models.terms)
+
+
+def _strong(found: Sequence[Term], guides: Sequence[OwnFit], rows: int) -> list[Term]:
+    chi_squares = total([fit.effects * fit.effects / fit.variances for fit in guides], axis=0)
+    is_strong = chi_squares[-1 - len(found) : -1] >= least_strong(rows)
+    return [term for term, strong in zip(found, is_strong, strict=True) if strong]
 
 
 def _guiding(models: SharedModels, rows: ModelRows) -> Floats:

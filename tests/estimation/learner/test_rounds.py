@@ -1,0 +1,203 @@
+"""The learner's rounds as a whole: what they find, what cannot change them, and what they survive."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+from scipy.special import expit
+from scipy.stats import ncx2
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.exact import native
+from fedeffect.learner.planning.stages import pipeline
+from fedeffect.learner.site.stages import passes
+from fedeffect.learner.site.stages.answers import answer
+from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.local.learning import fitted_network, learn
+from fedeffect.messages.learner.bias_rule import bias_bound
+from fedeffect.messages.learner.problem import Model
+from fedeffect.messages.protocol import Limits
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+from tests.estimation.learner import studies
+
+
+def learned(sites, problem=None, **options):
+    return learn(problem or studies.problem(), sites, Limits(), **options).models
+
+
+def bits(models, cohort):
+    fitted = fit_site(models, cohort).predict(cohort.whole)
+    return models.message().encode(), fitted.weights.tobytes(), fitted.evidence.tobytes()
+
+
+def assert_near_oracle(models, sites, errors=0.6):
+    found = studies.estimate(models, sites)
+    assert abs(found.value - found.oracle) < errors * found.error
+
+
+@pytest.mark.parametrize("estimand", ["ate", "att", "overlap"])
+def test_sites_too_small_to_see_a_rule_find_it_together(estimand):
+    sites = studies.network([400] * 15)
+    models = learned(sites, studies.problem(estimand=estimand))
+    assert any({atom.source[0][0] for atom in term} == {0, 1} for term in models.learned)
+    assert_near_oracle(models, sites)
+
+
+def test_the_treated_keep_a_weight_of_one_in_the_effect_on_the_treated():
+    sites = studies.network([500] * 3)
+    cohort = sites["site 00"]
+    weights = fit_site(learned(sites, studies.problem(estimand="att")), cohort).predict(cohort.whole).weights
+    assert (weights[cohort.whole.treated] == 1).all()
+    assert weights[~cohort.whole.treated].sum() == pytest.approx(cohort.whole.treated.sum(), rel=0.15)
+
+
+def test_threads_blocks_and_the_order_of_sites_change_no_bit(monkeypatch):
+    sites = studies.network([10_500, 900, 800, 700])
+    before = bits(learned(sites), sites["site 00"])
+    monkeypatch.setattr(passes, "BLOCK_ROWS", 777)
+    threaded = {name: replace(sites[name], workspace=Workspace(Path(), 3)) for name in reversed(sites)}
+    assert bits(learned(threaded), threaded["site 00"]) == before
+
+
+def test_numpy_gives_the_bits_of_the_compiled_kernels():
+    sites = studies.network([300] * 3)
+    problem = studies.problem(features=16)
+    before, path = bits(learned(sites, problem), sites["site 00"]), native.path
+    native.use("numpy")
+    try:
+        assert bits(learned(sites, problem), sites["site 00"]) == before
+    finally:
+        native.use(path)
+
+
+def test_a_block_is_predicted_alike_whole_or_in_parts():
+    sites = studies.network([600] * 3)
+    cohort = sites["site 00"]
+    fit = fit_site(learned(sites), cohort)
+    parts = [fit.predict(cohort.read(*span)).weights for span in [(0, 1), (1, 250), (250, 600)]]
+    assert np.array_equal(np.concatenate(parts), fit.predict(cohort.whole).weights)
+
+
+def test_the_order_of_the_totals_changes_no_bit():
+    sites = studies.network([500, 400, 300, 200])
+    state = pipeline.begin(studies.problem(), {name: cohort.rows for name, cohort in sites.items()})
+    layout = state.request.layout
+    totals = [layout.read(answer(state.request, cohort), (name,), 0, 1) for name, cohort in sites.items()]
+    forward, backward = (pipeline.advance(state, each, {}) for each in (totals, totals[::-1]))
+    assert forward.message().encode() == backward.message().encode()
+
+
+def test_the_order_of_the_covariates_changes_no_weight():
+    """The outside case covariate_order_moves_estimate."""
+    tables = {}
+    for name, cohort in studies.network([600] * 3).items():
+        rows = cohort.whole
+        columns = dict(zip("abcd", rows.codes.astype(float), strict=True)) | {"t": rows.labels[0]}
+        tables[name] = MemoryTable.of(columns | {"y": rows.labels[1], "cost": np.exp(rows.codes[0] / 400)})
+
+    def weights(covariates):
+        study = {"treatment": "t", "outcome": "y", "outcome_type": "binary", "covariates": covariates}
+        with fitted_network(parse_study(study).question(), tables, limits=Limits(min_cell=1)) as network:
+            return network.fits["site 00"].predict(network.cohorts["site 00"].read(0, 600)).weights
+
+    assert np.array_equal(weights(["a", "b", "c", "d", "cost"]), weights(["cost", "d", "b", "a", "c"]))
+
+
+def test_sites_may_miss_any_round_and_one_may_miss_all():
+    sites = studies.network([500] * 12)
+    rng = np.random.default_rng(1)
+
+    def reply(request, site, vector):
+        return None if site == "site 00" or rng.random() < 0.3 else vector
+
+    assert_near_oracle(learned(sites, reply=reply), sites)
+
+
+@pytest.mark.parametrize("silent", [0, 1, 2, 3, "imbalance", "multiply"])
+def test_a_round_that_nobody_answers_costs_little(silent):
+    sites = studies.network([1500] * 3)
+
+    def reply(request, site, vector):
+        return None if silent in (request.number, request.stage) else vector
+
+    assert_near_oracle(learned(sites, reply=reply), sites, errors=0.8)
+
+
+def test_with_no_round_answered_each_site_fits_itself():
+    sites = studies.network([3000] * 2)
+    assert_near_oracle(learned(sites, reply=lambda *_: None), sites, errors=0.8)
+
+
+def _swapped_arms(cohort):
+    treated = ~cohort.whole.treated
+    return cohort.changed(treated=treated, labels=np.array([treated, cohort.whole.labels[1]], float))
+
+
+def _invented_outcomes(cohort):
+    rows = cohort.whole
+    return cohort.changed(labels=np.array([rows.treated, np.abs(rows.codes[2]) > 400], float))
+
+
+@pytest.mark.parametrize("fault", [_swapped_arms, _invented_outcomes, "garbage"])
+def test_the_largest_group_cannot_steer_the_others_models(fault):
+    sites = studies.network([9000, *[900] * 8])
+    honest = {name: cohort for name, cohort in sites.items() if name != "site 00"}
+    rng = np.random.default_rng(0)
+
+    def reply(request, site, vector):
+        if fault == "garbage" and site == "site 00":
+            return np.r_[vector[:2], rng.integers(-(2**40), 2**40, len(vector) - 2)]
+        return vector
+
+    if callable(fault):
+        sites["site 00"] = fault(sites["site 00"])
+    models = learned(sites, reply=reply)
+    for cohort in honest.values():
+        fitted = fit_site(models, cohort).predict(cohort.whole)
+        assert np.std(fitted.propensity - cohort.propensity) < 0.06
+        assert np.std(fitted.means["outcome"] - cohort.risks) < 0.07
+    assert_near_oracle(models, honest)
+
+
+def test_sites_with_six_treated_patients_lose_nothing():
+    """The outside case few_treated_at_each_site."""
+    sites = studies.network([57] * 60, rule=0.0, treated_logit=-2.5)
+    assert_near_oracle(learned(sites), sites, errors=0.8)
+
+
+def test_another_model_rides_on_the_terms_and_reads_only_its_known_labels():
+    sites, truth = {}, {}
+    for at, (name, cohort) in enumerate(studies.network([2000] * 3).items()):
+        rng, rows = np.random.default_rng(at), cohort.whole
+        truth[name] = 2 * ((rows.codes[0] > 154) & (rows.codes[1] < 102)) + expit(rows.codes[2] / 512) - 1
+        known = rng.random(cohort.rows) < 0.6
+        label = np.where(known, truth[name] + rng.normal(0, 0.3, cohort.rows), 1000.0)
+        sites[name] = cohort.changed(
+            labels=np.vstack([rows.labels, label]), known=np.vstack([rows.known, known])
+        )
+    problem = msgspec.structs.replace(studies.problem(), models=(*studies.GUIDES, Model("proxy", "identity")))
+    fitted = fit_site(learned(sites, problem), sites["site 00"]).predict(sites["site 00"].whole)
+    assert np.sqrt(np.mean(np.square(fitted.means["proxy"] - truth["site 00"]))) < 0.25
+
+
+def test_a_study_with_no_covariates_weights_by_each_sites_share():
+    sites = {n: c.changed(codes=c.whole.codes[:0]) for n, c in studies.network([800] * 3).items()}
+    cohort = sites["site 00"]
+    fitted = fit_site(learned(sites, studies.problem(covariates=())), cohort).predict(cohort.whole)
+    assert fitted.propensity == pytest.approx(cohort.whole.treated.mean(), abs=0.01)
+
+
+def test_intervals_cover_and_are_not_needlessly_wide():
+    errors, widths = [], []
+    for seed in range(60):
+        sites = studies.network([600] * 3, seed)
+        found = studies.estimate(learned(sites, studies.problem(features=32)), sites)
+        bound = bias_bound(found.evidence, np.zeros_like(found.evidence), found.error)
+        errors.append((found.value - found.truth) / found.error)
+        widths.append(np.sqrt(ncx2.ppf(0.95, 1, (bound / found.error) ** 2 + 1e-9)))
+    assert np.mean(np.abs(errors) < widths) >= 0.9
+    assert 0.75 < np.sqrt(np.mean(np.square(errors))) < 1.25
+    assert np.mean(widths) < 1.4 * 1.96
