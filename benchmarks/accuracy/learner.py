@@ -1,23 +1,20 @@
 """python -m benchmarks.accuracy.learner [WORLD]...: the learner on totals, beside the oracle.
 
-The fitting rounds have their default noise. The scores are plain AIPW sums, without the Score round's noise.
+Each draw is a whole study under the default policy, with its sealing and noise.
 """
 
-import math
 import time
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
 
 import click
-import numpy as np
 import pandas as pd
-from scipy.special import chndtrix
 
 from benchmarks.accuracy import clinical_worlds
 from fedeffect.exact.maths import Z_95
-from fedeffect.local.learning import FittedNetwork, fitted_network
-from fedeffect.messages.learner.bias_rule import bias_bound
+from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 
@@ -39,44 +36,30 @@ def table_of(frame: pd.DataFrame) -> MemoryTable:
     return MemoryTable.of(columns)
 
 
-def effect_of(network: FittedNetwork) -> tuple[float, float, float]:
-    """The estimate, its standard error and the bound on its bias."""
-    parts = []
-    for site, cohort in network.cohorts.items():
-        for run in cohort.runs():
-            for span in run:
-                rows = cohort.read(*span)
-                fitted = network.fits[site].predict(rows)
-                control, treated = fitted.means["outcome"]
-                residuals = cohort.block(*span).outcome - np.where(rows.treated, treated, control)
-                errors = np.where(rows.treated, 1, -1) * fitted.weights * residuals
-                parts.append([treated - control, errors, *fitted.evidence])
-    gains, errors, *evidence = np.hstack(parts) * network.header.encoding.outcome.scale
-    spare = len(errors) - sum(fit.freedom for fit in network.fits.values())
-    error = math.sqrt((errors @ errors / spare + gains.var()) / len(errors))
-    means = np.mean(evidence, axis=1)
-    return np.mean(gains + errors), error, bias_bound(means, np.zeros_like(means), error)
-
-
 def one_draw(rows: int, sites: int, job: tuple[int, str]) -> dict[str, object]:
     seed, world = job
     draw = clinical_worlds.draw(world, rows, sites, seed)
     truth, oracle, oracle_error = draw.oracle()
-    study = {"treatment": "t", "outcome": "y", "covariates": draw.covariates}
+    study = {"treatment": "t", "outcome": "y", "covariates": draw.covariates, "estimand": "ate"}
     question = parse_study(study | {"outcome_type": "binary" if draw.binary else "continuous"}).question()
     tables = {f"h{at:03}": table_of(frame) for at, frame in enumerate(draw.tables)}
+    largest = []
+
+    def measuring(ask: Callable[..., object], *arguments: Iterable[object]) -> list[object]:
+        replies = list(map(ask, *arguments))
+        largest.append(max(len(reply) for reply in replies if isinstance(reply, bytes)))
+        return replies
+
     began = time.process_time()
-    with fitted_network(question, tables) as network:
-        estimate, error, bound = effect_of(network)
-    reach = error * math.sqrt(chndtrix(0.95, 1, (bound / error) ** 2))
+    effect = run_study(question, tables, mapper=measuring).estimate.effect
     return {
         "world": world,
-        "gap": ((estimate - oracle) / oracle_error) ** 2,
-        "error": ((estimate - truth) / oracle_error) ** 2,
-        "width": reach / Z_95 / oracle_error,
-        "coverage": 100.0 * (abs(estimate - truth) <= reach),
-        "rounds": len(network.learned.answer_bytes),
-        "kB": max(network.learned.answer_bytes) / 1000,
+        "gap": ((effect.estimate - oracle) / oracle_error) ** 2,
+        "error": ((effect.estimate - truth) / oracle_error) ** 2,
+        "width": (effect.high - effect.low) / (2 * Z_95 * oracle_error),
+        "coverage": 100.0 * (effect.low <= truth <= effect.high),
+        "rounds": len(largest),
+        "kB": max(largest) / 1000,
         "core-seconds": time.process_time() - began,
     }
 
@@ -92,7 +75,7 @@ def main(worlds: tuple[str, ...], rows: int, sites: int, draws: int, first_seed:
     """WORLDS are names of worlds, or of the sets ordinary, harsh and blind.
 
     The gap from the oracle's estimate and the error are root mean squares, in the oracle's standard errors.
-    The width is over the oracle's. kB is a site's largest sum in any round.
+    The width is over the oracle's. kB is a site's largest summary in any round.
     """
     sets = {world: f"({name})" for name in worlds or SETS for world in SETS.get(name, [name])}
     jobs = product(range(first_seed, first_seed + draws), sets)

@@ -1,7 +1,7 @@
 """Runs the learner's rounds over tables in one process, with the floor and noise on every group's total."""
 
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,13 +28,10 @@ from fedeffect.messages.request import Header
 from fedeffect.messages.sums import Total, Vector
 from fedeffect.planning import planner
 from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.planning.groups import groups_of
 from fedeffect.site import answers
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
-
-ROWS_TO_OPEN_ALONE = 5000
-BATCHES = 3
-"""Smaller sites are dealt into so many, which is the fewest that can outvote one."""
 
 Reply = Callable[[Request, str, Vector], Vector | None]
 """What a site really sends, given its true answer. None makes it miss the round."""
@@ -111,6 +108,9 @@ def learn(
 ) -> Learned:
     """Every round. The state and the request pass through their bytes, as they would between machines."""
     sizes = {site: cohort.rows for site, cohort in cohorts.items()}
+    treated = sum(np.count_nonzero(cohort.read(0, cohort.rows).treated) for cohort in cohorts.values())
+    share = (treated + 1) / (sum(sizes.values()) + 2)
+    groups = groups_of(sizes, float(min(share, 1 - share)))
     request_bytes = []
     answer_bytes = []
     state: pipeline.State | SharedModels = pipeline.begin(problem, sizes)
@@ -124,21 +124,13 @@ def learn(
         vectors = {site: vector for site, vector in sent.items() if vector is not None}
         drafts = {site: open_part(request, site, cohorts[site], limits) for site in vectors}
         open_parts = {site: draft.summary for site, draft in drafts.items() if draft}
-        totals = [_opened(request, group, vectors, limits) for group in groups_of(sizes, list(vectors))]
+        present = [tuple(site for site in group if site in vectors) for group in groups]
+        totals = [_opened(request, group, vectors, limits) for group in present if group]
         request_bytes.append(len(request.message().encode()))
         answer_bytes.append(8 * request.layout.size)
         state = pipeline.advance(state, totals, open_parts)
     models = SharedModels.of(Message.decode(state.message().encode()))
     return Learned(models, tuple(request_bytes), tuple(answer_bytes))
-
-
-def groups_of(sizes: Mapping[str, int], sites: Sequence[str]) -> list[tuple[str, ...]]:
-    """Each large site alone, and the others in batches of about equal size."""
-    ranked = sorted(sites, key=lambda site: (-sizes[site], site))
-    small = [site for site in ranked if sizes[site] < ROWS_TO_OPEN_ALONE]
-    alone = [(site,) for site in ranked if site not in small]
-    batches = max(BATCHES - len(alone), 1)
-    return alone + [tuple(small[first::batches]) for first in range(min(batches, len(small)))]
 
 
 def _opened(request: Request, group: tuple[str, ...], vectors: Mapping[str, Vector], limits: Limits) -> Total:

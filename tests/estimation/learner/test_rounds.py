@@ -16,7 +16,7 @@ from fedeffect.learner.site.stages import passes
 from fedeffect.learner.site.stages.answers import answer
 from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.local.learning import fitted_network, learn
-from fedeffect.messages.learner.bias_rule import bias_bound
+from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
@@ -191,13 +191,26 @@ def test_a_study_with_no_covariates_weights_by_each_sites_share():
 
 
 def test_intervals_cover_and_are_not_needlessly_wide():
-    errors, widths = [], []
+    errors, reaches = [], []
     for seed in range(60):
         sites = studies.network([600] * 3, seed)
         found = studies.estimate(learned(sites, studies.problem(features=32)), sites)
-        bound = bias_bound(found.evidence, np.zeros_like(found.evidence), found.error)
-        errors.append((found.value - found.truth) / found.error)
-        widths.append(np.sqrt(ncx2.ppf(0.95, 1, (bound / found.error) ** 2 + 1e-9)))
-    assert np.mean(np.abs(errors) < widths) >= 0.9
+        further = further_move(found.evidence, np.zeros(1)) / found.error
+        errors.append((found.truth - found.value) / found.error)
+        reaches.append(np.sqrt(ncx2.ppf(0.95, 1, np.maximum([-further, further], 1e-6) ** 2)))
+    below, above = np.transpose(reaches)
+    assert np.mean((-below < errors) & (errors < above)) >= 0.9
     assert 0.75 < np.sqrt(np.mean(np.square(errors))) < 1.25
-    assert np.mean(widths) < 1.4 * 1.96
+    assert np.mean(below + above) < 1.4 * 2 * 1.96
+
+
+def test_the_allowance_follows_the_evidence_and_ignores_noise():
+    assert further_move(np.array([-0.3, -0.2]), np.zeros(2)) == -1.0
+    assert further_move(np.array([0.3, 0.2]), np.array([0.2, 0.1])) == 0.0
+
+
+def test_only_large_sites_are_asked_to_search_alone():
+    """Beside the others' quick sums, they were taken for stragglers and left out."""
+    request = pipeline.begin(studies.problem(), {"large": 50_000, "small": 3000}).request
+    assert request.asks("large")
+    assert not request.asks("small")

@@ -34,8 +34,3 @@ def further_move(evidence: Floats, noise_variances: Floats) -> float:
     if move * move <= noise:
         return 0.0
     return _FURTHER * (move - noise / move)
-
-
-def bias_bound(evidence: Floats, noise_variances: Floats, standard_error: float) -> float:
-    """The size of `further_move`, for an interval that must be symmetric. That costs twice the width."""
-    return abs(further_move(evidence, noise_variances))

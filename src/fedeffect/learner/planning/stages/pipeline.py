@@ -1,7 +1,8 @@
 """The order of the learner's rounds. `begin` and `advance` are pure.
 
-    fit         a Newton step for every model. In the first, large sites also propose terms
+    propose     large sites search alone, and send the terms that they find
     train       where terms cannot follow the models, large sites take turns at a neural network
+    fit         a Newton step for every model, which also chooses among the terms on offer
     survey      histograms and a Fourier transform of the pooled residuals, which give the next fit its offers
     imbalance   how far the weights are from balancing the terms and the Fourier features
     multiply    a step of the solver that corrects them
@@ -73,8 +74,9 @@ def begin(problem: Problem, sizes: Mapping[str, int]) -> State:
     large = {site: rows for site, rows in sizes.items() if rows >= _ROWS_TO_PROPOSE}
     speakers = searching_sites(problem, large) if len(models.leading) else ()
     search = _SEARCH if len(models.leading) else ()
-    settling: tuple[Stage, ...] = ("fit", "fit") if speakers else ("fit",)
-    request = Request("fit", 0, models, _searched_rows(sizes), speakers, _NO_DIRECTIONS)
+    settling: tuple[Stage, ...] = ("fit", "fit", "fit") if speakers else ("fit",)
+    first: Stage = "propose" if speakers else "fit"
+    request = Request(first, 0, models, _searched_rows(sizes), speakers, _NO_DIRECTIONS)
     return State(request, (*settling, *search, "fit", *_BALANCING), sizes)
 
 
@@ -82,14 +84,14 @@ def advance(state: State, totals: Sequence[Total], open_parts: Mapping[str, Mess
     """The next round, or the final models. `totals` has one for each group that answered, in any order."""
     request = state.request
     spoken = {site: open_parts[site] for site in sorted(request.speakers) if site in open_parts}
+    if request.stage == "propose":
+        return _next(*_with_proposals(state, spoken))
     if request.stage == "train":
         return _next(*_after_training(state, spoken))
     groups = _groups(state, totals)
     models = request.models
     if request.stage == "fit":
         state, models = _after_fit(state, groups)
-        if spoken:
-            state, models = _with_proposals(state, models, spoken)
     elif request.stage == "survey" and groups.trusted_rows:
         state = replace(state, waiting=(*state.waiting, *offers_of(request.survey, groups)))
         models = variation.tuned(models, models, groups)
@@ -107,7 +109,7 @@ def _next(state: State, models: SharedModels) -> State | SharedModels:
         return _final(state, models)
     stage, *plan = state.plan
     offers: list[Term] = []
-    if stage == "fit":
+    if stage == "fit" and state.is_fitted:
         offers = [term for term in dict.fromkeys(state.waiting) if term not in models.terms]
         offers = offers[: _room(state) * 3 // 2 - len(models.learned)]
         state = replace(state, waiting=())
@@ -180,10 +182,9 @@ def _plan_after_fit(state: State, gain: float) -> tuple[Stage, ...]:
     return _BALANCING
 
 
-def _with_proposals(
-    state: State, models: SharedModels, spoken: Mapping[str, Message]
-) -> tuple[State, SharedModels]:
-    """The sites' terms wait for the next fit. They may also show the need for a neural network."""
+def _with_proposals(state: State, spoken: Mapping[str, Message]) -> tuple[State, SharedModels]:
+    """The sites' terms wait until the lines are fitted. They may also show the need for a neural network."""
+    models = state.request.models
     proposals = []
     for part in spoken.values():
         pairs = zip(unpack(part.arrays, models.columns), part.arrays["worth"].tolist(), strict=True)
@@ -200,8 +201,10 @@ def _after_training(state: State, spoken: Mapping[str, Message]) -> tuple[State,
     results = [part.arrays["weights"] for part in spoken.values() if part.arrays["weights"].any()]
     if models.deep and results:
         models = replace(models, deep=neural_averaging.averaged(models.deep, results))
-    if "train" in state.plan or not isinstance(models.columns, DeepColumns):
+    if "train" in state.plan or not (models.deep and isinstance(models.columns, DeepColumns)):
         return state, models
+    if not models.deep.schedule.done:
+        return state, replace(models, deep=None)
     return replace(state, waiting=(*models.columns.terms, *state.waiting)), models
 
 

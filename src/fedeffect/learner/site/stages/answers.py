@@ -32,7 +32,7 @@ def answer(request: Request, cohort: Cohort) -> Vector:
 
 
 def _sums(request: Request, sample: Sample) -> Sums:
-    if request.stage == "train":
+    if not request.layout.parts:
         return {}
     models = request.models
     design = OwnDesign(models)

@@ -22,7 +22,7 @@ from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property
 
-Stage = Literal["fit", "train", "survey", "imbalance", "multiply"]
+Stage = Literal["propose", "train", "fit", "survey", "imbalance", "multiply"]
 
 PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 """The room for a large site's proposed terms."""
@@ -43,7 +43,10 @@ class Request:
     models: SharedModels
     rows: int  # the most that a site reads
     speakers: tuple[str, ...]
-    """The large sites that add an open part: proposed terms in a fit, or a neural network's weights."""
+    """The large sites that send an open part: proposed terms, or a neural network's weights.
+
+    If there are any, no other site is asked. Beside the others' quick sums they would look like stragglers.
+    """
     directions: Floats
     """(directions, terms + Fourier features): what a site multiplies by its curvature."""
 
@@ -55,7 +58,7 @@ class Request:
         return from_message(message, "learner", cls)
 
     def asks(self, site: str) -> bool:
-        return self.stage != "train" or site in self.speakers
+        return not self.speakers or site in self.speakers
 
     @cached_property
     def survey(self) -> Survey:
@@ -72,7 +75,7 @@ class Request:
                 parts = _imbalance(self.models)
             case "multiply":
                 parts = _multiply(self.models, len(self.directions))
-            case "train":
+            case "propose" | "train":
                 parts = []
         return Layout(tuple(parts))
 
