@@ -120,7 +120,7 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
     estimate, publication = result.estimate, result.publication
     if estimate.criteria:
         yield from _laid_out(tables.attrition(estimate.attrition, estimate.criteria))
-    for made in (tables.table_one, tables.rates, tables.subgroups):
+    for made in (tables.table_one, tables.rates, tables.subgroups, tables.secondary_outcomes):
         yield from _laid_out(made(estimate))
     yield ""
     yield from _sites(estimate, truths)

@@ -14,6 +14,7 @@ from fedeffect.client.profiles import answers, causes, needed
 from fedeffect.combining.bundle import Bundle
 from fedeffect.combining.estimate.assemble import PredictionError, intervals_of
 from fedeffect.combining.estimate.types import (
+    Arms,
     Attrition,
     Balance,
     Characteristic,
@@ -43,16 +44,28 @@ class Frames:
             frame[_ends(name)] = _intervals(getattr(site, name) for site in sites)
         return frame.assign(extract_date=frame["site"].map(dates)).set_index("site")
 
+    def secondary_outcomes(self) -> pd.DataFrame:
+        """Each effect, its ratios and its arms. A `simultaneous` interval holds with all the others."""
+        outcomes = self._result.estimate.secondary_outcomes or {}
+        frame = _intervals(each.effect for each in outcomes.values())
+        for name in ("risk_ratio", "hazard_ratio"):
+            frame[_ends(name)] = _intervals(getattr(each, name) for each in outcomes.values())
+        for name in ("simultaneous", "simultaneous_hazard_ratio"):
+            ranges = [getattr(each, name) for each in outcomes.values()]
+            for end in _ENDS[1:]:
+                frame[f"{name}_{end}"] = pd.Series(
+                    [each and getattr(each, end) for each in ranges], dtype=float
+                )
+        _add_arms(frame, [each.arms or None for each in outcomes.values()])
+        return frame.set_axis(pd.Index(list(outcomes), name="outcome"))
+
     def subgroups(self) -> pd.DataFrame:
-        """Each effect, with each arm's rows, events and adjusted outcome, and the risk ratio."""
+        """Each effect, with each arm's rows, events and adjusted outcome, and the ratios."""
         subgroups = self._result.estimate.subgroups
         frame = _frame(subgroups.values(), [*_ENDS, "rows", "omitted"])
-        for name in _ARMS:
-            arms = [getattr(each.arms, name) if each.arms else None for each in subgroups.values()]
-            frame[f"{name}_rows"] = _counts(arm and arm.rows for arm in arms)
-            frame[f"{name}_events"] = _counts(arm and arm.events for arm in arms)
-            frame[_ends(name)] = _intervals(arm and arm.outcome for arm in arms)
-        frame[_ends("risk_ratio")] = _intervals(each.risk_ratio or None for each in subgroups.values())
+        _add_arms(frame, [each.arms or None for each in subgroups.values()])
+        for name in ("risk_ratio", "hazard_ratio"):
+            frame[_ends(name)] = _intervals(getattr(each, name) or None for each in subgroups.values())
         return frame.set_axis(pd.Index(list(subgroups), name="subgroup"))
 
     def table_one(self, *, formatted: bool = False) -> pd.DataFrame:
@@ -179,6 +192,14 @@ def _numbers_of(lines: Sequence[Characteristic]) -> pd.DataFrame:
         differences = _frame(comparisons, ["difference", "margin"]).astype(float)
         frame[[f"{prefix}difference", f"{prefix}difference_margin"]] = differences
     return frame.set_index(["covariate", "statistic", "level"])
+
+
+def _add_arms(frame: pd.DataFrame, by_row: Sequence[Arms | None]) -> None:
+    for name in _ARMS:
+        arms = [getattr(each, name) if each else None for each in by_row]
+        frame[f"{name}_rows"] = _counts(arm and arm.rows for arm in arms)
+        frame[f"{name}_events"] = _counts(arm and arm.events for arm in arms)
+        frame[_ends(name)] = _intervals(arm and arm.outcome for arm in arms)
 
 
 def _ends(name: str) -> list[str]:

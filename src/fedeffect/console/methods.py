@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import UNSET
 
-from fedeffect.console.wording import CONTRIBUTED, MEASURES, plural
+from fedeffect.console.wording import CONTRIBUTED, MEASURES, POPULATIONS, plural
 from fedeffect.study.model import Study
 from fedeffect.study.omop.wording import design_in_words
 from fedeffect.study.spelling import some_of
@@ -43,6 +43,8 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
         f"as a {MEASURES[study.outcome_type]}{horizon}, in {plural(estimate.rows, 'patient record')}{cohort} "
         f"at {contributed:,} of the {whose} {plural(len(estimate.sites), 'hospital')}."
     )
+    if study.estimand:
+        yield f"The estimand was the effect {POPULATIONS[study.estimand]} ({study.estimand.upper()})."
     if study.is_omop:
         yield from design_in_words(study)
     if study.sites is not UNSET:
@@ -74,6 +76,8 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
             f"{', '.join(study.proxies.treatment)} as treatment proxies and "
             f"{', '.join(study.proxies.outcome)} as outcome proxies, adjusting for {adjusted}."
         )
+    elif estimate.estimand:
+        yield from _from_totals(study, adjusted)
     else:
         yield (
             f"We used cross-fitted doubly robust scores, adjusting for {adjusted}, "
@@ -96,6 +100,21 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
     yield "Intervals are at 95%" + (
         ", and allow for the models' remaining bias." if estimate.bias_allowance else "."
     )
+
+
+def _from_totals(study: Study, adjusted: str) -> Iterator[str]:
+    yield (
+        f"We used doubly robust scores with propensity weights, adjusting for {adjusted}, and assumed no "
+        "unmeasured confounding."
+    )
+    if study.follow_up:
+        yield "The hazard ratio is marginal and cause-specific, up to the horizon, with a robust variance."
+    if study.secondary_outcomes:
+        yield (
+            f"We estimated {plural(len(study.secondary_outcomes), 'secondary outcome')} "
+            f"({some_of(study.secondary_outcomes, 20)}) with the same weights, and no outcome model."
+        )
+    yield "Sums were added over hospitals and given noise to protect patients, which the intervals allow for."
 
 
 def _record(estimate: "Estimate", publication: Publication) -> Iterator[str]:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import astuple
 
 from fedeffect.console.wording import (
+    MEASURES,
     NOTHING,
     count,
     decimals,
@@ -19,11 +20,19 @@ from fedeffect.console.wording import (
     percent,
     plural,
     ratio,
+    span,
 )
 from fedeffect.study.spelling import some_of
 
 if TYPE_CHECKING:
     from fedeffect.combining.estimate import types as t
+
+_POWER_DEVIATIONS = 1.96 + 0.84  # for a two-sided test at 5%, in Schoenfeld's formula
+_WEIGHTS = {
+    "ate": "Weights are inverse probabilities of treatment.",
+    "att": "The controls are weighted to resemble the treated.",
+    "overlap": "Each patient is weighted by the probability of being in the other arm.",
+}
 
 
 @dataclass(frozen=True)
@@ -55,7 +64,12 @@ def table_one(estimate: "t.Estimate") -> TextTable | None:
         lines.append(Line(name, [*_characteristic(line)], is_inset=not stands_alone))
     arms = ["Treated", "Control", "Std. diff."]
     headings = ["Characteristic", *arms, "Weighted treated", "Weighted control", "Weighted std. diff."]
-    return TextTable("Table 1: the arms before and after weighting", headings, lines, [*_notes(table)])
+    return TextTable(
+        "Table 1: the arms before and after weighting",
+        headings,
+        lines,
+        [*_notes(table, estimate.estimand or "ate")],
+    )
 
 
 def _characteristic(line: "t.Characteristic") -> Iterator[str]:
@@ -79,12 +93,12 @@ def _share(arm: "t.ArmFigure") -> str:
     return share if arm.rows is None else f"{arm.rows:,} ({share})"
 
 
-def _notes(table: "t.TableOne") -> Iterator[str]:
+def _notes(table: "t.TableOne", estimand: str) -> Iterator[str]:
     yield table.sentence
     yield (
         "Figures are means (standard deviations) or rows (per cent), of the rows that have a value. "
         "Outliers are capped, usually about four deviations out. A share too near none or all to show is "
-        "given as a bound. Weights are inverse probabilities of treatment."
+        f"given as a bound. {_WEIGHTS[estimand]}"
     )
     margins = [[getattr(line, when).margin for line in table.lines] for when in ("before", "after")]
     if all(map(any, margins)):
@@ -98,18 +112,24 @@ def _notes(table: "t.TableOne") -> Iterator[str]:
 
 def subgroups(estimate: "t.Estimate") -> TextTable | None:
     """Everyone, and then each subgroup, by arm."""
-    groups = {name: (each.arms, each.risk_ratio) for name, each in estimate.subgroups.items() if each.arms}
+    groups = {
+        name: (each.arms, each.risk_ratio, each.hazard_ratio)
+        for name, each in estimate.subgroups.items()
+        if each.arms
+    }
     if not groups:
         return None
     is_risk, lines = estimate.outcome_type != "continuous", []
-    for name, (arms, risk_ratio) in [
-        ("Everyone", (estimate.arms, estimate.estimands.risk_ratio)),
+    has_hazards = bool(estimate.estimands.hazard_ratio)
+    for name, (arms, risk_ratio, hazard_ratio) in [
+        ("Everyone", (estimate.arms, estimate.estimands.risk_ratio, estimate.estimands.hazard_ratio)),
         *groups.items(),
     ]:
         assert arms
         both, places = (arms.treated, arms.control), decimals(arms.treated.outcome, arms.control.outcome)
         cells = [f"{count(arm.events)} / " * is_risk + count(arm.rows) for arm in both]
         cells += [interval(arm.outcome, places) for arm in both] + [ratio(risk_ratio or None)] * is_risk
+        cells += [ratio(hazard_ratio or None)] * has_hazards
         lines.append(Line(name, cells))
     size, outcome = ("events / rows", "risk") if is_risk else ("rows", "mean")
     headings = ["Subgroup", *(f"{arm} {what}" for what in (size, outcome) for arm in ("Treated", "Control"))]
@@ -117,7 +137,45 @@ def subgroups(estimate: "t.Estimate") -> TextTable | None:
     note += " A dash is a count of events, or of patients without one, that is too small to show." * is_risk
     if partial := [name for name in groups if estimate.subgroups[name].omitted]:
         note += f" Sites that could not release their part are left out of {some_of(partial, 12)}."
-    return TextTable("Subgroups by arm", headings + ["Risk ratio"] * is_risk, lines, [note])
+    return TextTable(
+        "Subgroups by arm",
+        headings + ["Risk ratio"] * is_risk + ["Hazard ratio"] * has_hazards,
+        lines,
+        [note],
+    )
+
+
+def secondary_outcomes(estimate: "t.Estimate") -> TextTable | None:
+    if not (outcomes := estimate.secondary_outcomes):
+        return None
+    is_risk = estimate.outcome_type != "continuous"
+    has_hazards = estimate.outcome_type == "survival"
+    lines = []
+    for name, each in outcomes.items():
+        arms = (each.arms.treated, each.arms.control) if each.arms else None
+        cells = (
+            [f"{count(arm.events)} / " * is_risk + count(arm.rows) for arm in arms] if arms else [NOTHING] * 2
+        )
+        cells += [interval(each.effect), *[ratio(each.risk_ratio)] * is_risk]
+        if has_hazards:
+            cells += [ratio(each.hazard_ratio), span(each.simultaneous_hazard_ratio)]
+        else:
+            cells.append(span(each.simultaneous, decimals(each.effect)))
+        lines.append(Line(name, cells))
+    size = "events / rows" if is_risk else "rows"
+    measures = [
+        label(MEASURES[estimate.outcome_type]),
+        *["Risk ratio"] * is_risk,
+        *["Hazard ratio"] * has_hazards,
+    ]
+    simultaneous = measures[-1] if has_hazards else measures[0]
+    headings = ["Outcome", f"Treated {size}", f"Control {size}", *measures, f"{simultaneous}, simultaneous"]
+    note = (
+        "Counts are crude, and leave out patients who are not at risk of that outcome or lack it. Effects "
+        "are adjusted with the main outcome's weights, and have 95% intervals. The simultaneous intervals "
+        f"allow for the study's {len(outcomes) + 1:,} outcomes: they hold all together at 95%."
+    )
+    return TextTable("Secondary outcomes", headings, lines, [note])
 
 
 def rates(estimate: "t.Estimate") -> TextTable | None:
@@ -168,4 +226,12 @@ def cohort_in_words(totals: "t.Totals") -> str:
         return arms
     if totals.events is None:
         return f"{arms} The events are too few to show, or the patients without one are."
-    return f"{arms} The two arms together have about {plural(totals.events, 'event')}."
+    events = f"{arms} The two arms together have about {plural(totals.events, 'event')}."
+    if totals.outcome_type != "survival" or not totals.treated * totals.control * totals.events:
+        return events
+    information = totals.events * totals.treated * totals.control / (totals.treated + totals.control) ** 2
+    least = math.exp(_POWER_DEVIATIONS / math.sqrt(information))
+    return (
+        f"{events} With 80% power, that can detect a hazard ratio above {least:.2f} or below "
+        f"{1 / least:.2f} at best, since adjustment costs some precision."
+    )

@@ -6,6 +6,9 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Protocol
 
+from msgspec import UNSET
+
+from fedeffect.study.omop.sections import ConceptIds, ConceptSet, as_set, set_in_words
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import PROTOCOL
 
@@ -18,6 +21,12 @@ if TYPE_CHECKING:
 NOTHING = "\N{EN DASH}"
 CONTRIBUTED = ("included", "discordant")
 MEASURES = {"binary": "risk difference", "continuous": "mean difference", "survival": "risk difference"}
+POPULATIONS = {
+    "ate": "in all patients",
+    "att": "on the treated",
+    "overlap": "where either arm is likely",
+}
+"""By estimand, as they follow the word "effect"."""
 
 _STEPS = {
     "queued": "Queued",
@@ -33,6 +42,7 @@ _UNITS = (("day", 86_400), ("hour", 3600), ("minute", 60))
 _SECTIONS = {
     "subgroups": "Subgroup",
     "modifiers": "The effect along",
+    "secondary_outcomes": "Secondary outcome",
     "negative_controls": "Negative control",
     "table_one": "Table 1, for",
 }
@@ -137,6 +147,8 @@ def in_words(estimate: "Estimate") -> str:
         size = f"{per_thousand} {'fewer' if lower else 'more'} events per 1,000 patients"
     curve = estimate.survival.curve if estimate.survival else ()
     horizon = f", by time {curve[-1].time:g} of follow-up" if curve else ""
+    whom = {"att": ", among the treated", "overlap": ", among patients likely to get either treatment"}
+    horizon += whom.get(estimate.estimand or "ate", "")
     doubt = " The interval includes no effect." if effect.low <= 0 <= effect.high else ""
     return f"{size} with treatment{horizon}.{doubt}"
 
@@ -186,6 +198,10 @@ def coverage_rule(rule: "Coverage | None") -> str:
     return f"After {exact_duration(rule.wait_s)}: at least {needs or 'one site'}{including}"
 
 
+def concept_set(concepts: ConceptIds | ConceptSet) -> str:
+    return set_in_words(as_set(concepts), str)
+
+
 def roles(allowed: tuple[str, ...] | None) -> str:
     return "Anything" if allowed is None else label(", ".join(allowed).replace("follow_up", "follow-up"))
 
@@ -232,11 +248,15 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     """
     places = decimals(estimate.effect)
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
+    if estimate.estimand:
+        yield "Estimand", f"The effect {POPULATIONS[estimate.estimand]} ({estimate.estimand})"
     yield "With treatment", interval(estimate.arms.treated.outcome, places)
     yield "Without treatment", interval(estimate.arms.control.outcome, places)
     yield "Patient records", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     if estimate.estimands.risk_ratio:
         yield "Risk ratio", ratio(estimate.estimands.risk_ratio)
+    if estimate.survival and estimate.estimands.hazard_ratio is not UNSET:
+        yield "Hazard ratio", ratio(estimate.estimands.hazard_ratio)
     if estimate.survival:
         yield "Time free of any event, difference", interval(estimate.survival.restricted_mean)
     if any(site.status == "discordant" for site in estimate.sites):
@@ -250,11 +270,12 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     """Every other statement of the effect that the estimate has."""
     others = estimate.estimands
     intervals = {
-        "Effect in all patients": estimate.effect,
-        "Effect on the treated": others.treated,
-        "Effect where either arm is likely": others.overlap,
+        f"Effect {POPULATIONS[estimate.estimand or 'ate']}": estimate.effect,
+        f"Effect {POPULATIONS['att']}": others.treated,
+        f"Effect {POPULATIONS['overlap']}": others.overlap,
         "Effect with hospitals weighted equally": others.equal_hospitals,
         "Risk ratio": others.risk_ratio,
+        "Hazard ratio": others.hazard_ratio or None,
         "Odds ratio": others.odds_ratio,
         "Time lost to the outcome, difference": estimate.survival.time_lost if estimate.survival else None,
     }

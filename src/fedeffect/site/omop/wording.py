@@ -1,7 +1,5 @@
 """A study of OMOP tables in words, with the site's own names for its concepts, for whoever approves it."""
 
-from collections.abc import Iterator, Mapping
-
 from fedeffect.data.omop import survey
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.source import TableError
@@ -10,7 +8,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sections import set_in_words
 from fedeffect.study.omop.wording import design_in_words
 
 
@@ -20,7 +18,11 @@ def in_words(home: SiteHome, question: Question) -> list[str]:
         names = _names(home, design)
     except TableError as error:
         return [*design_in_words(question), f"The concepts' names cannot be read. {error}"]
-    sets = (f"{name} is {'; '.join(_listed(concepts, names))}." for name, concepts in design.concepts.items())
+
+    def named(concept: int) -> str:
+        return f"{names.get(concept, 'an unknown concept')} ({concept})"
+
+    sets = (f"{name} is {set_in_words(concepts, named)}." for name, concepts in design.concepts.items())
     return [*design_in_words(question), *sets]
 
 
@@ -34,17 +36,3 @@ def _names(home: SiteHome, design: Design) -> dict[int, str]:
     allowed = allowance(home.policy().resources)
     with check_folder(home) as scratch, opened(home.source(), allowed, scratch) as (engine, tables):
         return survey.names_of(engine, tables, ids)
-
-
-def _listed(concepts: ConceptSet, names: Mapping[int, str]) -> Iterator[str]:
-    lists = {
-        "{}, with descendants": concepts.include,
-        "{} alone": concepts.include_only,
-        "less {}, with descendants": concepts.exclude,
-        "less {} alone": concepts.exclude_only,
-    }
-    for wording, ids in lists.items():
-        if ids:
-            yield wording.format(
-                ", ".join(f"{names.get(each, 'an unknown concept')} ({each})" for each in ids)
-            )

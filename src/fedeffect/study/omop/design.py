@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers
+from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers, as_set
 
 
 class Design(Struct, frozen=True):
@@ -65,9 +65,7 @@ class Design(Struct, frozen=True):
 def design_of(question: Question) -> Design:
     """For a question that `is_omop`."""
     assert question.follow_up
-    concepts = {}
-    for name, given in sorted((question.concepts or {}).items()):
-        concepts[name] = given if isinstance(given, ConceptSet) else ConceptSet(include=given)
+    concepts = {name: as_set(given) for name, given in sorted((question.concepts or {}).items())}
     lookbacks = dict(sorted((question.lookbacks or {}).items()))
     horizon = math.floor(question.follow_up.horizon)
     return Design(

@@ -4,6 +4,7 @@ Every range of days includes both of its ends.
 """
 
 import datetime
+from collections.abc import Callable
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -27,6 +28,20 @@ class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
     include_only: ConceptIds = ()
     exclude: ConceptIds = ()
     exclude_only: ConceptIds = ()
+
+
+def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
+    return concepts if isinstance(concepts, ConceptSet) else ConceptSet(include=concepts)
+
+
+def set_in_words(concepts: ConceptSet, name: Callable[[int], str]) -> str:
+    lists = {
+        "{}, with descendants": concepts.include,
+        "{} alone": concepts.include_only,
+        "less {}, with descendants": concepts.exclude,
+        "less {} alone": concepts.exclude_only,
+    }
+    return "; ".join(wording.format(", ".join(map(name, ids))) for wording, ids in lists.items() if ids)
 
 
 class OnTreatment(_Section, frozen=True, kw_only=True):
