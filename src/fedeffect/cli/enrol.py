@@ -19,7 +19,8 @@ from fedeffect.support.disk import write_text
 from fedeffect.wire.api import Role
 
 _NEXT = {
-    "site": "Name your table in {home}/site.toml and your columns in {home}/policy.toml. Then:\n"
+    "site": "Back up {home}/keys. For a standby, replace keys/pin-secret with the first machine's.\n"
+    "Name your table in {home}/site.toml and your columns in {home}/policy.toml. Then:\n"
     "  fedeffect site check --home {home}\n  fedeffect site --home {home}",
     "coordinator": "For a new network, once: fedeffect coordinator found --home {home}\n"
     "Then, or for a replacement or added machine: fedeffect coordinator --home {home}",

@@ -121,7 +121,11 @@ def standing_of(table: Table, question: Question, limits: Limits, workspace: Wor
     read = {
         name for role, name in uses(question) if role == "outcome" and question.outcome_type != "continuous"
     }
-    may_be_dated = (*(name for _, name in operands(question)), *profile_sources(question))
+    may_be_dated = (
+        *(name for _, name in operands(question)),
+        *profile_sources(question),
+        *question.covariates,
+    )
     read |= {name for name in may_be_dated if table.kinds.get(name) in TEMPORAL}
     tallied = standing_profile(table, (read | bounding_columns(question)) & {*table.kinds}, limits, workspace)
     described = descriptions(table, {column for _, column in uses(question)}, limits)

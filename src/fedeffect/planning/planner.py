@@ -23,6 +23,7 @@ from fedeffect.messages.request import Header, header_of
 from fedeffect.planning import bridge_pooling, pooled
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.consensus import AgreedColumns
+from fedeffect.planning.cohort.dated import dated_covariates
 from fedeffect.planning.cohort.declared import as_read, for_requests
 from fedeffect.planning.cohort.measurements import with_common_measurements
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
@@ -42,6 +43,7 @@ class _Standing(msgspec.Struct, frozen=True):
     conversions: tuple[Conversion, ...]
     source_columns: tuple[SourceColumn, ...] = ()
     sites: tuple[str, ...] = ()
+    dated: tuple[int, ...] = ()
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -56,6 +58,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
         () if question.is_omop else agree_conventions(question, chosen.declaring(registered.dictionary))
     )
     dictionary = for_requests(registered.dictionary, question, chosen.sites)
+    dated = dated_covariates(question, chosen)
     chosen = as_read(chosen, registered.dictionary)
     columns = chosen.columns(question)
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
@@ -63,7 +66,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
     sources = map(chosen.source, profile_sources(question))
     standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
-    standing = replace(standing, sites=tuple(sorted(chosen.sites)))
+    standing = replace(standing, sites=tuple(sorted(chosen.sites)), dated=dated)
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -128,7 +131,8 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
-    encoding = columns.encoding(header, profiles, any(site.may_lack_outcomes for site in standing.unheard))
+    may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
+    encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )

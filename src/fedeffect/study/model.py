@@ -112,7 +112,7 @@ class Question(_Section, frozen=True, kw_only=True):
             return False
         has_many = bool(self.secondary_outcomes) or len(self.negative_controls) > MOST_MODELLED_CONTROLS
         has_times = bool(self.follow_up and self.follow_up.times)
-        return self.is_omop or bool(self.estimand) or has_many or has_times
+        return self.is_omop or bool(self.estimand) or bool(self.cluster) or has_many or has_times
 
     @property
     def noise_factor(self) -> int:
@@ -137,4 +137,6 @@ class Study(Question, frozen=True, kw_only=True):
     coverage: Coverage | None = None
 
     def question(self) -> Question:
-        return Question(**{spec.name: getattr(self, spec.name) for spec in structs.fields(Question)})
+        """Its covariates are sorted, so that the order in which they were listed cannot move an estimate."""
+        asked = Question(**{spec.name: getattr(self, spec.name) for spec in structs.fields(Question)})
+        return structs.replace(asked, covariates=tuple(sorted(self.covariates)))

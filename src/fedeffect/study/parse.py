@@ -217,6 +217,12 @@ def _check_bounds(study: Study) -> None:
 def _check_roles(study: Study) -> None:
     if study.cluster == "":
         raise StudyError("`cluster` must name a column.")
+    if study.cluster in (study.derived or ()):
+        raise StudyError(
+            f"`cluster` must be a column of the sites' tables, and {study.cluster!r} is derived."
+        )
+    if study.cluster and study.proxies:
+        raise StudyError("`cluster` cannot be used with [proxies].")
     if study.cluster == IDENTIFIER:
         raise StudyError("One patient's rows are always taken together, so leave `cluster` out.")
     for modifier in study.modifiers:

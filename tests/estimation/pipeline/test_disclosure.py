@@ -126,7 +126,7 @@ def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
     columns["age"][5:9] = np.nan
     request = first_step(study().question()).request
     summary = answers.answer(request, "site", MemoryTable.of(columns), Limits(), Workspace(tmp_path)).summary
-    age, lab, _, payer = read_profile(summary).covariates
+    age, _, lab, payer = read_profile(summary).covariates
     assert b"secret" not in summary.encode()
     assert not np.isin(lab.quantiles, np.r_[columns["lab"], columns["lab"].astype(np.float32)]).any()
     assert np.sort(columns["lab"])[5] < lab.quantiles[0] < lab.quantiles[-1] < np.sort(columns["lab"])[-5]

@@ -51,7 +51,7 @@ def test_without_noise_it_is_what_pandas_gives():
     estimate, rows = run(sites, EXACT, covariates=[*COVARIATES, "stay"]).estimate, pooled(sites)
     table = lines(estimate)
     assert list(table) == [
-        *[("age", "mean"), ("lab", "mean"), ("lab", "blank"), ("diabetes", "1")],
+        *[("age", "mean"), ("diabetes", "1"), ("lab", "mean"), ("lab", "blank")],
         *[("payer", "a"), ("payer", "b"), ("payer", "c"), ("payer", "blank"), ("stay", "mean")],
     ]
     assert "whole cohort" in estimate.table_one.sentence and "sample" not in estimate.table_one.sentence

@@ -9,17 +9,11 @@ from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
-from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import answered, in_turn, with_pregnancy
 from tests.site.harness import question
-
-
-@pytest.mark.xfail(strict=True, reason="by default the same rows must give the same digest anywhere")
-def test_someone_who_has_the_table_cannot_work_out_the_noise():
-    assert Release().limits("version", b"one site's key") != Release().limits("version", b"another's")
 
 
 @pytest.mark.xfail(

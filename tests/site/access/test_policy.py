@@ -23,7 +23,7 @@ def read(tmp_path):
 
 def test_a_new_site_allows_nothing(read):
     assert read("") == Policy()
-    assert read(POLICY_TEMPLATE) == Policy(Release(seal=True))
+    assert read(POLICY_TEMPLATE) == Policy(Release(site_secret=True, seal=True))
     assert Policy().columns.roles("age") == ()
 
 
@@ -66,3 +66,14 @@ def test_the_noise_depends_on_the_site_only_if_its_policy_says_so(read):
 def test_a_mistake_is_named_and_never_guessed_at(read, text, cause):
     with pytest.raises(PolicyError, match=cause):
         read(text)
+
+
+def test_a_copy_of_the_table_does_not_give_a_newly_enrolled_sites_noise(read):
+    release = read(POLICY_TEMPLATE).release
+    assert release.limits("version", b"one site's secret") != release.limits("version", b"another's")
+    assert release.limits("version", b"one site's secret").secret != "version"
+
+
+def test_a_local_networks_noise_follows_from_its_rows_alone():
+    release = open_policy().release
+    assert release.limits("version", b"one site's secret") == release.limits("version", b"another's")

@@ -15,6 +15,7 @@ from fedeffect.cohort.flat import level_rates, spill, unforeseen
 from fedeffect.cohort.flat.chunks import Chunks, Piece
 from fedeffect.cohort.flat.codes import CovariateCodes, stretches_held
 from fedeffect.cohort.flat.encoder import Encoder
+from fedeffect.cohort.flat.levels import Levels
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.packing import BYTES, CODES, FACTS, FLAGS, MEASURES, ROWS, Packer, coders, is_flag
 from fedeffect.cohort.flat.selection import Census
@@ -33,6 +34,7 @@ from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.outcomes import FURTHEST_LABEL, shapes_outcome
 from fedeffect.study.table import Table
+from fedeffect.support.caching import cached_property
 
 _FORMAT = 8  # part of the stored file's name; raise it when the file's contents change
 _LEAST_RUNS = 8  # a judgement: with fewer runs, one thread would often be left waiting for the other
@@ -63,7 +65,7 @@ class EncodedCohort:
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
-        self.outcome = encoding.outcome
+        self.outcome, self._table = encoding.outcome, table
         self._has_far_labels = shapes_outcome(question)
         self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
@@ -95,7 +97,7 @@ class EncodedCohort:
 
     def read(self, start: int, stop: int) -> ModelRows:
         self.checkpoint()
-        block = self.block(start, stop)
+        block = self._block(start, stop, None)
         if self._has_far_labels:
             block = replace(block, outcome=block.outcome.clip(-FURTHEST_LABEL, FURTHEST_LABEL))
         return block.labelled(self.models)
@@ -119,13 +121,25 @@ class EncodedCohort:
         length = 1
         while self._has_repeats and row < self.rows:
             self.checkpoint()
-            if (first := self.block(row, row + length, ()).first).any():
+            if (first := self._block(row, row + length, ()).first).any():
                 return row + int(first.argmax())
             row, length = row + len(first), min(8 * length, blocks.block_rows(self._described))
         return row
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         """With `only`, the other covariates' codes are left unset, and there are no proxies."""
+        block = self._block(start, stop, only)
+        column = self.question.cluster
+        if not column:
+            return block
+        clusters = self._cluster_levels.of_rows(self._table, column, self.table_rows(start, stop))
+        return replace(block, clusters=clusters)
+
+    @cached_property
+    def _cluster_levels(self) -> Levels:
+        return Levels.of(self._table, self.question.cluster or "")
+
+    def _block(self, start: int, stop: int, only: Iterable[int] | None) -> Block:
         question, stop = self.question, min(stop, self.rows)
         wanted = range(self._described) if only is None else {*only} & set(range(len(question.covariates)))
         chosen = sorted({*wanted, *range(self._described, len(self._is_flag))})

@@ -15,10 +15,11 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.exact import lines
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
-from fedeffect.messages.learner.problem import BLANK
+from fedeffect.messages.learner.problem import BLANK, CODE_UNIT
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.model import Question
 from fedeffect.study.roles import reads
+from fedeffect.study.seasons import season_term
 from fedeffect.study.table import Kind, Labels, Table, Values, is_blank
 
 FEW = 1e-9
@@ -128,10 +129,13 @@ class Encoder:
         return own.encode(values)
 
     def plain(self, place: int, values: Values) -> Codes:
-        """A skewed number on its own scale, shrunk so that a long tail fits. A blank gives 0."""
+        """A date's season, or a skewed number on its own scale, shrunk to fit a tail. A blank gives 0."""
         index = self.encoding.plain[place]
         column, codes = self.encoding.columns[index], self.encode(index, values)
         assert isinstance(column, Number)
+        if (term := self.encoding.season_term(place)) is not None:
+            days = np.where(codes == BLANK, np.nan, 0.0 if isinstance(values, Labels) else values)
+            return np.rint(CODE_UNIT * season_term(term, days)).astype(np.int16)
         is_far = self.encoding.far or self.encoding.has_tail(index)
         values = values if is_far and index not in self.own else column.decode(codes)
         assert not isinstance(values, Labels)

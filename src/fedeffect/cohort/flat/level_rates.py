@@ -10,18 +10,18 @@ so they take the effect that the outcome model finds in the others, and do not c
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
+from fedeffect.cohort.flat.levels import Levels, places
 from fedeffect.cohort.flat.selection import select
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.decisions import counted_by, is_enough
-from fedeffect.exact.maths import Floats, logit
+from fedeffect.exact.maths import logit
 from fedeffect.messages.cohort.encoding import Codes
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
-from fedeffect.study.table import Labels, Table, Values, spans
+from fedeffect.study.table import Table, Values, spans
 
 # journal/coding.md compares the designs. These limits are judgements, and were not tuned.
 _BY_CHANCE = 8  # an empty arm is put down to chance in a level that expects fewer patients than this in it
@@ -42,14 +42,13 @@ class LevelRates(Struct, frozen=True):
     def of(
         cls, column: str, question: Question, table: Table, limits: Limits, workspace: Workspace
     ) -> "LevelRates":
-        first = table.read(column, 0, 1)
-        numbers = np.zeros(0) if isinstance(first, Labels) else _distinct(table, column)
-        size = 1 + len(first.levels if isinstance(first, Labels) else numbers)
+        levels = Levels.of(table, column)
+        numbers, size = levels.numbers, levels.size
         counts = np.zeros(2 * size, np.int64)
         for span in spans(table, max(1 << 17, size)):
             workspace.checkpoint()
             selection = select(question, table, *span)
-            cells = 2 * _places(table.read(column, *span), numbers) + selection.treated
+            cells = 2 * places(table.read(column, *span), numbers) + selection.treated
             counts += np.bincount(cells[selection.kept], minlength=len(counts))
         treated, rows = counts[1::2], counts[::2] + counts[1::2]
         alone, about = (
@@ -71,22 +70,9 @@ class LevelRates(Struct, frozen=True):
         return cls(column, numbers.tobytes(), codes.astype(np.int16).tobytes())
 
     def encode(self, values: Values) -> Codes:
-        return np.frombuffer(self.codes, np.int16)[_places(values, np.frombuffer(self.numbers))]
+        return np.frombuffer(self.codes, np.int16)[places(values, np.frombuffer(self.numbers))]
 
 
 def matched(codes: Codes) -> Mask:
     """Which rows are matched in every such covariate. The two end codes mark the unmatched."""
     return np.all(np.abs(codes) < CODE_LIMIT, axis=0) if len(codes) else np.ones(codes.shape[1], bool)
-
-
-def _distinct(table: Table, column: str) -> Floats:
-    return np.unique(
-        np.concatenate([np.unique(np.asarray(table.read(column, *span))) for span in spans(table)])
-    )
-
-
-def _places(values: Values, numbers: Floats) -> NDArray[np.intp]:
-    """Each value's index among the levels. A blank is a level like any other."""
-    if isinstance(values, Labels):
-        return values.codes.astype(np.intp) + 1
-    return np.searchsorted(numbers, values)

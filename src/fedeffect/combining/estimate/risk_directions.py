@@ -40,7 +40,7 @@ def moves(request: ScoreRequest, means: list[Floats], level: float | None) -> Fl
             spread = np.sqrt(np.maximum(mean[:, 1] / filled - centre * centre, 0.0))
             values = column.mean + column.scale * np.r_[centre - spread, centre + spread]
             rows[index] = np.r_[column.encode(values), BLANK * column.blanks]
-            if index in encoding.plain:
+            if index in encoding.plain and encoding.season_term(encoding.plain.index(index)) is None:
                 place = encoding.plain.index(index)
                 rows[len(means) + place] = np.r_[lines.encode(values, *encoding.plain_line(place)), 0]
         else:

@@ -1,6 +1,5 @@
 """What some batches of sites together say of each measure."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -8,8 +7,9 @@ import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.hazards import Course
-from fedeffect.combining.totals.ratios import Expectations, TwoArms, two_arms
+from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
 from fedeffect.exact.maths import floats
+from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
 from fedeffect.messages.sums import Total
 
@@ -54,13 +54,22 @@ class Pooled:
         return Course.of(edges, rates, parts[1], scale if measure.outcome == 0 else edges)
 
     def _expectations(self, measure: Measure) -> Expectations:
-        clusters = self.part("clusters")
         return Expectations(
             centre=measure.what.mean,
             usual_weight=measure.usual_weight,
             spread=None if measure.is_risk else measure.what.spread,
-            clusters=float(clusters.values[0]) if clusters and self.plan.rows_in_cluster else math.inf,
+            clusters=self._clusters(measure),
         )
+
+    def _clusters(self, measure: Measure) -> Clusters | None:
+        """An arm's effective number of clusters is fewer where their weights are unequal."""
+        part = self.part(f"means {measure.population}.0") if self.plan.rows_in_cluster else None
+        if part is None:
+            return None
+        weights = part.values[sealed.DENOMINATORS]
+        least = np.sqrt(part.variances[sealed.SQUARED_WEIGHTS]) + measure.usual_weight
+        effective = weights * weights / np.maximum(part.values[sealed.SQUARED_WEIGHTS], least)
+        return Clusters(np.maximum(effective, 1.0), len(part.sites))
 
     def _inflation(self) -> float:
         parts = added(self.batches, "freedom", "rows 0.0")

@@ -41,7 +41,9 @@ class Network:
             request, summaries, Agreement.of(request, summaries), [each for each in totals if each.sums]
         )
         if network.everyone.headline is None:
-            raise StudyError("The sites that answered have too few patients in an arm, even together.")
+            column = request.question.cluster
+            few = f"patients, or too few clusters of {column!r}," if column else "patients"
+            raise StudyError(f"The sites that answered have too few {few} in an arm, even together.")
         return network
 
     @property

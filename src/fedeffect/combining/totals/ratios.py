@@ -7,7 +7,7 @@ import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy
 from fedeffect.exact.linalg import dot, matmul, matvec, solve
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
 
 DIFFERENCE = floats([-1.0, 1.0])
@@ -19,6 +19,7 @@ _LEAST_SQUARES = 0.001
 """Noise can take a sum of squares to nothing, so it is kept above this share of that guess."""
 _MOST_CORRELATION = 0.999
 _LEAST_DEGREES = 2.0
+_LEAST_FREE = 1.5  # degrees of freedom among an arm's clusters, under which its variance cannot be measured
 _MOST_DEGREES = 1e6
 
 _OBSERVED = floats([[1, 0, 0], [0, 1, 0], [1, 1, -2]])
@@ -49,6 +50,20 @@ class TwoArms:
 
 
 @dataclass(frozen=True)
+class Clusters:
+    """Each arm's effective number of clusters, and the sites that they are in."""
+
+    effective: Floats
+    sites: int
+
+    @property
+    def free(self) -> Floats:
+        """Each arm's degrees of freedom. Its mean takes one, and the arms share those of the sites' rates."""
+        shares = self.effective / total(self.effective)
+        return self.effective - 1 - (self.sites - 1) * shares
+
+
+@dataclass(frozen=True)
 class Expectations:
     """What is known of a ratio before its sums are read."""
 
@@ -57,13 +72,13 @@ class Expectations:
     spread: float | None
     """A continuous outcome's standard deviation. That of a risk or a rate follows from its value."""
     is_rate: bool = False
-    clusters: float = math.inf
+    clusters: Clusters | None = None
     inflation: float = 1.0
     """Of the sums of squares, for what models took from them by being fitted on the same rows."""
 
 
 def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
-    """None if either arm has too little weight to be told from the noise."""
+    """None if either arm has too little weight to be told from the noise, or too few clusters."""
     denominators = part.values[sealed.DENOMINATORS]
     denominator_noise = part.variances[sealed.DENOMINATORS]
     if (denominators <= 2 * np.sqrt(denominator_noise)).any():
@@ -75,11 +90,17 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
     # However few the events, one more would have added a usual weight.
     one_patient = np.square(known.usual_weight * (known.spread or 1.0))
     noise = np.maximum(part.variances[sealed.NUMERATORS] + gaps * gaps * denominator_noise, one_patient)
-    clusters = max(known.clusters, 3.0)
-    sampling = squares * (known.inflation / (1 - 2 / clusters))
+    sampling = squares * known.inflation
+    free = math.inf
+    if known.clusters is not None:
+        free = float(known.clusters.free.min())
+        if free < _LEAST_FREE:
+            return None
+        restored = np.sqrt(known.clusters.effective / known.clusters.free)
+        sampling *= restored[:, None] * restored
 
     whole = float(dot(DIFFERENCE, matvec(sampling, DIFFERENCE)) + noise[0] + noise[1])
-    inverse_degrees = doubt / (2 * whole * whole) + 1 / (clusters - 2)
+    inverse_degrees = doubt / (2 * whole * whole) + 1 / free
     degrees = max(1 / max(inverse_degrees, 1 / _MOST_DEGREES), _LEAST_DEGREES)
     scales = denominators[:, None] * denominators
     return TwoArms(values, denominators, sampling / scales, noise / np.diag(scales), degrees)

@@ -17,6 +17,7 @@ from fedeffect.exact.rows import look_up
 from fedeffect.messages.cohort.column_names import least_factor
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT, Covariate
 from fedeffect.study.codes import among, as_number, may_be_another_code
+from fedeffect.study.seasons import SEASON_TERMS
 from fedeffect.study.table import Labels, Values
 
 MOST_MERGED = 0.03
@@ -189,6 +190,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
 
     A continuous outcome can follow a covariate however far it goes, and 8 bits cannot hold both ranges.
     """
+    seasons: int = 0
+    """How many of `plain`, just before the tails, repeat a date for its place in the year and the week."""
     others: tuple[Outcome, ...] = ()
     """The scaling of each continuous secondary outcome."""
 
@@ -198,6 +201,11 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
 
     def has_tail(self, index: int) -> bool:
         return index in self.plain[len(self.plain) - self.tails :]
+
+    def season_term(self, place: int) -> int | None:
+        """Which of a date's terms is at this place in `plain`, if any is."""
+        first = len(self.plain) - self.tails - self.seasons
+        return (place - first) % SEASON_TERMS if first <= place < first + self.seasons else None
 
     def plain_line(self, place: int) -> tuple[Floats, Floats]:
         """The knots and codes of the covariate at this place in `plain`."""

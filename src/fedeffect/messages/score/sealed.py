@@ -87,7 +87,6 @@ def score_layout(plan: ScorePlan) -> Layout:
     headline = float(measures[0].noise.max())
     parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
     parts.append(part("freedom", [COUNT_NOISE]))
-    parts.append(part("clusters", [COUNT_NOISE] * bool(plan.rows_in_cluster)))
     parts += _checks(plan)
     if plan.shares:
         parts.append(part("table", table_noise(plan)))

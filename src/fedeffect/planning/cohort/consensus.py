@@ -31,6 +31,7 @@ from fedeffect.messages.request import Header
 from fedeffect.planning.cohort.outcome_bounds import agree_outcome
 from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
+from fedeffect.study.seasons import SEASON_TERMS
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
 """The probability that each quantile stands for."""
@@ -140,8 +141,11 @@ class AgreedColumns(Struct, frozen=True):
             question, agreed, [*(profile.rows for profile in profiles), *(rows for rows, _ in unheard)]
         )
 
-    def encoding(self, header: Header, profiles: Sequence[Profile], unknown: bool) -> Encoding:
-        """`unknown` says that outcomes may be missing at a site that sent no profile."""
+    def encoding(
+        self, header: Header, profiles: Sequence[Profile], unknown: bool, dated: Sequence[int]
+    ) -> Encoding:
+        """`unknown` says that outcomes may be missing at a site that sent no profile. `dated` has the
+        covariates that are dates."""
         question = header.question
         columns, proxies = (
             self.described[: len(question.covariates)],
@@ -162,7 +166,9 @@ class AgreedColumns(Struct, frozen=True):
             declared = header.dictionary.entry(question.outcome).range
             outcome = agree_outcome(question, self.outcome, declared, profiles)
         outcome = replace(outcome, unknown=unknown)
-        return Encoding(columns, outcome, proxies, (*plain, *tails), self.crowded, far, len(tails))
+        seasons = [at for at in dated if isinstance(columns[at], Number) for _ in range(SEASON_TERMS)]
+        extra = (*plain, *seasons, *tails)
+        return Encoding(columns, outcome, proxies, extra, self.crowded, far, len(tails), len(seasons))
 
 
 def _reaches(column: Number | Category, deviations: float) -> bool:

@@ -3,9 +3,10 @@
 from itertools import combinations_with_replacement
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.exact.linalg import matmul, matvec
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
 
@@ -16,14 +17,21 @@ _PAIRS = (*combinations_with_replacement(range(4), 2), (4, 4), (5, 5))
 def ratio_sums(rows: WeightedRows, denominators: Floats, numerators: Floats, weights: Floats) -> Whole:
     """From each row's terms, (2, rows), and its weight in its own arm. The results of blocks add up.
 
-    They are the terms' sums and then their products' sums. Where there are clusters, which may span blocks,
-    they are each cluster's terms instead.
+    They are the terms' sums and then their products' sums. Clusters may span blocks, so each one's terms
+    follow, and the leading products are only those of a patient's rows in different clusters.
     """
     terms = rounded(np.vstack([denominators, numerators, rows.arms * weights]))
+    of_patients = _with_products(rows.by_patient(terms))
     if rows.clusters is None:
-        return _with_products(rows.by_patient(terms))
-    by_cluster = np.array([np.bincount(rows.clusters, term) for term in terms])
-    return by_cluster.T.astype(np.int64).ravel()
+        return of_patients
+    pairs = np.cumsum(rows.first) * (int(rows.clusters.max(initial=0)) + 1) + rows.clusters
+    within_both = _with_products(_by_group(terms, np.unique(pairs, return_inverse=True)[1]))
+    by_cluster = _by_group(terms, rows.clusters)
+    return np.concatenate([of_patients - within_both, by_cluster.T.astype(np.int64).ravel()])
+
+
+def _by_group(terms: Floats, groups: NDArray[np.integer]) -> Floats:
+    return np.array([np.bincount(groups, term) for term in terms])
 
 
 def _with_products(units: Floats) -> Whole:
@@ -31,16 +39,18 @@ def _with_products(units: Floats) -> Whole:
     return np.concatenate([summed(units), products])
 
 
-def count_clusters(sums: Whole) -> int:
-    """Those that have any weight, from the `ratio_sums` of a study with clusters."""
-    return int(sums.reshape(-1, _TERMS).any(axis=1).sum())
+def _cluster_products(units: Floats) -> Floats:
+    """As floats, since a large cluster's square would overflow. The order of clusters is the table's own."""
+    return np.concatenate([total(units), [total(units[i] * units[j]) for i, j in _PAIRS]])
 
 
 def ratio_part(sums: Whole, centre: float, *, is_clustered: bool) -> Floats:
     """The part's entries, from a site's `ratio_sums`."""
     if is_clustered:
-        sums = _with_products(sums.reshape(-1, _TERMS).T.astype(np.float64))
-    values = sums / ONE
+        across, by_cluster = np.split(sums, [_TERMS + len(_PAIRS)])
+        values = across / ONE + _cluster_products(by_cluster.reshape(-1, _TERMS).T / ONE)
+    else:
+        values = sums / ONE
     products = np.zeros((_TERMS, _TERMS))
     for (i, j), value in zip(_PAIRS, values[_TERMS:], strict=True):
         products[i, j] = products[j, i] = value

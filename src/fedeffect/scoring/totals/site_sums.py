@@ -19,7 +19,7 @@ from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums
 from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
-from fedeffect.scoring.totals.ratios import count_clusters, ratio_part
+from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed
 
 _LEAST_RECORDED = 0.05
@@ -136,7 +136,7 @@ def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
 
 def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats]:
     is_clustered = bool(plan.rows_in_cluster)
-    parts = {"clusters": floats([count_clusters(sums["means 0.0"])] if is_clustered else [])}
+    parts = {}
     for measure in plan.measures():
         for kind, centre in (("means", measure.what.mean), ("rates", measure.what.rate)):
             name = f"{kind} {measure.name}"

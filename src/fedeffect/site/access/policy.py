@@ -181,7 +181,7 @@ POLICY_TEMPLATE = """\
 min_cell = 11        # the fewest patients behind any sum
 rows_per_entry = 3   # the fewest rows behind each entry of a released vector
 mu = 1               # one patient moves a summary by about this many deviations of its noise
-site_secret = false  # true: nobody can repeat the noise, even from a copy of the table
+site_secret = true   # nobody can repeat the noise, even from the table. Copy keys/pin-secret to a standby
 seal = true          # sums leave masked, and get their floor and noise in a total of hospitals. A majority
                      # of coordinators, acting together, could read them. false: this site protects its own
 
