@@ -1,0 +1,30 @@
+"""The lasso's penalty, chosen from the network's totals at no cost in rounds or in disclosure.
+
+Cross-validation would choose the best prediction of treatment, which leaves bias. What a lighter penalty
+costs is width, in proportion to the coefficients that only fit chance. So those get a budget, which
+grows with the signal, as the bias does. journal/sparse-covariates.md has the trials.
+"""
+
+import numpy as np
+
+from fedeffect.exact.maths import bisect, normal_cdf, total
+from fedeffect.learner.planning.sparse.descent import Descent
+
+_SHARE_OF_SIGNAL = 0.8
+"""Chance alone may take so many columns past the penalty, for each unit of the score's chi-squared."""
+_FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 12  # such columns, for each row
+_LEAST, _MOST = 4.0, 4096.0  # on the loss summed over rows
+
+
+def chosen_penalty(descent: Descent, rows: float, signal: float | None) -> float:
+    """The lightest within the budget, on the mean loss. Noise in the gradient counts as chance.
+
+    `signal` is the score's chi-squared over the rows, once there is a score.
+    """
+    budget = _USUAL if signal is None else min(max(_SHARE_OF_SIGNAL * signal, _FEWEST), _MOST_EACH)
+    deviations = np.sqrt(descent.diagonal / rows + descent.gradient.variances)
+
+    def spare(penalty: np.ndarray) -> np.ndarray:
+        return rows * budget - total(2 * normal_cdf(-penalty / deviations))
+
+    return float(bisect(spare, _LEAST / rows, _MOST / rows, steps=16))

@@ -1,0 +1,141 @@
+"""A site's answer to a round of the sparse stage: a pure function of the request and the cohort."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat.spill import Fields, Spill
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.exact.maths import Floats, bisect, expit, floats, total
+from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.learner.site.sparse.history import BLOCK_ROWS, CohortHistory, spans
+from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_bands
+from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, MOST_SCORE, SITE_ROWS, Request
+from fedeffect.messages.sums import Vector
+
+Result = TypeVar("Result")
+Sums = dict[str, Floats]
+
+_ONE = 2.0**20  # each row's value is rounded to one part in this
+_MOST_INTERCEPT = 32.0
+_STARTS, _COLUMNS, _WEIGHTS = range(3)
+
+
+def answer(request: Request, source: CohortHistory) -> Vector:
+    """Exact sums in the request's layout. They still need the floor and the noise."""
+    rows = min(source.cohort.rows, SITE_ROWS)
+    treated = np.concatenate([source.cohort.read(*span).treated for span in _long_spans(rows)])
+    if request.stage == "count":
+        sums = {"cells": floats(source.patients(rows, request.histories.bits))}
+    elif request.stage == "tally":
+        sums = _tally(request, source, rows)
+    else:
+        sums = _step(request, _Design.of(request, source, rows), floats(treated))
+    return request.layout.pack(np.bincount(treated, minlength=2), sums)
+
+
+def _long_spans(rows: int) -> list[blocks.Span]:
+    return [(start, min(start + blocks.BLOCK_ROWS, rows)) for start in range(0, rows, blocks.BLOCK_ROWS)]
+
+
+def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
+    problem = request.problem
+    return with_bands(flags, source.cohort.read(*span).codes[list(problem.order)], problem.covariates)
+
+
+def _moments(values: Floats) -> Floats:
+    held = values.clip(-MOST_SCORE, MOST_SCORE)
+    return total(np.array([held, held * held]))
+
+
+def _tally(request: Request, source: CohortHistory, rows: int) -> Sums:
+    def of_block(start: int, stop: int) -> tuple[Whole, Floats, Floats]:
+        flags = source.flags(start, stop, request.histories)
+        columns = _columns(request, source, flags, (start, stop))
+        weights = np.floor(discretion(columns, request.noise) * _ONE)
+        return columns.column_sums(weights), weights, breadth(flags)
+
+    counts = np.zeros(len(request.fitted), np.int64)
+    weight = 0
+    breadths = []
+    for sums, weights, block_breadth in blocks.each_block(of_block, spans(0, rows), source.cohort.workspace):
+        counts += sums
+        weight += int(total(weights))
+        breadths.append(block_breadth)
+    patients = counts / _ONE
+    spread = patients * (1 - counts / weight)
+    return {"patients": patients, "spread": spread, "moments": _moments(np.concatenate(breadths))}
+
+
+@dataclass(frozen=True)
+class _Design:
+    """The fitted columns of the leading rows, and the rows' weights. Every step reads them from disk."""
+
+    stored: Spill
+    width: int
+    workspace: Workspace
+
+    @classmethod
+    def of(cls, request: Request, source: CohortHistory, rows: int) -> "_Design":
+        def fields(start: int, stop: int) -> Fields:
+            flags = source.flags(start, stop, request.histories)
+            fitted = _columns(request, source, flags, (start, stop)).only(request.fitted)
+            columns = fitted.columns.astype(np.min_scalar_type(fitted.width))
+            return [fitted.starts[None], columns[None], discretion(fitted, request.noise)[None]]
+
+        key = replace(request, number=0, coefficients=request.coefficients[:0], stride=1.0).message()
+        return cls(source.kept(key, rows, fields), len(request.fitted), source.cohort.workspace)
+
+    def each(self, work: Callable[[SparseFlags, slice], Result]) -> Iterator[Result]:
+        def of_chunk(at: int) -> Result:
+            columns = self.stored.field(at, _COLUMNS)[0].astype(np.intp)  # as NumPy would, for every product
+            flags = SparseFlags(self.stored.field(at, _STARTS)[0], columns, self.width)
+            return work(flags, slice(at * BLOCK_ROWS, (at + 1) * BLOCK_ROWS))
+
+        return blocks.each(of_chunk, range(self.stored.chunks), self.workspace)
+
+    @property
+    def weights(self) -> Floats:
+        return np.concatenate([self.stored.field(at, _WEIGHTS)[0] for at in range(self.stored.chunks)])
+
+    def row_sums(self, coefficients: Whole) -> Whole:
+        """(functions, rows), from coefficients (functions, columns)."""
+        return np.hstack(list(self.each(lambda flags, _: [flags.row_sums(each) for each in coefficients])))
+
+    def column_sums(self, values: Floats) -> Floats:
+        """(functions, columns), from values (functions, rows)."""
+        whole = np.rint(values * _ONE)
+        sums = self.each(lambda flags, rows: np.array([flags.column_sums(each[rows]) for each in whole]))
+        return sum(sums, next(sums)) / _ONE
+
+
+def _step(request: Request, design: _Design, treated: Floats) -> Sums:
+    earlier, latest = request.coefficients.astype(np.int64)
+    of_history = latest * (np.arange(design.width) < request.history_columns)
+    predictors = design.row_sums(np.array([earlier, latest, of_history])) * COEFFICIENT_UNIT
+    weights = design.weights
+    before, after = _chances(predictors[:2], treated, weights)
+    change = (after - before).clip(-request.stride, request.stride)
+    gradient, changed = design.column_sums(np.array([after - treated, change]) * weights)
+    information = _information(predictors[2], weights * after * (1 - after))
+    return {"gradient": gradient, "change": changed, "information": information, "moments": _moments(predictors[2])}
+
+
+def _information(score: Floats, variances: Floats) -> Floats:
+    """On the intercept, and on a slope of the score."""
+    whole = total(variances)
+    centred = (score - total(variances * score) / max(float(whole), 1e-12)).clip(-MOST_SCORE, MOST_SCORE)
+    return np.array([whole, total(variances * centred * centred)])
+
+
+def _chances(predictors: Floats, treated: Floats, weights: Floats) -> Floats:
+    """Of treatment, under each predictor with the site's own intercept."""
+
+    def excess(intercepts: Floats) -> Floats:
+        return total(weights * (expit(predictors + intercepts[:, None]) - treated))
+
+    bounds = np.full(len(predictors), _MOST_INTERCEPT)
+    return expit(predictors + bisect(excess, -bounds, bounds, steps=26)[:, None])

@@ -1,0 +1,47 @@
+"""The histories of a cohort's rows, read in blocks whose memory does not depend on the table."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.flat import spill
+from fedeffect.cohort.model_rows import Cohort
+from fedeffect.exact.message import Message, sha256
+from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.messages.learner.sparse.columns import Histories
+from fedeffect.study.omop.events import History, Rows
+
+BLOCK_ROWS = 2048
+_TABLE_ROWS = 4096  # read at a time, since a block of a narrow cohort may span much of the table
+
+
+@dataclass(frozen=True)
+class CohortHistory:
+    cohort: Cohort
+    history: History
+    table_rows: Callable[[int, int], Rows]  # of a range of the cohort's rows
+    name: str
+    """It differs between any two cohorts, or encodings, that may share a workspace."""
+
+    def patients(self, rows: int, bits: int) -> Whole:
+        """Of the leading rows, in each cell."""
+        return self.history.patients(self.table_rows(0, rows), bits)
+
+    def flags(self, start: int, stop: int, histories: Histories) -> SparseFlags:
+        rows = self.table_rows(start, stop)
+        pieces = np.split(rows, np.flatnonzero(np.diff(rows // _TABLE_ROWS)) + 1)
+        return SparseFlags.stacked([self.history.flags(piece, histories.cells) for piece in pieces])
+
+    def kept(self, key: Message, rows: int, fields: Callable[[int, int], spill.Fields]) -> spill.Spill:
+        """A chunk for each block of the leading rows. It is made once for a key, and kept on disk."""
+        workspace = self.cohort.workspace
+        path = workspace.folder / f"sparse-{sha256(self.name.encode() + key.encode())[:32]}"
+        if not path.exists():
+            spill.create(path, blocks.each_block(fields, spans(0, rows), workspace), b"")
+        return spill.Spill(path)
+
+
+def spans(start: int, stop: int) -> Iterable[blocks.Span]:
+    return [(first, min(first + BLOCK_ROWS, stop)) for first in range(start, stop, BLOCK_ROWS)]

@@ -1,0 +1,1 @@
+"""The sparse stage: a propensity model on every common code in the patients' histories."""

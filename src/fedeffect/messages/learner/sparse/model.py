@@ -1,0 +1,54 @@
+"""The final sparse model, which gives the dense learner two more covariates: a score, and the breadth."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+from fedeffect.exact.rows import Shorts
+from fedeffect.exact.sparse import SparseFlags
+from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
+from fedeffect.messages.learner.sparse.columns import Histories, breadth
+from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT
+from fedeffect.messages.learner.stages.problem import Problem
+
+SCORES = 2
+_KEY = "sparse_model"
+
+
+@dataclass(frozen=True, eq=False)
+class SparseModel:
+    """All that a site needs to score its patients' histories, even if it missed every round."""
+
+    histories: Histories
+    shares: NDArray[np.int32]
+    """Of the patients who have each of the history's flags, in SHARE_UNITs. It is 0 for a rare one."""
+    coefficients: NDArray[np.int16]  # of each flag, in COEFFICIENT_UNITs
+    centres: Floats  # (SCORES,)
+    scales: Floats
+    penalty: float
+    """On the sum of the coefficients' sizes. It is 0 if too few patients answered for a fit."""
+
+    def message(self) -> Message:
+        return to_message(self, _KEY)
+
+    @classmethod
+    def of(cls, message: Message) -> "SparseModel | None":
+        return from_message(message, _KEY, cls) if _KEY in message.meta else None
+
+    def codes(self, flags: SparseFlags) -> Shorts:
+        """(SCORES, rows)."""
+        score = flags.row_sums(self.coefficients.astype(np.int64)) * COEFFICIENT_UNIT
+        standard = (np.array([score, breadth(flags)]) - self.centres[:, None]) / self.scales[:, None]
+        return np.rint(standard * CODE_UNIT).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)
+
+
+def with_scores(problem: Problem) -> Problem:
+    """The dense learner's problem, when the scores follow the other rows of `ModelRows.codes`."""
+    known = len(problem.covariates)
+    covariates = (*problem.covariates, *[Covariate()] * SCORES)
+    return replace(problem, covariates=covariates, order=(*problem.order, *range(known, known + SCORES)))

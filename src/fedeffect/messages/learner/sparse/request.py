@@ -1,0 +1,79 @@
+"""A round of the sparse stage, and the sums that answer it. journal/sparse-covariates.md has the design.
+
+    count   the patients in each cell of a hash of the concepts, which fixes the flags
+    tally   how common each column is, and how much it varies within sites
+    step    the gradient of the propensity model's loss, and its change over the last step
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.message import Message
+from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
+from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.score.sealed import part
+from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
+from fedeffect.support.caching import cached_property
+
+Stage = Literal["count", "tally", "step"]
+
+SITE_ROWS = 250_000
+"""The most rows that a site reads in a round. Every row is scored."""
+
+COEFFICIENT_UNIT = 2.0**-12
+SHARE_UNIT = 2.0**-24
+CELL_NOISE = 10.0
+"""In patients. It hides a hundred concepts together as well as a noise of 1 hides one."""
+
+MOST_SCORE = 8.0
+"""A score or a breadth counts in its moments as no further than this from zero."""
+
+
+@dataclass(frozen=True, eq=False)
+class Request:
+    stage: Stage
+    number: int
+    problem: Problem
+    histories: Histories
+    fitted: NDArray[np.int32]
+    """The columns that are asked about, among the history's flags and the bands, in rising order."""
+    shares: NDArray[np.int32]
+    """Of the patients who have each, in SHARE_UNITs. In the tally they are only guesses."""
+    coefficients: NDArray[np.int16]
+    """(2, fitted), in COEFFICIENT_UNITs: before the last step, and after it."""
+    stride: float = 1.0
+    """A patient's chance of treatment counts as changed by no more than this in that step."""
+
+    def message(self) -> Message:
+        return to_message(self, "sparse")
+
+    @classmethod
+    def of(cls, message: Message) -> "Request":
+        return from_message(message, "sparse", cls)
+
+    @property
+    def history_columns(self) -> int:
+        """How many of `fitted` are the history's, and so make up the score."""
+        return int(np.searchsorted(self.fitted, self.histories.width))
+
+    @cached_property
+    def noise(self) -> Floats:
+        """On each column's sum of values from -1 to 1. A residual is usually half as large as a count."""
+        return graded_noise(self.shares * SHARE_UNIT, 1.0 if self.stage == "tally" else 2.0)
+
+    @cached_property
+    def layout(self) -> Layout:
+        if self.stage == "count":
+            return Layout((Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE),))
+        moments = part("moments", [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4])
+        if self.stage == "tally":
+            return Layout((part("patients", self.noise), part("spread", self.noise), moments))
+        gradient = part("gradient", self.noise)
+        change = part("change", self.noise * self.stride)
+        information = part("information", [COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16])
+        return Layout((gradient, change, information, moments))
