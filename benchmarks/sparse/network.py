@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from world import WINDOWS, World
+from benchmarks.sparse.world import WINDOWS, World
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace

@@ -34,6 +34,13 @@ class Descent:
     steps: Floats  # (pairs, columns)
     changes: Floats  # of the gradient, over those
 
+    @classmethod
+    def probed(cls, trial: Floats, gradient: Measured, change: Measured, diagonal: Floats) -> "Descent":
+        """At zero, after a first step that served only to learn the curvature."""
+        at_zero = Measured(gradient.values - change.values, gradient.variances)
+        none = np.zeros((0, len(trial)))
+        return cls(np.zeros_like(trial), at_zero, diagonal, none, none)._taught(trial, change)
+
     def given(self, trial: Floats, gradient: Measured, change: Measured, penalty: float) -> "Descent":
         """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""
         carried = self.gradient.variances + change.variances
@@ -46,12 +53,14 @@ class Descent:
         losses = _FRACTIONS * (linalg.dot(step, at_start) + _FRACTIONS * curvature / 2)
         best = int(np.argmin(losses + penalty * total(np.abs(points))))
         averaged = Measured(at_start + _FRACTIONS[best] * change.values, share * gradient.variances)
-        moved = replace(self, at=points[best], gradient=averaged)
-        if curvature <= 3 * np.sqrt(linalg.dot(step * step, change.variances)):
-            return moved
-        return replace(
-            moved, steps=np.vstack([self.steps, step]), changes=np.vstack([self.changes, change.values])
-        )
+        return replace(self, at=points[best], gradient=averaged)._taught(step, change)
+
+    def _taught(self, step: Floats, change: Measured) -> "Descent":
+        """With the pair, unless its curvature could be noise."""
+        if linalg.dot(step, change.values) <= 3 * np.sqrt(linalg.dot(step * step, change.variances)):
+            return self
+        steps = np.vstack([self.steps, step])
+        return replace(self, steps=steps, changes=np.vstack([self.changes, change.values]))
 
     def proposal(self, penalty: float) -> tuple[Floats, float]:
         """The minimum of the penalised quadratic model, and that model's curvature along the step to it."""
@@ -91,12 +100,12 @@ class _Bfgs:
         return vector + total((linalg.matvec(self.vectors, vector) * self.signs)[:, None] * self.vectors, 0)
 
     def largest_eigenvalue(self) -> float:
-        """At least 1. That of the positive terms alone would be safe too, but makes for short steps."""
+        """By power iteration, and at least 1."""
         probe = 1.0 + total(self.vectors, 0) if len(self.signs) else np.ones(self.vectors.shape[1])
         length = 1.0
         for _ in range(16):
             probe = self.times(probe / length)
-            length = float(np.sqrt(linalg.dot(probe, probe)))
+            length = max(float(np.sqrt(linalg.dot(probe, probe))), _TINY)
         return max(length, 1.0)
 
 

@@ -3,6 +3,7 @@
 Any site may be missing from any round. If no total opens, the round is asked again, a few times at most.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -25,9 +26,14 @@ _LEAST_PATIENTS = 11
 _SURE = 4.0
 """A cell is listed if its count passes _LEAST_PATIENTS by so many times its noise."""
 _MOST_FLAGS = 1 << 17
-_MOST_FITTED = 1 << 15
+_MOST_COLUMNS = 1 << 15
 _ROWS_EACH = 4
-"""There is at most a column for so many rows, since the noise's variance is columns / rows of sampling's."""
+"""A column is fitted for so many rows at most, since the noise's variance is columns / rows of
+sampling's. Twice as many are checked for balance."""
+_SCORE, _BREADTH = range(SCORES)
+_PROBE = 0.25  # what the first step adds to a usual patient's predictor
+_STRIDE, _LEAST_STRIDE = 5.0, 0.125  # the first is a multiple of the usual change in a patient's chance
+_LEAST_INFORMATION = 0.001
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
@@ -52,7 +58,7 @@ def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
     none = np.zeros(0, np.int32)
     histories = Histories(bits, none, windows)
     request = Request("count", 0, problem, histories, none, none, np.zeros((2, 0), np.int16))
-    return State(request, _unfitted(histories, none))
+    return State(request, _unfitted(histories, none, none))
 
 
 def advance(state: State, totals: Sequence[Total]) -> State | SparseModel:
@@ -93,13 +99,14 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
     patients = groups.sum("patients")
     least = _LEAST_PATIENTS + 2 * np.sqrt(groups.noise("patients"))
     shares = _in_units(patients / rows) * (patients >= least)
-    model = _with_scale(_unfitted(request.histories, shares[:width]), 1, groups)
+    checked = _greatest(patients[:width], shares[:width] > 0, min(_MOST_COLUMNS, 2 * int(rows) // _ROWS_EACH))
+    model = _with_scale(_unfitted(request.histories, checked, shares[checked]), _BREADTH, groups)
     spread = groups.sum("spread")
     is_varied = (shares > 0) & (spread >= least)
-    fitted = _greatest(spread, is_varied, min(_MOST_FITTED, int(rows) // _ROWS_EACH))
+    fitted = _greatest(spread, is_varied, min(_MOST_COLUMNS, int(rows) // _ROWS_EACH))
     if not (fitted < width).any():
         return model
-    probe = (fitted < width) * 0.25 / total(shares[fitted] * SHARE_UNIT)
+    probe = (fitted < width) * _PROBE / total(shares[fitted] * SHARE_UNIT)
     coefficients = _coefficients(0 * probe, np.ceil(probe / COEFFICIENT_UNIT) * COEFFICIENT_UNIT)
     request = replace(request, stage="step", fitted=fitted, shares=shares[fitted], coefficients=coefficients)
     return replace(state, request=request, model=model, spread=spread[fitted] / rows)
@@ -107,38 +114,40 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
 
 def _after_step(state: State, groups: Groups) -> State | SparseModel:
     request = state.request
-    assert state.spread is not None
-    answered = groups.trusted_rows
-    rows = max(state.rows, answered)
-    information = max(float(groups.sum("information")[0]) / answered, 0.005)
-    diagonal = information * state.spread
-    trial = request.coefficients[1] * COEFFICIENT_UNIT
-
-    def measured(name: str, size: float) -> Measured:
-        """As a measure of all the rows' mean, it has the noise and the lack of those that are missing."""
-        variances = groups.noise(name) / (answered * answered) + size * size * diagonal * (1 / answered - 1 / rows)
-        return Measured(groups.sum(name) / answered, variances)
-
-    gradient = measured("gradient", 1.0)
-    change = measured("change", request.stride)
-    if state.descent is None:
-        at_zero = Measured(gradient.values - change.values, gradient.variances)
-        descent = Descent(0 * trial, at_zero, diagonal, trial[None], change.values[None])
-        if total(trial * change.values) <= 0:
-            descent = replace(descent, steps=descent.steps[:0], changes=descent.changes[:0])
-    else:
-        earlier = state.descent.gradient
-        earlier = replace(earlier, variances=earlier.variances + diagonal * (1 / state.rows - 1 / rows))
-        descent = replace(state.descent, gradient=earlier, diagonal=diagonal)
-        descent = descent.given(trial, gradient, change, state.model.penalty / state.rows)
-    penalty = chosen_penalty(descent, rows, float(groups.sum("information")[1]) / answered if state.steps else None)
-    model = _with_scale(_with_fit(state.model, request, descent.at, penalty * rows), 0, groups)
+    rows = max(state.rows, groups.trusted_rows)
+    information, signal = (groups.sum("information") / groups.trusted_rows).tolist()
+    information = max(information, _LEAST_INFORMATION)
+    descent = _descended(state, groups, rows, information)
+    penalty = chosen_penalty(descent, rows, signal if state.steps else None)
+    model = _with_scale(_with_fit(state.model, request, descent.at, penalty * rows), _SCORE, groups)
     if state.steps + 1 == STEPS:
         return model
     proposal, curvature = descent.proposal(penalty)
-    stride = min(max(5 * float(np.sqrt(max(curvature, 0.0) * information)), 0.125), 1.0)
+    usual_change = math.sqrt(max(curvature, 0.0) * information)
+    stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
     request = replace(request, coefficients=_coefficients(descent.at, proposal), stride=stride)
     return replace(state, request=request, model=model, steps=state.steps + 1, rows=rows, descent=descent)
+
+
+def _descended(state: State, groups: Groups, rows: float, information: float) -> Descent:
+    """A mean over some of the rows stands for the mean over all, with the variance that the rest add."""
+    assert state.spread is not None
+    diagonal = information * state.spread
+    answered = groups.trusted_rows
+
+    def measured(name: str, size: float) -> Measured:
+        lacking = size * size * diagonal * (1 / answered - 1 / rows)
+        return Measured(groups.sum(name) / answered, groups.noise(name) / (answered * answered) + lacking)
+
+    trial = state.request.coefficients[1] * COEFFICIENT_UNIT
+    gradient = measured("gradient", 1.0)
+    change = measured("change", state.request.stride)
+    if state.descent is None:
+        return Descent.probed(trial, gradient, change, diagonal)
+    earlier = state.descent.gradient
+    earlier = replace(earlier, variances=earlier.variances + diagonal * (1 / state.rows - 1 / rows))
+    descent = replace(state.descent, gradient=earlier, diagonal=diagonal)
+    return descent.given(trial, gradient, change, state.model.penalty / state.rows)
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:
@@ -155,9 +164,9 @@ def _coefficients(*points: Floats) -> NDArray[np.int16]:
     return np.rint(np.array(points) / COEFFICIENT_UNIT).clip(-32767, 32767).astype(np.int16)
 
 
-def _unfitted(histories: Histories, shares: NDArray[np.int32]) -> SparseModel:
+def _unfitted(histories: Histories, checked: NDArray[np.int32], shares: NDArray[np.int32]) -> SparseModel:
     coefficients = np.zeros(histories.width, np.int16)
-    return SparseModel(histories, shares, coefficients, np.zeros(SCORES), np.ones(SCORES), 0.0)
+    return SparseModel(histories, checked, shares, coefficients, np.zeros(SCORES), np.ones(SCORES), 0.0)
 
 
 def _with_fit(model: SparseModel, request: Request, at: Floats, penalty: float) -> SparseModel:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.rows import Shorts
-from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.exact.sparse import SparseFlags
 from fedeffect.messages.learner.problem import BLANK, CODE_UNIT, Covariate
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.study.omop.events import Cells
@@ -67,8 +67,12 @@ def graded_noise(shares: Floats, usual_distance: float) -> Floats:
     return np.maximum(np.sqrt(len(shares) * shares) / usual_distance, 1.0)
 
 
+def distances(flags: SparseFlags, noise: Floats) -> Floats:
+    """How far all of each row's flags together move the sums, in standard deviations of the noise."""
+    squares = np.ceil(1 / (noise * noise * _DISTANCE_UNIT)).astype(np.int64)
+    return np.sqrt(flags.row_sums(squares) * _DISTANCE_UNIT)
+
+
 def discretion(flags: SparseFlags, noise: Floats) -> Floats:
     """Each row's weight, which is under 1 where its flags would move the sums by more than `FURTHEST`."""
-    squares: Whole = np.ceil(1 / (noise * noise * _DISTANCE_UNIT)).astype(np.int64)
-    distances = np.sqrt(flags.row_sums(squares) * _DISTANCE_UNIT)
-    return FURTHEST / np.maximum(distances, FURTHEST)
+    return FURTHEST / np.maximum(distances(flags, noise), FURTHEST)

@@ -25,8 +25,9 @@ class SparseModel:
     """All that a site needs to score its patients' histories, even if it missed every round."""
 
     histories: Histories
-    shares: NDArray[np.int32]
-    """Of the patients who have each of the history's flags, in SHARE_UNITs. It is 0 for a rare one."""
+    checked: NDArray[np.int32]
+    """The flags that are common enough for their balance to be measured, in rising order."""
+    shares: NDArray[np.int32]  # of the patients who have each of those, in SHARE_UNITs
     coefficients: NDArray[np.int16]  # of each flag, in COEFFICIENT_UNITs
     centres: Floats  # (SCORES,)
     scales: Floats

@@ -1,0 +1,34 @@
+"""A site's sums for the balance of the history's flags."""
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.exact.maths import Floats
+from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.site.sparse.history import CohortHistory, spans
+from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.messages.learner.sparse import balance
+from fedeffect.messages.learner.sparse.columns import distances
+from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.scoring.totals.weighted import ONE, Whole, rounded
+
+
+def balance_sums(
+    plan: ScorePlan, model: SparseModel, source: CohortHistory, cohort: Scored, models: SiteFit
+) -> Floats:
+    """The part `balance.NAME`. No patient moves either contrast by more than `FURTHEST` times its noise."""
+    scales = balance.arm_scales(plan)
+    noise = balance.flag_noise(model)
+
+    def of_block(start: int, stop: int) -> Whole:
+        rows = cohort.read(start, stop)
+        flags = source.flags(start, stop, model.histories).only(model.checked)
+        flags = flags.extended(np.zeros((stop - start, 1), np.int32), 1)
+        values = scales[:, rows.treated.astype(np.intp)]
+        values[1] *= models.predict(rows).weights
+        furthest = FURTHEST / distances(flags, noise)
+        return np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
+
+    sums = blocks.each_block(of_block, spans(0, cohort.rows), cohort.workspace)
+    return sum(sums, next(sums)) / ONE
