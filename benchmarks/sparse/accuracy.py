@@ -14,13 +14,13 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from benchmarks.sparse import network
 import numpy as np
-from benchmarks.sparse import world as worlds
 from scipy import sparse
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import log_loss
 
+from benchmarks.sparse import network
+from benchmarks.sparse import world as worlds
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.local.learning import learn
@@ -115,7 +115,9 @@ def run(options):
             start = time.process_time()
             found = figures(world, outcome, others, *method(world, outcome, options, seed))
             found["core seconds"] = time.process_time() - start
-            print(json.dumps({"setting": setting, "method": name, "seed": seed, "figures": found}), flush=True)
+            print(
+                json.dumps({"setting": setting, "method": name, "seed": seed, "figures": found}), flush=True
+            )
 
 
 def report(paths):
@@ -125,7 +127,10 @@ def report(paths):
             runs[*map(str, line["setting"].values()), line["method"]].append(line["figures"])
     for key, found in sorted(runs.items()):
         means = {name: np.mean([each[name] for each in found]) for name in found[0]}
-        cells = [f"{name.removesuffix('^2')} {mean ** (0.5 if '^' in name else 1):.3f}" for name, mean in means.items()]
+        cells = [
+            f"{name.removesuffix('^2')} {mean ** (0.5 if '^' in name else 1):.3f}"
+            for name, mean in means.items()
+        ]
         print(*key, f"({len(found)} worlds):", ", ".join(cells))
 
 
@@ -137,7 +142,9 @@ if __name__ == "__main__":
         parser.add_argument("shape", choices=SHAPES)
         parser.add_argument("first", type=int)
         parser.add_argument("worlds", type=int)
-        parser.add_argument("--drivers", type=int, default=400, help="codes with a strong effect on treatment")
+        parser.add_argument(
+            "--drivers", type=int, default=400, help="codes with a strong effect on treatment"
+        )
         parser.add_argument("--strength", type=float, default=1.0)
         parser.add_argument("--missing", type=float, default=0.0, help="the chance of missing a sparse round")
         parser.add_argument("--exact", action="store_true", help="without the floor and the noise")

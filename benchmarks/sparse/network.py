@@ -4,8 +4,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from benchmarks.sparse.world import WINDOWS, World
 
+from benchmarks.sparse.world import WINDOWS, World
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop import history
@@ -29,7 +29,9 @@ class HeldHistory(history.StoredHistory):
         self.concepts = hashed
         places = np.argsort(hashed)[flags.indices // WINDOWS]
         rows = np.repeat(np.arange(flags.shape[0]), np.diff(flags.indptr))
-        words = history.united(np.sort(rows << 32 | places << history.WINDOW_BITS | 1 << flags.indices % WINDOWS))
+        words = history.united(
+            np.sort(rows << 32 | places << history.WINDOW_BITS | 1 << flags.indices % WINDOWS)
+        )
         starts = np.searchsorted(words, np.arange(flags.shape[0] + 1) << 32)
         self._files = {"starts": starts, "history": words.astype(np.uint32)}
 

@@ -4,6 +4,7 @@ Treatment has no effect, so any difference between the weighted arms' true risks
 """
 
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from scipy import sparse
@@ -24,7 +25,7 @@ class World:
     @property
     def spans(self):
         edges = np.searchsorted(self.site, np.arange(self.site[-1] + 2))
-        return [slice(start, stop) for start, stop in zip(edges, edges[1:], strict=False)]
+        return [slice(start, stop) for start, stop in pairwise(edges)]
 
 
 def make(sizes, seed, drivers=400, strength=1.0, outcomes=100, treated_logit=-0.4):
@@ -56,7 +57,7 @@ def make(sizes, seed, drivers=400, strength=1.0, outcomes=100, treated_logit=-0.
 
 
 def _histories(rng, site, frailty):
-    """Each record is a Zipf draw from the common codes, one of the patient's diseases, or her site's habits."""
+    """A record is a Zipf draw from the common codes, a disease of the patient's, or her site's habits."""
     sites = site[-1] + 1
     common = rng.permutation(CONCEPTS)
     special = rng.integers(0, CONCEPTS, (TOPICS + sites, 600))

@@ -60,7 +60,8 @@ def test_a_study_runs_to_an_audited_estimate_with_one_digest(world, network, tmp
     ]
     assert [each["differing_sets"] for each in result["omop"].values()] == [[], [], ["diabetes"]]
     warnings = " ".join(result["warnings"])
-    assert "diabetes, and the latest value of 1 measurement" in warnings
+    assert "adjusted only" not in warnings
+    assert result["history"]["before"]["usual"] > 0.1 > 0.04 > result["history"]["after"]["usual"]
     assert "diabetes (at valley)" in warnings
     assert "100% of procedure records at valley" in warnings
     log = fedeffect_json("site", "log", "--home", network.home_of("county"))

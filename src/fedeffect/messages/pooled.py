@@ -12,6 +12,9 @@ import numpy as np
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.sparse import request as sparse
+from fedeffect.messages.learner.sparse.balance import balance_part
+from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.request import Header, header_of
 from fedeffect.messages.score.basis import Basis
@@ -22,6 +25,7 @@ from fedeffect.messages.sealed import MOST_NOISE, Protection
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.support.caching import cached_property
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,6 +37,7 @@ class PooledScore:
     encoding: Encoding
     basis: Basis
     plan: ScorePlan
+    sparse: SparseModel | None
 
     @staticmethod
     @lru_cache(maxsize=4)
@@ -41,11 +46,18 @@ class PooledScore:
         if header.encoding is None or header.basis is None or header.totals is None:
             raise ValueError("This is not the request of a Score round.")
         basis = Basis(header.basis, header.question, header.encoding)
-        return PooledScore(message, header, header.encoding, basis, header.totals)
+        return PooledScore(message, header, header.encoding, basis, header.totals, SparseModel.of(message))
 
     @property
     def question(self) -> Question:
         return self.header.question
+
+    @cached_property
+    def layout(self) -> Layout:
+        effects = score_layout(self.plan)
+        if self.sparse is None:
+            return effects
+        return Layout((*effects.parts, balance_part(self.sparse)), effects.counts)
 
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""
@@ -63,8 +75,8 @@ def is_pooled_round(header: Header) -> bool:
 
 
 @lru_cache(maxsize=4)
-def learner_request(request: Message) -> Request:
-    return Request.of(request)
+def learner_request(request: Message) -> Request | sparse.Request:
+    return sparse.Request.of(request) or Request.of(request)
 
 
 def sums_layout(request: Message) -> Layout:
@@ -75,14 +87,16 @@ def sums_layout(request: Message) -> Layout:
         assert header.encoding is not None
         question = header.question
         return census_layout(header.encoding, len(question.subgroups), 1 + len(other_outcomes(question)))
-    return score_layout(PooledScore.read(request).plan)
+    return PooledScore.read(request).layout
 
 
 def open_shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "learn":
         asked = learner_request(request)
-        return {**asked.open_shapes, "spoke": ("uint8", (1,))} if site in asked.speakers else {}
+        if isinstance(asked, sparse.Request) or site not in asked.speakers:
+            return {}
+        return {**asked.open_shapes, "spoke": ("uint8", (1,))}
     if header.step == "census":
         return {}
     question = header.question

@@ -74,6 +74,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
 
 
 def _answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+    history = cast(CohortTable, table).history if header_of(request).question.is_omop else None
     table = vetted(request, site, table, limits, workspace)
     if header_of(request).step in SHARED_STEPS:
         request = core_of(request)
@@ -85,7 +86,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
             draft = profile_round.answer(header, table, limits, workspace)
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         if header.question.is_pooled:
-            return pooled_answers.answer(request, site, table, limits, workspace)
+            return pooled_answers.answer(request, site, table, history, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 is_unplanned = site_mark(site) in header.unplanned

@@ -1,5 +1,7 @@
 """A site's answer to each round after Profile, in a study that is estimated from the network's totals."""
 
+from dataclasses import dataclass
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -7,43 +9,77 @@ from fedeffect.cohort.flat.encoded import EncodedCohort, encoded_cohort
 from fedeffect.cohort.flat.encoder import FEW
 from fedeffect.cohort.flat.exclusions import excluded_rows
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
+from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.maths import floats
-from fedeffect.exact.message import Message, sha256
+from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.learner.site.sparse import answers as sparse_learning
+from fedeffect.learner.site.sparse.history import CohortHistory
+from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.learner.site.stages import answers as learning
 from fedeffect.learner.site.stages.open_parts import open_part
 from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner.sparse import request as sparse
+from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of
 from fedeffect.scoring.totals.census import census_sums
+from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
+from fedeffect.study.omop.events import History
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
 from fedeffect.study.table import Table
 
 
-def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
+@dataclass(frozen=True)
+class _Rows(WithOtherOutcomes):
+    """The cohort, whose models also read the scores of the patients' histories if the request has any."""
+
+    source: CohortHistory | None
+    learned_from: Cohort
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        return self.learned_from.read(start, stop)
+
+
+def answer(
+    request: Message, site: str, table: Table, history: History | None, limits: Limits, workspace: Workspace
+) -> Draft:
     header = header_of(request)
     assert header.encoding is not None
     for_models = replace(header, question=modelled(header.question))
     with encoded_cohort(for_models, table, limits, workspace) as encoded:
+        source = None
+        if history is not None:
+            source = CohortHistory(encoded, history, encoded.table_rows, _name(request, encoded))
+        model = SparseModel.of(request)
+        learned_from = Scored.of(model, source) if model and source else encoded
+        cohort = _Rows(encoded, header.question, header.encoding, table, source, learned_from)
         if header.step == "learn":
-            return _learn(request, site, encoded, limits)
-        cohort = WithOtherOutcomes(encoded, header.question, header.encoding, table)
+            return _learn(request, site, cohort, limits)
         if header.step == "score":
             return _score(request, site, cohort, limits)
         sums = census_sums(pooled.sums_layout(request), header.encoding, header.question.outcome_type, cohort)
         return Draft(Message(), sums=sums)
 
 
-def _learn(request: Message, site: str, cohort: EncodedCohort, limits: Limits) -> Draft:
+def _name(request: Message, cohort: EncodedCohort) -> str:
+    core = header_of(core_of(request))
+    return sha256(canonical_json([core.question, core.encoding, cohort.coding]))
+
+
+def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     asked = pooled.learner_request(request)
+    if isinstance(asked, sparse.Request):
+        assert cohort.source is not None
+        return Draft(Message(), sums=sparse_learning.answer(asked, cohort.source))
     sums = learning.answer(asked, cohort)
     arrays = layout.zeros(pooled.open_shapes(request, site))
     spoken = open_part(asked, site, cohort, limits)
@@ -53,7 +89,7 @@ def _learn(request: Message, site: str, cohort: EncodedCohort, limits: Limits) -
     return Draft(Message({}, arrays), spoken.cells, spoken.parts, sums)
 
 
-def _score(request: Message, site: str, cohort: WithOtherOutcomes, limits: Limits) -> Draft:
+def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
     asked = pooled.PooledScore.read(request)
     question = asked.question
@@ -68,15 +104,18 @@ def _score(request: Message, site: str, cohort: WithOtherOutcomes, limits: Limit
 
     key = sha256(core_of(request).encode()), encoded.coding
     models = cohort.workspace.memo.recall(
-        ("site fit", key), lambda: fit_site(SharedModels.of(request), encoded)
+        ("site fit", key), lambda: fit_site(SharedModels.of(request), cohort)
     )
     losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits))
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     vectors = score_vectors(plans, asked.encoding, cohort, models, losses)
     if own_plan:
         arrays["own"] = vectors[1]
+    sums = vectors[0]
+    if asked.sparse and cohort.source:
+        sums = np.append(sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models))
     cells = {"patients": [census.eligible_patients], "arms": census.patients if own_plan else ()}
-    return Draft(Message({}, arrays), cells, sums=vectors[0])
+    return Draft(Message({}, arrays), cells, sums=sums)
 
 
 def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[bool]:

@@ -68,7 +68,8 @@ def combine(
         estimate = _from_sites(request, summaries, non_contributors, opening)
     if question.is_omop:
         sources, cautions = omop.describe(question, summaries)
-        cautions = [omop.adjustment_warning(question), *estimate.warnings, *cautions]
+        unadjusted = [] if estimate.history else [omop.adjustment_warning(question)]
+        cautions = [*unadjusted, *estimate.warnings, *cautions]
         estimate = structs.replace(estimate, omop=sources, warnings=tuple(cautions))
     return structs.replace(estimate, opening=sha256(opening.encode()) if opening else UNSET)
 

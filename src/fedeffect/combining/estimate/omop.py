@@ -50,15 +50,16 @@ def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict
 
 
 def adjustment_warning(question: Question) -> str:
+    """For a cohort that is too small for the sparse stage."""
     named = [name for name in question.covariates if not columns.measured(name)]
     measurements = len(question.covariates) - len(named)
     adjusted = some_of(named, _MOST_NAMED)
     if measurements:
         adjusted += f", and the latest value of {measurements} measurement{'s' * (measurements > 1)}"
     return (
-        f"The estimate is adjusted only for {adjusted}. It is not adjusted for the rest of the patients' "
-        "conditions, drugs and procedures, so it may be confounded by them. To adjust for a concept set, "
-        "list it in `covariates`."
+        f"The estimate is adjusted only for {adjusted}. Too few patients share any other condition, drug or "
+        "procedure for it to be used, so the estimate may be confounded by those. To adjust for a concept "
+        "set, list it in `covariates`."
     )
 
 

@@ -186,6 +186,27 @@ class Balance(msgspec.Struct, frozen=True):
     after: float | None
 
 
+class FlagBalance(msgspec.Struct, frozen=True):
+    """The standardised differences of many flags between the arms."""
+
+    usual: float
+    """Their root mean square, less the part that is noise."""
+    largest: float
+    imbalanced: int
+    """How many pass the limit by more than chance and noise explain."""
+
+
+class HistoryBalance(msgspec.Struct, frozen=True):
+    """The adjustment for the concepts in patients' histories. A flag is a concept in one window."""
+
+    flags: int
+    """Those that are common enough for their balance to be measured."""
+    selected: int
+    """Those that the propensity model uses."""
+    before: FlagBalance
+    after: FlagBalance
+
+
 class Overlap(msgspec.Struct, frozen=True):
     """Patients of each arm by propensity score. There is one more edge than there are bins."""
 
@@ -397,6 +418,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     secondary_outcomes: dict[str, SecondaryOutcome] | UnsetType = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
+    history: HistoryBalance | UnsetType = UNSET
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
     outcome_bounds: OutcomeBounds | UnsetType | None = UNSET
 

@@ -6,7 +6,7 @@ from msgspec import UNSET, structs
 
 from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import Diagnostic, Estimate, Heterogeneity, Omission
-from fedeffect.combining.totals import diagnostics, outcomes, sites, survival, table
+from fedeffect.combining.totals import diagnostics, history, outcomes, sites, survival, table
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.warnings import warnings
@@ -39,6 +39,8 @@ def combine(
 
     controls = Controls.of(network)
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
+    flags = history.balance(everyone, asked.sparse) if asked.sparse else None
+    checks += [history.diagnostic(flags)] if flags else []
     checks += [controls.diagnostic()] * bool(question.negative_controls)
     checks.append(_coding(network))
     risk_ratio = outcomes.risk_ratio(network, main)
@@ -79,6 +81,7 @@ def combine(
         attrition=table.attrition(everyone),
         criteria=table.criteria(question, everyone),
         balance=table.balance(table_one),
+        history=flags or UNSET,
         overlap=table.overlap(everyone),
         table_one=table_one,
         subgroups=outcomes.subgroups(network),

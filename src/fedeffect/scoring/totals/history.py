@@ -3,21 +3,21 @@
 import numpy as np
 
 from fedeffect.cohort import blocks
-from fedeffect.exact.maths import Floats
+from fedeffect.cohort.model_rows import Cohort
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
-from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages.learner.sparse import balance
 from fedeffect.messages.learner.sparse.columns import distances
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.sums import Layout, Vector
 from fedeffect.scoring.totals.weighted import ONE, Whole, rounded
 
 
-def balance_sums(
-    plan: ScorePlan, model: SparseModel, source: CohortHistory, cohort: Scored, models: SiteFit
-) -> Floats:
-    """The part `balance.NAME`. No patient moves either contrast by more than `FURTHEST` times its noise."""
+def balance_entries(
+    plan: ScorePlan, model: SparseModel, source: CohortHistory, cohort: Cohort, models: SiteFit
+) -> Vector:
+    """The end of the Score round's vector. No patient moves a contrast by over `FURTHEST` times its noise."""
     scales = balance.arm_scales(plan)
     noise = balance.flag_noise(model)
 
@@ -30,5 +30,6 @@ def balance_sums(
         furthest = FURTHEST / distances(flags, noise)
         return np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
 
-    sums = blocks.each_block(of_block, spans(0, cohort.rows), cohort.workspace)
-    return sum(sums, next(sums)) / ONE
+    sums = blocks.each_block(of_block, spans(cohort.rows), cohort.workspace)
+    layout = Layout((balance.balance_part(model),), counts=0)
+    return layout.pack([], {balance.NAME: sum(sums, next(sums)) / ONE})

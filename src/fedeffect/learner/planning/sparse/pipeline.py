@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.sparse.descent import Descent, Measured
-from fedeffect.learner.planning.sparse.penalty import chosen_penalty
+from fedeffect.learner.planning.sparse.penalty import by_column, chosen_penalty
 from fedeffect.learner.planning.stages.trust import Groups
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
 from fedeffect.messages.learner.sparse.model import SCORES, SparseModel
@@ -88,7 +88,9 @@ def _after_count(state: State, groups: Groups) -> State | SparseModel:
     of_bands = [np.full(bands, 1 / bands) for bands in band_counts(request.problem.covariates)]
     shares = _in_units(np.concatenate([of_flags, *of_bands]))
     fitted = np.arange(len(shares), dtype=np.int32)
-    return replace(state, request=replace(request, stage="tally", histories=histories, fitted=fitted, shares=shares))
+    return replace(
+        state, request=replace(request, stage="tally", histories=histories, fitted=fitted, shares=shares)
+    )
 
 
 def _after_tally(state: State, groups: Groups) -> State | SparseModel:
@@ -122,7 +124,7 @@ def _after_step(state: State, groups: Groups) -> State | SparseModel:
     model = _with_scale(_with_fit(state.model, request, descent.at, penalty * rows), _SCORE, groups)
     if state.steps + 1 == STEPS:
         return model
-    proposal, curvature = descent.proposal(penalty)
+    proposal, curvature = descent.proposal(by_column(penalty, request))
     usual_change = math.sqrt(max(curvature, 0.0) * information)
     stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
     request = replace(request, coefficients=_coefficients(descent.at, proposal), stride=stride)
@@ -147,7 +149,7 @@ def _descended(state: State, groups: Groups, rows: float, information: float) ->
     earlier = state.descent.gradient
     earlier = replace(earlier, variances=earlier.variances + diagonal * (1 / state.rows - 1 / rows))
     descent = replace(state.descent, gradient=earlier, diagonal=diagonal)
-    return descent.given(trial, gradient, change, state.model.penalty / state.rows)
+    return descent.given(trial, gradient, change, by_column(state.model.penalty / state.rows, state.request))
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:
@@ -184,4 +186,6 @@ def _with_scale(model: SparseModel, score: int, groups: Groups) -> SparseModel:
     variance = max(mean_square - mean * mean, doubt, _LEAST_SCALE * _LEAST_SCALE)
     is_its = np.arange(SCORES) == score
     centres = np.where(is_its, mean, model.centres)
-    return replace(model, centres=centres, scales=np.where(is_its, _HEADROOM * np.sqrt(variance), model.scales))
+    return replace(
+        model, centres=centres, scales=np.where(is_its, _HEADROOM * np.sqrt(variance), model.scales)
+    )

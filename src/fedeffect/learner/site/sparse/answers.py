@@ -11,7 +11,7 @@ from fedeffect.cohort.flat.spill import Fields, Spill
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats, bisect, expit, floats, total
 from fedeffect.exact.sparse import SparseFlags, Whole
-from fedeffect.learner.site.sparse.history import BLOCK_ROWS, CohortHistory, spans
+from fedeffect.learner.site.sparse.history import CohortHistory, spans
 from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_bands
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, MOST_SCORE, SITE_ROWS, Request
 from fedeffect.messages.sums import Vector
@@ -27,7 +27,7 @@ _STARTS, _COLUMNS, _WEIGHTS = range(3)
 def answer(request: Request, source: CohortHistory) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
     rows = min(source.cohort.rows, SITE_ROWS)
-    treated = np.concatenate([source.cohort.read(*span).treated for span in _long_spans(rows)])
+    treated = np.concatenate([source.cohort.read(*span).treated for span in spans(rows)])
     if request.stage == "count":
         sums = {"cells": floats(source.patients(rows, request.histories.bits))}
     elif request.stage == "tally":
@@ -35,10 +35,6 @@ def answer(request: Request, source: CohortHistory) -> Vector:
     else:
         sums = _step(request, _Design.of(request, source, rows), floats(treated))
     return request.layout.pack(np.bincount(treated, minlength=2), sums)
-
-
-def _long_spans(rows: int) -> list[blocks.Span]:
-    return [(start, min(start + blocks.BLOCK_ROWS, rows)) for start in range(0, rows, blocks.BLOCK_ROWS)]
 
 
 def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
@@ -61,7 +57,7 @@ def _tally(request: Request, source: CohortHistory, rows: int) -> Sums:
     counts = np.zeros(len(request.fitted), np.int64)
     weight = 0
     breadths = []
-    for sums, weights, block_breadth in blocks.each_block(of_block, spans(0, rows), source.cohort.workspace):
+    for sums, weights, block_breadth in blocks.each_block(of_block, spans(rows), source.cohort.workspace):
         counts += sums
         weight += int(total(weights))
         breadths.append(block_breadth)
@@ -75,6 +71,7 @@ class _Design:
     """The fitted columns of the leading rows, and the rows' weights. Every step reads them from disk."""
 
     stored: Spill
+    spans: list[blocks.Span]  # of its chunks
     width: int
     workspace: Workspace
 
@@ -87,13 +84,13 @@ class _Design:
             return [fitted.starts[None], columns[None], discretion(fitted, request.noise)[None]]
 
         key = replace(request, number=0, coefficients=request.coefficients[:0], stride=1.0).message()
-        return cls(source.kept(key, rows, fields), len(request.fitted), source.cohort.workspace)
+        return cls(source.kept(key, rows, fields), spans(rows), len(request.fitted), source.cohort.workspace)
 
     def each(self, work: Callable[[SparseFlags, slice], Result]) -> Iterator[Result]:
         def of_chunk(at: int) -> Result:
             columns = self.stored.field(at, _COLUMNS)[0].astype(np.intp)  # as NumPy would, for every product
             flags = SparseFlags(self.stored.field(at, _STARTS)[0], columns, self.width)
-            return work(flags, slice(at * BLOCK_ROWS, (at + 1) * BLOCK_ROWS))
+            return work(flags, slice(*self.spans[at]))
 
         return blocks.each(of_chunk, range(self.stored.chunks), self.workspace)
 
@@ -115,13 +112,18 @@ class _Design:
 def _step(request: Request, design: _Design, treated: Floats) -> Sums:
     earlier, latest = request.coefficients.astype(np.int64)
     of_history = latest * (np.arange(design.width) < request.history_columns)
-    predictors = design.row_sums(np.array([earlier, latest, of_history])) * COEFFICIENT_UNIT
+    predictors = floats(design.row_sums(np.array([earlier, latest, of_history]))) * COEFFICIENT_UNIT
     weights = design.weights
     before, after = _chances(predictors[:2], treated, weights)
     change = (after - before).clip(-request.stride, request.stride)
     gradient, changed = design.column_sums(np.array([after - treated, change]) * weights)
     information = _information(predictors[2], weights * after * (1 - after))
-    return {"gradient": gradient, "change": changed, "information": information, "moments": _moments(predictors[2])}
+    return {
+        "gradient": gradient,
+        "change": changed,
+        "information": information,
+        "moments": _moments(predictors[2]),
+    }
 
 
 def _information(score: Floats, variances: Floats) -> Floats:

@@ -1,6 +1,6 @@
 """The histories of a cohort's rows, read in blocks whose memory does not depend on the table."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -39,9 +39,9 @@ class CohortHistory:
         workspace = self.cohort.workspace
         path = workspace.folder / f"sparse-{sha256(self.name.encode() + key.encode())[:32]}"
         if not path.exists():
-            spill.create(path, blocks.each_block(fields, spans(0, rows), workspace), b"")
+            spill.create(path, blocks.each_block(fields, spans(rows), workspace), b"")
         return spill.Spill(path)
 
 
-def spans(start: int, stop: int) -> Iterable[blocks.Span]:
-    return [(first, min(first + BLOCK_ROWS, stop)) for first in range(start, stop, BLOCK_ROWS)]
+def spans(rows: int) -> list[blocks.Span]:
+    return [(start, min(start + BLOCK_ROWS, rows)) for start in range(0, rows, BLOCK_ROWS)]

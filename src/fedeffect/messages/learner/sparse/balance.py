@@ -6,13 +6,13 @@ that everyone has, which tells how far the arms' totals are from equal.
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.learner.sparse.columns import graded_noise
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import part
-from fedeffect.messages.sums import Layout
+from fedeffect.messages.sums import Part
 
 NAME = "history balance"
 _USUAL_DISTANCE = 0.5
@@ -25,17 +25,15 @@ def flag_noise(model: SparseModel) -> Floats:
 
 
 def arm_scales(plan: ScorePlan) -> Floats:
-    """(2, arms): what a row adds before weighting, and for each unit of its weight. Their mean square is 1."""
+    """(2, arms): what a row adds before weighting, and for each unit of its weight.
+
+    Either way a usual row adds about 1, and the arms add as much as each other.
+    """
     rows = np.maximum(floats(plan.populations[0].rows), 1.0)
     before = floats([-1.0, 1.0]) * np.sqrt(rows[::-1] / rows)
     return np.array([before, before / plan.headline.usual_weight])
 
 
-def arm_total(plan: ScorePlan, rows: Floats) -> float:
-    """What each arm adds for a flag that everyone has, if these are its rows."""
-    return float(total(np.abs(arm_scales(plan)[0]) * rows)) / 2
-
-
-def balance_layout(model: SparseModel) -> Layout:
+def balance_part(model: SparseModel) -> Part:
     noise = flag_noise(model)
-    return Layout((part(NAME, np.array([noise, noise])),))
+    return part(NAME, np.array([noise, noise]))

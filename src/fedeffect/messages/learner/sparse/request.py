@@ -1,8 +1,8 @@
 """A round of the sparse stage, and the sums that answer it. journal/sparse-covariates.md has the design.
 
-    count   the patients in each cell of a hash of the concepts, which fixes the flags
-    tally   how common each column is, and how much it varies within sites
-    step    the gradient of the propensity model's loss, and its change over the last step
+count   the patients in each cell of a hash of the concepts, which fixes the flags
+tally   how common each column is, and how much it varies within sites
+step    the gradient of the propensity model's loss, and its change over the last step
 """
 
 from dataclasses import dataclass
@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
@@ -33,6 +33,8 @@ CELL_NOISE = 10.0
 MOST_SCORE = 8.0
 """A score or a breadth counts in its moments as no further than this from zero."""
 
+_KEY = "sparse"
+
 
 @dataclass(frozen=True, eq=False)
 class Request:
@@ -50,11 +52,11 @@ class Request:
     """A patient's chance of treatment counts as changed by no more than this in that step."""
 
     def message(self) -> Message:
-        return to_message(self, "sparse")
+        return to_message(self, _KEY)
 
     @classmethod
-    def of(cls, message: Message) -> "Request":
-        return from_message(message, "sparse", cls)
+    def of(cls, message: Message) -> "Request | None":
+        return from_message(message, _KEY, cls) if _KEY in message.meta else None
 
     @property
     def history_columns(self) -> int:
@@ -64,7 +66,7 @@ class Request:
     @cached_property
     def noise(self) -> Floats:
         """On each column's sum of values from -1 to 1. A residual is usually half as large as a count."""
-        return graded_noise(self.shares * SHARE_UNIT, 1.0 if self.stage == "tally" else 2.0)
+        return graded_noise(floats(self.shares) * SHARE_UNIT, 1.0 if self.stage == "tally" else 2.0)
 
     @cached_property
     def layout(self) -> Layout:

@@ -1,0 +1,56 @@
+"""The balance of the flags in patients' histories, before weighting and after."""
+
+import math
+
+import numpy as np
+
+from fedeffect.combining.estimate.diagnostics import critical, verdict
+from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic, FlagBalance, HistoryBalance
+from fedeffect.combining.totals.diagnostics import effective_rows
+from fedeffect.combining.totals.reading import Reading
+from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.learner.sparse.balance import NAME, arm_scales
+from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.learner.sparse.request import SHARE_UNIT
+from fedeffect.messages.score import sealed
+
+_MOST_SHARE = 0.99  # a noisy share near 1 would give a flag no spread
+
+
+def balance(reading: Reading, model: SparseModel) -> HistoryBalance:
+    contrasts = reading.totals.part(NAME)
+    means = reading.totals.part("means 0.0")
+    assert contrasts and means  # they open together
+    weights = np.array([reading.rows, np.maximum(means.values[sealed.DENOMINATORS], 1.0)])
+    arm_totals = total(np.abs(arm_scales(reading.totals.plan)) * weights) / 2
+    shares = np.minimum(model.shares * SHARE_UNIT, _MOST_SHARE)
+    units = arm_totals[:, None] * np.sqrt(shares * (1 - shares))
+    differences = (contrasts.values[:, :-1] - shares * contrasts.values[:, -1:]) / units
+    noise = (contrasts.variances[:, :-1] + shares * shares * contrasts.variances[:, -1:]) / (units * units)
+    before = _described(differences[0], noise[0], reading.rows)
+    after = _described(differences[1], noise[1], effective_rows(reading))
+    return HistoryBalance(len(shares), int(np.count_nonzero(model.coefficients)), before, after)
+
+
+def _described(differences: Floats, noise: Floats, rows: Floats) -> FlagBalance:
+    """`noise` has variances, and `rows` what each arm counts for."""
+    sizes = np.abs(differences)
+    usual = math.sqrt(max(float(total(sizes * sizes - noise)) / len(sizes), 0.0))
+    beyond_chance = sizes - critical(len(sizes)) * np.sqrt(noise + total(1 / rows))
+    return FlagBalance(usual, float(sizes.max()), int(np.count_nonzero(beyond_chance > BALANCE_LIMIT)))
+
+
+def diagnostic(history: HistoryBalance) -> Diagnostic:
+    before = history.before
+    after = history.after
+    finding = (
+        f"The estimate is adjusted for the patients' histories. Over {history.flags:,} flags, the arms "
+        f"usually differ by {before.usual:.3f} standard deviations before weighting and {after.usual:.3f} "
+        f"after. The most, with its noise, is {before.largest:.3f} before and {after.largest:.3f} after."
+    )
+    consequence = (
+        f"In {after.imbalanced:,} of them the difference passes {BALANCE_LIMIT} by more than chance "
+        "explains. A concept that almost decides the treatment cannot be balanced: narrow the cohort, or set "
+        '`estimand = "overlap"`.'
+    )
+    return verdict("history_balance", after.largest, not after.imbalanced, finding, consequence)

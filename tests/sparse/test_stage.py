@@ -1,0 +1,126 @@
+"""The sparse stage's rounds, over sites in memory."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy import sparse
+from scipy.special import expit
+
+from benchmarks.sparse import network
+from benchmarks.sparse.world import WINDOWS, World
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.omop.history import concept_hashes
+from fedeffect.disclosure.sums import protected, total_of
+from fedeffect.learner.planning.sparse import pipeline
+from fedeffect.learner.site.sparse import history
+from fedeffect.learner.site.sparse.answers import answer
+from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.score.plan import FURTHEST
+
+CONCEPTS, RARE = 400, 100
+"""Each of the last concepts is had by ten patients."""
+
+
+def make(seed, sizes=(3000, 2000, 1000, 9), strength=0.6, ageing=0.3):
+    """Also each row's true score. A sick patient has more of every code."""
+    rng = np.random.default_rng(seed)
+    site = np.repeat(np.arange(len(sizes)), sizes)
+    age = rng.normal(size=len(site))
+    shares = np.repeat(np.geomspace(0.3, 0.01, CONCEPTS), WINDOWS)
+    dense = rng.random((len(site), len(shares))) < shares * np.exp(0.4 * age[:, None])
+    dense[:, -RARE * WINDOWS :] = False
+    for concept in range(CONCEPTS - RARE, CONCEPTS):
+        dense[rng.choice(len(site), 10, replace=False), concept * WINDOWS] = True
+    score = dense @ (rng.normal(0, strength, len(shares)) * (rng.random(len(shares)) < 0.08))
+    propensity = expit(score - score.mean() + ageing * age + rng.normal(0, 0.5, len(sizes))[site])
+    treated = rng.random(len(site)) < propensity
+    return World(sparse.csr_array(1.0 * dense), site, age, propensity, treated, None), score
+
+
+def sources_of(world, folder):
+    return network.sources_of(world, world.treated, folder)
+
+
+def scores_of(model, sources):
+    return np.hstack([Scored.of(model, source).scores for source in sources.values()])
+
+
+def rounds(sources, limits):
+    """Each round's request, with every site answering."""
+    state = pipeline.begin(network.PROBLEM, WINDOWS, {"all": 6000})
+    while isinstance(state, pipeline.State):
+        request = state.request
+        yield request
+        exact = sum(answer(request, source) for source in sources.values())
+        noisy = protected(request.layout, exact, limits, str(request.number).encode())
+        state = pipeline.advance(state, [total_of(request.layout, noisy, tuple(sources), limits)])
+
+
+@pytest.mark.parametrize(("missing", "least"), [(0.0, 0.88), (0.3, 0.85)])
+def test_the_score_follows_the_true_one_under_noise_and_absences(tmp_path, missing, least):
+    world, truth = make(0)
+    sources = sources_of(world, tmp_path)
+    score = scores_of(network.fit(sources, Limits(), 0, missing), sources)[0] / 512
+    assert np.corrcoef(score, truth)[0, 1] > least
+    assert abs(score.mean()) < 0.1 and 0.6 < score.std() < 1
+
+
+def test_without_noise_it_reaches_the_pooled_lassos_optimum(tmp_path):
+    sources = sources_of(make(1)[0], tmp_path)
+    limits = Limits(min_cell=1)
+    penalty = network.fit(sources, limits, 0).penalty
+    *_, last = rounds(sources, limits)
+    exact = sum(answer(last, source) for source in sources.values())
+    gradient = total_of(last.layout, exact, (), limits).sums["gradient"] / penalty
+    signs = np.sign(last.coefficients[1])
+    assert np.count_nonzero(signs) > 100
+    assert np.abs(gradient + signs)[signs != 0].mean() < 0.05
+    assert np.abs(gradient)[signs == 0].max() < 1.1
+
+
+def test_no_request_lists_a_rare_concept(tmp_path):
+    model = network.fit(sources_of(make(2)[0], tmp_path), Limits(), 0)
+    cells = concept_hashes(np.arange(CONCEPTS)) >> np.uint64(64 - model.histories.bits)
+    common, rare = set(cells[:-RARE].tolist()), set(cells[-RARE:].tolist())
+    assert set(model.histories.listed.tolist()) == common
+    assert len(rare - common) > RARE / 2
+
+
+def test_a_patient_with_every_code_moves_no_columns_sums_far(tmp_path):
+    world = make(3, sizes=(4000,))[0]
+    requests = list(rounds(sources_of(world, tmp_path / "without"), Limits()))
+    flags = sparse.vstack([world.flags, np.ones((1, world.flags.shape[1]))], format="csr")
+    more = World(
+        flags, np.append(world.site, 0), np.append(world.age, 0), None, np.append(world.treated, 1), None
+    )
+    for request in requests[1:4]:
+        (before,), (after,) = (
+            sources_of(each, tmp_path / str(len(each.age))).values() for each in (world, more)
+        )
+        moved = (answer(request, after) - answer(request, before)) / request.layout.noise_steps
+        for name in {"patients", "gradient", "change"} & set(request.layout.places):
+            assert np.linalg.norm(moved[request.layout.places[name]]) < 1.02 * FURTHEST
+
+
+def test_little_is_fitted_where_no_code_matters(tmp_path):
+    model = network.fit(sources_of(make(5, strength=0.0, ageing=0.0)[0], tmp_path), Limits(), 0)
+    assert np.count_nonzero(model.coefficients) < 6000 / 80
+
+
+def test_answers_do_not_depend_on_blocks_threads_or_what_is_kept(tmp_path, monkeypatch):
+    sources = sources_of(make(6)[0], tmp_path)
+    source = sources["site0"]
+    requests = list(rounds(sources, Limits()))[:5]
+    expected = [answer(request, source).tobytes() for request in requests]
+    monkeypatch.setattr(history, "BLOCK_ROWS", 700)
+    monkeypatch.setattr(history, "_TABLE_ROWS", 300)
+    for at, request in enumerate(requests):
+        fresh = replace(source.cohort, workspace=Workspace(tmp_path / str(at), threads=3))
+        assert answer(request, replace(source, cohort=fresh)).tobytes() == expected[at]
+
+
+def test_a_network_under_the_floor_gets_an_empty_model(tmp_path):
+    model = network.fit(sources_of(make(7, sizes=(8, 7))[0], tmp_path), Limits(), 0)
+    assert not len(model.checked) and not model.coefficients.any()

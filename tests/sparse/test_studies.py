@@ -1,0 +1,71 @@
+"""Whole studies of OMOP tables, in which nobody names what confounds."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.local.inprocess import run_study
+from fedeffect.study.parse import parse_study
+from tests.omop import records as cdm
+
+STUDY = cdm.study(negative_controls=["nail"], concepts={"nail": [cdm.NAIL]})
+CODES = np.arange(1000, 1200)
+
+
+def hospital(seed, patients, confounding=1.0, censoring=0.0, decisive=False):
+    """The drug does nothing. Half of the codes make both it and each outcome likelier."""
+    rng = np.random.default_rng(seed)
+    shares = np.geomspace(0.3, 0.03, len(CODES))
+    has = rng.random((patients, len(CODES))) < shares
+    sickness = (has - shares) @ (0.25 * (-1) ** np.arange(len(CODES)))
+    chances = expit(confounding * 0.8 * sickness + 12 * decisive * has[:, 0])
+    treated = rng.random(patients) < chances
+    bleeds, nails = np.ceil(rng.exponential(1500 * np.exp(-0.7 * sickness), (2, patients))).clip(1, 900)
+    leaves = np.ceil(rng.exponential(900 * np.exp(-censoring * treated * sickness))).clip(1, 900)
+    database = cdm.Database()
+    database.rows["concept"] += [(int(code), f"Code {code}", "Condition", "S") for code in CODES]
+    for person in range(patients):
+        drug = cdm.TARGET_PILL if treated[person] else cdm.COMPARATOR_PILL
+        found = (drug, 0, None, 90), (cdm.GUT_BLEED, bleeds[person]), (cdm.NAIL, nails[person])
+        database.patient(person, *found, periods=[(-500, leaves[person])], born=1920 + person % 60)
+        database.rows["condition_occurrence"] += [(person, int(code), -100) for code in CODES[has[person]]]
+    return database
+
+
+def estimate_of(folder, sizes, **options):
+    tables = {}
+    for at, size in enumerate(sizes):
+        (folder / str(at)).mkdir()
+        tables[f"site{at}"] = cdm.compiled(hospital(at, size, **options), folder / str(at), STUDY)
+    return run_study(parse_study(STUDY).question(), tables).estimate
+
+
+def check_of(estimate, name):
+    (check,) = (each for each in estimate.diagnostics if each.name == name)
+    return check
+
+
+@pytest.mark.parametrize("censoring", [0.0, 1.0])
+def test_confounding_by_codes_that_nobody_named_is_removed(tmp_path, censoring):
+    estimate = estimate_of(tmp_path, (6000, 3000, 500, 15), censoring=censoring)
+    assert -0.05 < estimate.effect.low < 0 < estimate.effect.high < 0.05
+    assert estimate.estimands.hazard_ratio.low < 1 < estimate.estimands.hazard_ratio.high < 1.25
+    assert check_of(estimate, "negative_controls").verdict == "pass"
+    history = estimate.history
+    assert history.flags == pytest.approx(len(CODES), abs=2)
+    assert 0.05 < history.before.usual < 0.07 and history.after.usual < 0.012
+    assert check_of(estimate, "history_balance").verdict == "pass"
+    assert not any("adjusted only" in each for each in estimate.warnings)
+
+
+def test_a_code_that_decides_the_treatment_fails_the_check_of_balance(tmp_path):
+    estimate = estimate_of(tmp_path, (2000, 2000), decisive=True)
+    check = check_of(estimate, "history_balance")
+    assert check.verdict == "fail" and check.sentence in estimate.warnings
+    assert estimate.history.after.imbalanced == 1
+
+
+def test_a_cohort_too_small_for_any_flag_says_what_it_is_adjusted_for(tmp_path):
+    estimate = estimate_of(tmp_path, (70,), confounding=0.0)
+    assert not estimate.history
+    assert estimate.warnings[0].startswith("The estimate is adjusted only for age, sex")
