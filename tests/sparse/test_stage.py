@@ -104,6 +104,14 @@ def test_a_patient_with_every_code_moves_no_columns_sums_far(tmp_path):
             assert np.linalg.norm(moved[request.layout.places[name]]) < 1.02 * FURTHEST
 
 
+def test_codes_do_not_stand_in_for_a_dense_covariate(tmp_path):
+    world = make(4, strength=0.0, ageing=1.5)[0]
+    sources = sources_of(world, tmp_path)
+    model = network.fit(sources, Limits(), 0)
+    score = scores_of(model, sources)[0] / 512 * model.scales[0]
+    assert abs(np.polyfit(world.age, score, 1)[0]) < 0.4
+
+
 def test_little_is_fitted_where_no_code_matters(tmp_path):
     model = network.fit(sources_of(make(5, strength=0.0, ageing=0.0)[0], tmp_path), Limits(), 0)
     assert np.count_nonzero(model.coefficients) < 6000 / 80

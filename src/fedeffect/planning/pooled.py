@@ -98,5 +98,5 @@ def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels)
     memo = to_message(dataclasses.replace(memory, learning=state), _MEMO)
     header = replace(header, step="learn", groups=memory.groups)
     request = header.request(memory.with_sparse_model(state.request.message()))
-    asked = state.request.speakers if state.request.stage == "train" else None
+    asked = state.request.speakers or None
     return Step("learn", request, asked, memo)

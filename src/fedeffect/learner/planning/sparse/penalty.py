@@ -9,13 +9,10 @@ import numpy as np
 
 from fedeffect.exact.maths import Floats, bisect, normal_cdf, total
 from fedeffect.learner.planning.sparse.descent import Descent
-from fedeffect.messages.learner.sparse.request import Request
 
 _SHARE_OF_SIGNAL = 0.8
 """Chance alone may take so many columns past the penalty, for each unit of the score's chi-squared."""
 _FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 12  # such columns, for each row
-_OF_BANDS = 0.1
-"""The share of the penalty on a dense covariate's band. With all of it, codes stand in for age."""
 _LEAST, _MOST = 4.0, 4096.0  # on the loss summed over rows
 
 
@@ -31,7 +28,3 @@ def chosen_penalty(descent: Descent, rows: float, signal: float | None) -> float
         return rows * budget - total(2 * normal_cdf(-penalty / deviations))
 
     return float(bisect(spare, _LEAST / rows, _MOST / rows, steps=16))
-
-
-def by_column(penalty: float, request: Request) -> Floats:
-    return penalty * np.where(request.fitted < request.histories.width, 1.0, _OF_BANDS)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.sparse.descent import Descent, Measured
-from fedeffect.learner.planning.sparse.penalty import by_column, chosen_penalty
+from fedeffect.learner.planning.sparse.penalty import chosen_penalty
 from fedeffect.learner.planning.stages.trust import Groups
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
 from fedeffect.messages.learner.sparse.model import SCORES, SparseModel
@@ -124,7 +124,7 @@ def _after_step(state: State, groups: Groups) -> State | SparseModel:
     model = _with_scale(_with_fit(state.model, request, descent.at, penalty * rows), _SCORE, groups)
     if state.steps + 1 == STEPS:
         return model
-    proposal, curvature = descent.proposal(by_column(penalty, request))
+    proposal, curvature = descent.proposal(penalty)
     usual_change = math.sqrt(max(curvature, 0.0) * information)
     stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
     request = replace(request, coefficients=_coefficients(descent.at, proposal), stride=stride)
@@ -149,7 +149,7 @@ def _descended(state: State, groups: Groups, rows: float, information: float) ->
     earlier = state.descent.gradient
     earlier = replace(earlier, variances=earlier.variances + diagonal * (1 / state.rows - 1 / rows))
     descent = replace(state.descent, gradient=earlier, diagonal=diagonal)
-    return descent.given(trial, gradient, change, by_column(state.model.penalty / state.rows, state.request))
+    return descent.given(trial, gradient, change, state.model.penalty / state.rows)
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:

@@ -9,32 +9,34 @@ import numpy as np
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat.spill import Fields, Spill
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.exact.maths import Floats, bisect, expit, floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.sparse import SparseFlags, Whole
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
+from fedeffect.learner.site.sparse.own_lines import OwnLines
+from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_bands
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, MOST_SCORE, SITE_ROWS, Request
+from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.sums import Vector
 
 Result = TypeVar("Result")
 Sums = dict[str, Floats]
 
 _ONE = 2.0**20  # each row's value is rounded to one part in this
-_MOST_INTERCEPT = 32.0
-_STARTS, _COLUMNS, _WEIGHTS = range(3)
+_STARTS, _COLUMNS, _WEIGHTS, _BREADTH = range(4)
 
 
 def answer(request: Request, source: CohortHistory) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
-    rows = min(source.cohort.rows, SITE_ROWS)
-    treated = np.concatenate([source.cohort.read(*span).treated for span in spans(rows)])
+    sample = Sample.of(source.cohort, request.problem, SITE_ROWS)
+    rows = sample.rows
     if request.stage == "count":
         sums = {"cells": floats(source.patients(rows, request.histories.bits))}
     elif request.stage == "tally":
         sums = _tally(request, source, rows)
     else:
-        sums = _step(request, _Design.of(request, source, rows), floats(treated))
-    return request.layout.pack(np.bincount(treated, minlength=2), sums)
+        sums = _step(request, _Design.of(request, source, rows), sample)
+    return request.layout.pack(sample.patients, sums)
 
 
 def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
@@ -81,7 +83,12 @@ class _Design:
             flags = source.flags(start, stop, request.histories)
             fitted = _columns(request, source, flags, (start, stop)).only(request.fitted)
             columns = fitted.columns.astype(np.min_scalar_type(fitted.width))
-            return [fitted.starts[None], columns[None], discretion(fitted, request.noise)[None]]
+            return [
+                fitted.starts[None],
+                columns[None],
+                discretion(fitted, request.noise)[None],
+                breadth(flags)[None],
+            ]
 
         key = replace(request, number=0, coefficients=request.coefficients[:0], stride=1.0).message()
         return cls(source.kept(key, rows, fields), spans(rows), len(request.fitted), source.cohort.workspace)
@@ -94,9 +101,8 @@ class _Design:
 
         return blocks.each(of_chunk, range(self.stored.chunks), self.workspace)
 
-    @property
-    def weights(self) -> Floats:
-        return np.concatenate([self.stored.field(at, _WEIGHTS)[0] for at in range(self.stored.chunks)])
+    def by_row(self, field: int) -> Floats:
+        return np.concatenate([self.stored.field(at, field)[0] for at in range(self.stored.chunks)])
 
     def row_sums(self, coefficients: Whole) -> Whole:
         """(functions, rows), from coefficients (functions, columns)."""
@@ -109,35 +115,20 @@ class _Design:
         return sum(sums, next(sums)) / _ONE
 
 
-def _step(request: Request, design: _Design, treated: Floats) -> Sums:
+def _step(request: Request, design: _Design, sample: Sample) -> Sums:
     earlier, latest = request.coefficients.astype(np.int64)
     of_history = latest * (np.arange(design.width) < request.history_columns)
     predictors = floats(design.row_sums(np.array([earlier, latest, of_history]))) * COEFFICIENT_UNIT
-    weights = design.weights
-    before, after = _chances(predictors[:2], treated, weights)
+    weights = design.by_row(_WEIGHTS)
+    treated = sample.labels[TREATMENT]
+    own = OwnLines.of(sample, request.problem, design.by_row(_BREADTH), weights)
+    before, after = (own.chances(predictor) for predictor in predictors[:2])
     change = (after - before).clip(-request.stride, request.stride)
     gradient, changed = design.column_sums(np.array([after - treated, change]) * weights)
-    information = _information(predictors[2], weights * after * (1 - after))
+    information = own.information(predictors[2], after)
     return {
         "gradient": gradient,
         "change": changed,
         "information": information,
         "moments": _moments(predictors[2]),
     }
-
-
-def _information(score: Floats, variances: Floats) -> Floats:
-    """On the intercept, and on a slope of the score."""
-    whole = total(variances)
-    centred = (score - total(variances * score) / max(float(whole), 1e-12)).clip(-MOST_SCORE, MOST_SCORE)
-    return np.array([whole, total(variances * centred * centred)])
-
-
-def _chances(predictors: Floats, treated: Floats, weights: Floats) -> Floats:
-    """Of treatment, under each predictor with the site's own intercept."""
-
-    def excess(intercepts: Floats) -> Floats:
-        return total(weights * (expit(predictors + intercepts[:, None]) - treated))
-
-    bounds = np.full(len(predictors), _MOST_INTERCEPT)
-    return expit(predictors + bisect(excess, -bounds, bounds, steps=26)[:, None])

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -116,22 +117,29 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
     fits = []
     for m, offset in enumerate(shared):
         columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
-        fits.append(_newton(sample, design, m, columns, offset))
+        worth = sample.worth[m] / models.dispersions[m]
+        regression = Regression(sample.labels[m], worth, bool(models.logistic[m]), design.precisions[m])
+        fits.append(newton(sample, regression, columns, offset))
     return fits
 
 
-def _newton(sample: Sample, design: OwnDesign, m: int, columns: OwnColumns, offset: Floats) -> OwnFit:
+class Regression(NamedTuple):
+    labels: Floats
+    worth: Floats
+    logistic: bool
+    precisions: Floats  # of the effects' prior
+
+
+def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: Floats) -> OwnFit:
     """Newton's method, which halves any step that raises the loss."""
-    logistic = bool(design.models.logistic[m])
-    worth = sample.worth[m] / design.models.dispersions[m]
-    precisions = design.precisions[m]
+    labels, worth, logistic, precisions = regression
     effects = np.zeros(len(precisions))
     step = np.zeros(len(precisions))
     least = np.inf
     for _ in range(_MOST_STEPS):
         tried = effects + step
         predictor = offset + columns.predict(tried[None])[0]
-        losses, residuals, variances = _errors(predictor, sample.labels[m], logistic)
+        losses, residuals, variances = _errors(predictor, labels, logistic)
         loss = float(linalg.dot(worth, losses) + linalg.dot(precisions, tried * tried) / 2)
         if loss > least:
             step = step / 2

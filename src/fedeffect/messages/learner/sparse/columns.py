@@ -1,7 +1,7 @@
 """The columns of the sparse model, and the noise that hides a patient in a sum over each.
 
 The history's flags come first. A flag for each band of each dense covariate follows, and for each band of
-the patient's number of flags, or else codes would stand in for age and for use of care.
+the patient's number of flags, to allow for what is not a line in them. Each site fits those lines itself.
 """
 
 from dataclasses import dataclass
