@@ -65,7 +65,8 @@ class History:
         self.world, self.restrictions = world, []
         self.lifted_at = dict.fromkeys((SITE, *SENSITIVE), -1.0)
         """When a person last rejoined, or allowed each column."""
-        self.answers = []
+        self.answers, self.restored_at = [], -1.0
+        """No machine can learn of an answer that a restore has lost."""
         self.doubted_at, self.rejoined_at, self.removed_at = -1.0, 0.0, -1.0
 
     def accepted(self, node, policy, term_began_at, sent_at):
@@ -80,7 +81,7 @@ class History:
             not self.lifted_at[SITE] < self.doubted_at < sent_at, "silent in doubt", f"{node} answered"
         )
         for other, began, ended in self.answers:
-            is_between = other != node and term_began_at < began and ended < sent_at
+            is_between = other != node and max(term_began_at, self.restored_at) < began and ended < sent_at
             self.world.check(not is_between, "one machine", f"{node} did not know that {other} had answered")
         self.answers = [*self.answers[-200:], (node, sent_at, now())]
         self.world.tally["answers"] += 1
@@ -190,6 +191,8 @@ class HospitalMachine(Caller):
             unsent = *unsent, made
         else:
             self.history.lifted_at[column] = now()
+        if SEAL.fingerprint(policy_denying(denied)) == self.disk.book.policy:  # the edits have cancelled out
+            unsent = tuple(each for each in unsent if each.of == SITE)
         saved_at = round(now() * 1e9)
         self.disk = replace(self.disk, policy=policy_denying(denied), saved_at=saved_at, unsent=unsent)
 
@@ -284,7 +287,7 @@ class Events:
         if sum(home.network is not None for home in self.world.homes.values()) < self.world.majority:
             self.history.doubted_at = now()
             self.world.tally["restores in doubt"] += 1
-        self.history.answers = []  # the ledger has lost them, so no machine can learn of them
+        self.history.restored_at = now()
         await restart(self.world, coordinators)
         await self.world.all_serving(15)
         while not all(home.network for home in self.world.homes.values()):

@@ -73,7 +73,7 @@ class Membership:
             await reconcile(self.store, self.machine, self._send)
             self._book = self.store.read()
             self._home.exchange_begun_file.unlink(missing_ok=True)
-        if self.standing == "answering":
+        if self.standing == "answering" and self.store.has_unapplied(self._book):
             with suppress(PolicyError):
                 if await asyncio.to_thread(self.store.cut_policy):
                     self._events.log("policy_restored", file=str(self._home.policy_file))

@@ -91,8 +91,10 @@ class BookStore:
 
     def has_settled(self, book: Book, policy: Policy) -> bool:
         """Whether this policy is in the log, and within all that stand there."""
-        seal = self._seal()
-        return book.policy == seal.fingerprint(policy) and not book.unapplied(seal)
+        return book.policy == self._seal().fingerprint(policy) and not self.has_unapplied(book)
+
+    def has_unapplied(self, book: Book) -> bool:
+        return bool(book.unapplied(self._seal()))
 
     def _seal(self) -> Seal:
         return Seal(self._home.pin_secret())
