@@ -1,5 +1,6 @@
 """A hospital's commands: run its node, and see and control what leaves."""
 
+import asyncio
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -139,24 +140,25 @@ def reject(study: str, home: Path) -> None:
 
 @site.command()
 @options.node_home
-@click.option("--accept", is_flag=True, help="Seal to the new list from now on.")
-def coordinators(home: Path, accept: bool) -> None:
-    """Show the coordinators that this site seals its sums to, and any new list that waits for it."""
+@click.option("--accept", metavar="NAME,NAME,...", help="Seal to these from now on. Name them all.")
+def coordinators(home: Path, accept: str | None) -> None:
+    """Show the network's coordinators, and those that this site has accepted to seal its sums to."""
     known = Coordinators(SiteHome(home))
-    if accept:
-        known.accept_offered()
-    accepted, offered = known.accepted(), known.offered()
-    show(text(f"Accepted: {_seated(accepted)}" if accepted else "No coordinators have been accepted yet."))
-    if offered:
-        show(text(f"Waiting: {_seated(offered)}"))
+    committee = asyncio.run(known.fetch())
+    if accept is not None:
+        known.accept(committee, [name.strip() for name in accept.split(",")])
+    present, accepted = Seating.of(committee), known.accepted()
+    show(text(f"Present:  {_seated(present)}\nAccepted: {_seated(accepted)}"))
+    if accepted and accepted != present:
         note(
-            "Until you accept these with --accept, the site protects its own sums, and results are less "
-            "precise. A majority of them, acting together, could read its sealed sums."
+            "Until you accept the present ones with --accept, the site protects its own sums, and results "
+            "are less precise. A majority of them, acting together, could read its sealed sums."
         )
 
 
-def _seated(seating: Seating) -> str:
-    return ", ".join(f"{name} (seat {seat})" for name, seat in seating.seats.items())
+def _seated(seating: Seating | None) -> str:
+    seats = seating.seats if seating else {}
+    return ", ".join(f"{name} (seat {seat})" for name, seat in seats.items()) or "none yet"
 
 
 @site.command()

@@ -1,13 +1,11 @@
 """Whom a deployed site seals its sums to."""
 
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
-from fedeffect.cli.site import coordinators as command
 from fedeffect.coordinator.cluster.envelope_key import key_pair_of
 from fedeffect.data.sources.source import Source
-from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
@@ -28,16 +26,14 @@ class Deployment:
         write_toml(self.home.path / "network.toml", Network("test", replicas[:3]))
         self.home.configure(Source(path="table.csv"), open_policy())
         self.home.make_folders()
-        self.objection = Coordinators(self.home).objection
+        self.coordinators = Coordinators(self.home)
+        self.objection = self.coordinators.objection
 
     def key(self, name):
         return key_pair_of(Home(self.folder / name)).public
 
     def committee(self, names):
         return Committee(dict(enumerate(map(self.key, names))))
-
-    def command(self, *arguments):
-        return CliRunner().invoke(command, ["--home", str(self.home.path), *arguments])
 
 
 @pytest.fixture
@@ -48,7 +44,7 @@ def deployed(tmp_path):
 def test_the_first_list_is_accepted_only_if_it_is_the_one_that_the_site_was_given(deployed):
     assert "have changed" in deployed.objection(deployed.committee("abd"))
     assert deployed.objection(deployed.committee("abc")) is None
-    assert deployed.command().output == "Accepted: a (seat 0), b (seat 1), c (seat 2)\n"
+    assert deployed.coordinators.accepted().seats == {"a": 0, "b": 1, "c": 2}
 
 
 @pytest.mark.parametrize("names", ["", "a", "ab", "aab", "abca"])
@@ -84,16 +80,24 @@ def test_a_coordinator_may_renew_a_lost_or_damaged_key(deployed):
     assert deployed.objection(after) is None
 
 
-@pytest.mark.parametrize("names", ["abd", "abcd", "bac"])
-def test_any_other_change_waits_for_the_hospital(deployed, names):
+@pytest.mark.parametrize("names", ["abd", "abcd"])
+def test_a_change_of_coordinators_waits_for_the_hospital(deployed, names):
     assert deployed.objection(deployed.committee("abc")) is None
-    assert deployed.command("--accept").exit_code != 0
-    assert "have changed" in deployed.objection(deployed.committee(names))
-    assert f"Waiting: {names[0]} (seat 0), {names[1]} (seat 1)" in deployed.command().output
-    assert "have changed" in deployed.objection(deployed.committee(names))
-    assert deployed.command("--accept").exit_code == 0
-    assert deployed.objection(deployed.committee(names)) is None
+    changed = deployed.committee(names)
+    with pytest.raises(HomeError, match="None was accepted"):
+        deployed.coordinators.accept(changed, "abc")
+    assert "have changed" in deployed.objection(changed)
+    deployed.coordinators.accept(changed, names)
+    assert deployed.objection(changed) is None
     assert "have changed" in deployed.objection(deployed.committee("abc"))
+
+
+@pytest.mark.parametrize(("names", "reason"), [("bcd", "b has changed its seat"), ("ab", "fewer than 3")])
+def test_a_hospital_does_not_accept_an_unsafe_list_by_mistake(deployed, names, reason):
+    assert deployed.objection(deployed.committee("abc")) is None
+    with pytest.raises(HomeError, match=reason):
+        deployed.coordinators.accept(deployed.committee(names), names)
+    assert deployed.objection(deployed.committee(names))
 
 
 def test_only_a_policy_that_says_so_seals(tmp_path):

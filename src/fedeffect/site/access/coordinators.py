@@ -5,7 +5,7 @@ site's list of addresses. A coordinator may then renew its key. Any other change
 the site protects its own sums meanwhile.
 """
 
-from pathlib import Path
+from collections.abc import Collection
 
 import msgspec
 
@@ -13,7 +13,9 @@ from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import read_certificate, read_toml, write_toml
 from fedeffect.site.home import SiteHome
+from fedeffect.wire import routes
 from fedeffect.wire.committee import Committee, EnvelopeKey
+from fedeffect.wire.dial import Dialler
 
 LEAST_COORDINATORS = 3
 """With fewer, one coordinator could read a site's sums, or else could stop every study by failing."""
@@ -31,41 +33,49 @@ class Seating(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Coordinators:
     def __init__(self, home: SiteHome) -> None:
         self._home = home
-        self._accepted_file = home.path / "coordinators.toml"
-        self._offered_file = home.record_folder / "coordinators-offered.toml"
+        self._file = home.path / "coordinators.toml"
 
     def accepted(self) -> Seating | None:
-        return _read(self._accepted_file)
+        return read_toml(self._file, Seating) if self._file.exists() else None
 
-    def offered(self) -> Seating | None:
-        """A sound list that the node has seen, and which waits for the hospital."""
-        offered = _read(self._offered_file)
-        return None if offered == self.accepted() else offered
+    async def fetch(self) -> Committee:
+        async with Dialler(self._home) as dialler:
+            return await dialler.call(routes.COMMITTEE)
 
-    def accept_offered(self) -> None:
-        offered = self.offered()
-        if offered is None:
-            raise HomeError("No new list of coordinators is waiting. The node notes one at its next study.")
-        write_toml(self._accepted_file, offered)
+    def accept(self, committee: Committee, names: Collection[str]) -> None:
+        """`names` are those that the hospital means to accept."""
+        if fault := self._fault(committee):
+            raise HomeError(f"These coordinators cannot be accepted: {fault}.")
+        seating, before = Seating.of(committee), self.accepted()
+        if seating.seats.keys() != set(names):
+            raise HomeError(f"The coordinators are {', '.join(seating.seats)}. None was accepted.")
+        for name, seat in before.seats.items() if before else ():
+            if seating.seats.get(name, seat) != seat:
+                raise HomeError(
+                    f"{name} has changed its seat, and so could read the sums of an earlier study by asking "
+                    f"it again. To accept that, first delete {self._file}."
+                )
+        write_toml(self._file, seating)
 
     def objection(self, committee: Committee) -> str | None:
         """Why the site may not seal to this committee, if it may not."""
         if self._home.settings().local_network:
             return None if committee.seats else "no coordinator has a key yet"
-        seating = Seating.of(committee)
-        if len(seating.seats) < max(LEAST_COORDINATORS, len(committee.seats)):
+        if fault := self._fault(committee):
+            return fault
+        seating, accepted = Seating.of(committee), self.accepted()
+        if accepted is None and seating.seats.keys() == self._home.network().by_name.keys():
+            write_toml(self._file, seating)
+        elif seating != accepted:
+            return "the coordinators have changed; see `fedeffect site coordinators`"
+        return None
+
+    def _fault(self, committee: Committee) -> str | None:
+        if len(set(committee.names.values())) < max(LEAST_COORDINATORS, len(committee.seats)):
             return f"fewer than {LEAST_COORDINATORS} coordinators have keys"
         for key in committee.seats.values():
             if not self._is_certified(key):
                 return f"the network's authority has not certified the key of {key.name}"
-        accepted = self.accepted()
-        if accepted is None and seating.seats.keys() == self._home.network().by_name.keys():
-            write_toml(self._accepted_file, seating)
-        elif seating != accepted:
-            if seating != _read(self._offered_file):
-                write_toml(self._offered_file, seating)
-            return "the coordinators have changed; see `fedeffect site coordinators`"
-        self._offered_file.unlink(missing_ok=True)
         return None
 
     def _is_certified(self, key: EnvelopeKey) -> bool:
@@ -74,7 +84,3 @@ class Coordinators:
         if signer is None or (signer.identity.role, signer.identity.name) != ("coordinator", key.name):
             return False
         return self._home.network().is_current(signer)
-
-
-def _read(path: Path) -> Seating | None:
-    return read_toml(path, Seating) if path.exists() else None

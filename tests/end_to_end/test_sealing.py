@@ -1,0 +1,63 @@
+"""Sealed sums on a real network of three coordinators."""
+
+import signal
+import zipfile
+
+import numpy as np
+
+from fedeffect.combining.bundle import read_bundle
+from fedeffect.messages.sealed import is_sealed, vector_of
+from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
+
+
+def test_any_majority_opens_the_same_study_even_after_losing_its_keys(tmp_path):
+    sites, bundle = tmp_path / "sites", tmp_path / "bundle.zip"
+    study = sites / "study.toml"
+    fedeffect("synth", "demo", "--out", sites, "--scale", 0.05)
+    study.write_text(f'estimand = "att"\n{study.read_text()}')
+    alone = fedeffect_json("run", study, "--sites", sites)
+    with Network(sites, tmp_path / "home", "--replicas", 3) as network:
+        coordinators = network.names("coordinator")
+        first, *_, last = network.names("site")
+        deployed = network.home_of(first) / "site.toml"
+        deployed.write_text(deployed.read_text().replace("local_network = true", ""))
+        network.signal(last, signal.SIGSTOP)
+        waiting = network.json("submit", study, "--key", "waits")["study"]
+
+        def sent(kind):
+            log = fedeffect_json("site", "log", "--home", network.home_of(first), "--study", waiting)
+            return [entry for entry in log if entry["kind"] == kind and entry["note"].endswith("score")]
+
+        eventually(lambda: network.json("show", waiting)["waiting_for"] == [last] and sent("summary"))
+        for name in coordinators:
+            network.kill(name)
+            (network.home_of(name) / "keys" / "envelope-key").unlink()
+            network.restart(name)
+        network.signal(last, signal.SIGCONT)
+        assert network.json("submit", study, "--key", "waits", "--wait")["state"] == "published"
+        assert len({entry["sha256"] for entry in sent("envelopes")}) > 1
+        assert len({entry["sha256"] for entry in sent("summary")}) == 1
+
+        network.kill(coordinators[0])
+        result = network.json("submit", study, "--wait")
+        assert (result["digest"], result["missed_planning"]) == (alone["digest"], [])
+        network.command("export", result["study"], "--out", bundle)
+
+        command = "site", "coordinators", "--home", network.home_of(first)
+        assert "Accepted: coordinator-1 (seat 0), coordinator-2" in fedeffect(*command).stdout
+        fedeffect(*command, "--accept", "coordinator-1,coordinator-2,another", expect=2)
+        fedeffect(*command, "--accept", ",".join(coordinators))
+
+        policy = network.home_of(first) / "policy.toml"
+        policy.write_text(policy.read_text().replace("seal = true", ""))
+        mixed = network.json("submit", study, "--wait")
+        assert {site["status"] for site in mixed["sites"]} == {"included"}
+        network.command("export", mixed["study"], "--out", tmp_path / "mixed.zip")
+    fedeffect("audit", tmp_path / "mixed.zip")
+    summaries = read_bundle(tmp_path / "mixed.zip").summaries
+    assert [site for site, summary in summaries.items() if not is_sealed(summary)] == [first]
+    fedeffect("audit", bundle)
+    summaries = read_bundle(bundle).summaries
+    assert len(zipfile.ZipFile(bundle).namelist()) == len(summaries) + 4
+    for summary in summaries.values():
+        assert is_sealed(summary) and np.median(np.abs(vector_of(summary) / 2**63)) > 0.2
