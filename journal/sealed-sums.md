@@ -44,7 +44,7 @@ For the same reason the seeds come from the table's version, and not from a secr
 
 **A wrong guess: that the deal could follow the sorted list of coordinators.** A repeated study has the same seeds. If `a` is
 replaced by `d`, then `b` moves from the second place to the first, and the two deals together give it all ten. So seats are kept in the ledger,
-whoever stays keeps a seat, a site refuses to follow a change of seats, and seat N never gets seed N at any size of committee. Two
+whoever stays keeps a seat, a site does not follow a change of seats, and seat N never gets seed N at any size of committee. Two
 coordinators of five can still complete a set if they were a majority of three before or after.
 
 The alternative was to key the masks by the committee, and leave the masked vector out of the summary. Bundles would be far smaller. But the
@@ -62,7 +62,7 @@ strand a study whenever a member withdrew, a summary was lost, or a late site ma
 | A limit on the number of batches | The study still fails at the limit, and up to it the draws are free |
 | **Each further batch of a site has twice the variance** | Chosen |
 
-All the totals that ever hold a site then carry less than twice the information of the first. A holder needs only the ledger's list, and not the
+All the totals that ever hold a site then carry less than twice the information of one. A holder needs only the ledger's list, and not the
 reason for a batch, so a lying driver gains nothing by inventing one. The price is paid only in those rare cases, and only by the batch that was broken up.
 
 Three ways round the rule turned up while reading the code again, and are refused: a batch that lists one site fifty times, which magnifies its sums and not
@@ -74,9 +74,22 @@ overcharges an honest repeat, which gets the same total. The site cannot tell th
 
 ### Late sites, and discordant ones
 
-Late sites are a further batch. Opening everyone afresh would give the late version the digest of a study in which all came at once. But each
-version would be a fresh draw on every site, and the difference of two would show a late site with no floor. So a late version's digest
-depends on who came late together, and a late site that is under the floor by itself adds nothing.
+Late sites are a further batch, so that those who came early keep their one draw. A late site that is under the floor by itself adds nothing.
+
+**A wrong guess: that this was enough.** The manual promises one digest to every study that has no site in `missed_planning` and none absent, whatever the
+faults. A site that planned but was late for Score broke that, with two batches where a calm network has one. So did a driver that fixed a batch without a straggler
+and then died, if the next had heard the straggler. I found it by reading the outside checker, since no simulated checker had asked for it.
+
+The complete set must therefore be opened at the usual noise, whatever went before. That is a second draw, and somebody must pay.
+
+| Option | Cost |
+|---|---|
+| Give it away | An analyst whose study has a late site gets twice the information that the budget charged |
+| Every opening with a site absent has twice the variance | In the prototype, two batches widened the hazard ratio's interval from 1.05 to 1.13 times pooled for a rare harm, and from 1.10 to 1.22 for tiny sites. A network that always has a site offline would always pay |
+| **The same, but only while nobody has missed planning** | Chosen. A site that is offline misses planning, the promise no longer applies, and the first opening has the usual noise |
+
+So a batch either *claims* its sites' one opening at the usual noise or leaves it. Holders give it to the first claim and do not ask why, and the bound of twice the information stands.
+The promise still fails if the early sites' envelopes can no longer be opened, after a restore or the loss of most keys. A published answer cannot be asked for again, as its site may have dropped the table.
 
 Which sites are discordant is known only from the open parts, and can change when a late one arrives. The driver therefore calls one function, `groups_of`, on all the open
 parts so far, and no batch may mix its groups. A batch that comes to mix them is split, at the price of a repeat. The combiner
@@ -121,7 +134,7 @@ are asked for as one sum, so a reply has two vectors for each batch where it wou
 ## What the simulator found
 
 The scenarios `sealed` and `changing-sealed` are `studies` and `changing-studies` with the real cryptography, and with keys that are lost at up to nine restarts in ten.
-Two more checkers watch every share that anyone gives. The first 120 schedules passed, and 9 of the next 1,000 failed, for two causes.
+More checkers watch every share that anyone gives, and the batches of every complete version. The first 120 schedules passed, and 9 of the next 1,000 failed, for two causes.
 
 - A coordinator that had made a new key, and had not yet put it in the ledger, was sent envelopes for its old one. It reported them as bad, and sound
   sites were set aside. A call now names the key that it expects.

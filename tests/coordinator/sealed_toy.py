@@ -10,7 +10,7 @@ import numpy as np
 
 from fedeffect.coordinator.cluster.seats import KeyPair
 from fedeffect.coordinator.compute.interface import SealedSites
-from fedeffect.disclosure.sealing.batches import Batch, repeats
+from fedeffect.disclosure.sealing.batches import repeats
 from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address, public_key
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.shares import give
@@ -54,8 +54,7 @@ class Draws:
 
     def note(self, wanted, fixed, shares):
         check, known = self._world.check, self.repeats[wanted.scope]
-        for at, members in enumerate(wanted.batches):
-            batch = Batch.of(member.label for member in members)
+        for at, batch in enumerate(wanted.batches):
             known.setdefault(batch, repeats(fixed)[batch])
             for hand, given in shares.given:
                 first = self._shares.setdefault((wanted.scope, batch, hand, len(given[at])), given[at])

@@ -100,6 +100,28 @@ def test_a_late_site_is_a_batch_of_its_own_and_needs_no_old_key(simulated):
 
 
 @pytest.mark.parametrize("lost", ["", "abc"])
+def test_a_site_that_is_late_only_for_score_leaves_the_estimate_as_if_it_had_not_been(simulated, lost):
+    @simulated
+    async def _(net):
+        await start(net)
+        clean = await net.analyst.submit("clean")
+        await version(net, clean, 1)
+        study = await net.analyst.submit("key", coverage=SOME)
+        while (study, "fit") not in net.sites["s4"].answered:
+            await asyncio.sleep(0.001)
+        net.sites["s4"].stop()
+        await version(net, study, 1)
+        assert await batches(net, study) == [("s1 s2 s3", 2)]
+        await lose_keys(net, lost)
+        net.sites["s4"].start()
+        await version(net, study, 2)
+        if lost:
+            assert [sites for sites, _ in await batches(net, study)] == ["s1 s2 s3", "s4"]
+        else:
+            assert await net.analyst.result(study) == await net.analyst.result(clean)
+
+
+@pytest.mark.parametrize("lost", ["", "abc"])
 def test_a_batch_is_opened_again_with_more_noise_for_a_withdrawal(simulated, lost):
     @simulated
     async def _(net):

@@ -199,6 +199,12 @@ def test_each_further_batch_of_a_site_has_twice_the_variance():
     assert abs(np.corrcoef(error_of(found[0]), error_of(found[1]))[0, 1]) < 0.05
 
 
+def test_the_usual_noise_goes_to_one_batch_of_a_site_whenever_it_comes():
+    listed = [("ab", False), ("c", False), ("abc", True), ("ab", True), ("d", True), ("bd", False)]
+    fixed = [Batch(tuple(sites), "", claims) for sites, claims in listed]
+    assert [*repeats(fixed + fixed).values()] == [1, 1, 0, 2, 0, 3]
+
+
 def test_a_batch_is_split_only_if_it_comes_to_mix_groups():
     network = Network(3)
     network.open(groups=dict(zip("abcdef", "xxxyyy", strict=True)))
@@ -210,7 +216,9 @@ def test_a_holder_gives_nothing_for_a_batch_that_the_ledger_lacks():
     network = Network(3)
     wanted = network.begin().wanted()["c0"]
     with pytest.raises(Refused, match="not fixed"):
-        network.give("c0", replace(wanted, batches=(wanted.batches[0][1:],)))
+        network.give("c0", replace(wanted, members=wanted.members[1:]))
+    with pytest.raises(Refused, match="not fixed"):
+        network.give("c0", replace(wanted, batches=(Batch.of([network.labels["a"]]),)))
 
 
 def test_a_holder_gives_nothing_for_a_batch_that_magnifies_a_site():
@@ -218,12 +226,12 @@ def test_a_holder_gives_nothing_for_a_batch_that_magnifies_a_site():
     wanted = network.begin("a").wanted()["c0"]
     network.fixed.append(Batch.of([network.labels["a"]] * 50))
     with pytest.raises(Refused, match="twice"):
-        network.give("c0", replace(wanted, batches=(wanted.batches[0] * 50,)))
+        network.give("c0", replace(wanted, batches=(network.fixed[-1],)))
 
 
 def test_noise_that_would_overflow_is_refused():
     network = Network(1)
-    network.fixed = [Batch(("a",), str(number)) for number in range(100)]
+    network.fixed = [Batch(("a",), str(number), True) for number in range(100)]
     with pytest.raises(Refused, match="more noise"):
         network.open()
 

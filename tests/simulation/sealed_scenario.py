@@ -21,11 +21,12 @@ class UnreliableSealingSite(UnreliableSite, SealingSite):
 
 class SealedPromises(Promises):
     site = UnreliableSealingSite
+    keeps_keys = True
     summary_of = staticmethod(sealed_summary_of)
 
     def statistics(self):
         world, keys, draws = self.world, Keys(self.world), Draws(self.world)
-        loss = world.random.choice([0, 0.3, 0.9])
+        self.loss = loss = world.random.choice([0, 0.3, 0.9])
 
         def key_pair(name):
             if name in keys and world.random.random() < loss:
@@ -48,6 +49,16 @@ class SealedPromises(Promises):
             check(total.sums["rows"].tolist() == shown[1], "2: one round", "the opening gives other totals")
             check(is_near(shown, ROWS), "2: one round", f"{shown} is not the sum of its sites")
             self.world.tally["totals read with more noise"] += shown[2] > 1
+        is_complete = not stage.missed_planning and not estimate["bystanders"]
+        if is_complete and self.keeps_keys and not self.loss:
+            usual = [(sites, variance) for sites, _, variance in estimate["totals"]] == [(sorted(ROWS), 1)]
+            check(usual, "one digest", f"a study with every site has {estimate['totals']}")
+            self.world.tally["complete later versions read"] += stage.version > 1
+
+
+class ChangingSealedPromises(SealedPromises):
+    keeps_keys = False
+    """They leave with the coordinators."""
 
 
 async def sealed_studies(world):
@@ -55,4 +66,4 @@ async def sealed_studies(world):
 
 
 async def changing_sealed_studies(world):
-    await study_scenario.changing_studies(world, SealedPromises)
+    await study_scenario.changing_studies(world, ChangingSealedPromises)

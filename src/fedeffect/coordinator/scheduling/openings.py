@@ -7,7 +7,7 @@ import asyncio
 import logging
 from collections.abc import Collection, Mapping, Sequence
 from itertools import count
-from typing import NoReturn
+from typing import Literal, NoReturn
 
 import msgspec
 from msgspec.structs import replace
@@ -50,6 +50,15 @@ KEYS_LOST = "The coordinators can no longer open the sealed sums that this needs
 
 Parcels = Mapping[str, Parcel]
 
+Aim = Literal["completes", "reserves", "adds"]
+"""A study that has every site in every round must have one digest, whatever was opened on the way. So an
+opening that `completes` a round ignores earlier batches, and one that may yet be followed by that `reserves`
+the usual noise for it. Once a site has missed a round, an opening only `adds` to the earlier batches."""
+
+
+class KeysLost(StudyError):
+    """A published version's batch is to be opened afresh, and its envelopes cannot be."""
+
 
 class AskShares(Request[Shares], frozen=True):
     bulky = True
@@ -69,13 +78,25 @@ class Opener:
         sealed = await self._compute.sealed_sites(round, summaries)
         if not sealed.labels:
             return None
+        if active.stage.missed_planning:
+            return await self._open(active, round, sealed, participants, "adds")
+        if any(participants[site].answer is None for site in rounds.asked(round, participants)):
+            return await self._open(active, round, sealed, participants, "reserves")
+        try:
+            return await self._open(active, round, sealed, participants, "completes")
+        except KeysLost:
+            return await self._open(active, round, sealed, participants, "adds")
+
+    async def _open(
+        self, active: ActiveStudy, round: Round, sealed: SealedSites, participants: Participants, aim: Aim
+    ) -> str:
         scope = Scope(active.id, round.request, self._ledger.era)
-        batches = await self._fix(active, scope, sealed, participants)
+        batches = await self._fix(active, scope, sealed, participants, aim)
         shares = await self._published_shares(active, batches)
         parcels = await self._parcels(active, round)
         unopened = [batch for batch in batches if batch not in shares]
         for page in pages(unopened, max(PAGE_NUMBERS // sealed.size, 1)):
-            shares |= await self._open(active, scope, page, sealed, parcels)
+            shares |= await self._gather(active, scope, page, sealed, parcels)
         opening = packed(OpenedBatch(batch.sites, repeat, shares[batch]) for batch, repeat in batches.items())
         return await self._ledger.put_file(opening.encode())
 
@@ -111,12 +132,13 @@ class Opener:
         return fixed, key
 
     async def _fix(
-        self, active: ActiveStudy, scope: Scope, sealed: SealedSites, participants: Participants
+        self, active: ActiveStudy, scope: Scope, sealed: SealedSites, participants: Participants, aim: Aim
     ) -> dict[Batch, int]:
         """The batches for these sites, each with its repeat, once they are all in the ledger."""
         while True:
             fixed, next_key = await self._fixed(scope)
-            batches = partition(fixed, sealed.labels, sealed.groups)
+            kept = () if aim == "completes" else fixed
+            batches = partition(kept, sealed.labels, sealed.groups, claims=aim != "reserves")
             new = [batch for batch in batches if batch not in fixed]
             if new and any(participants[site].answer is None for batch in fixed for site in batch.sites):
                 _await_hearsay(active)  # a batch that is broken up costs more noise
@@ -149,7 +171,7 @@ class Opener:
         entries = self._answer_store.entries(active.key).values()
         return parcels | {entry.site: entry.parcel for entry in entries if entry.parcel}
 
-    async def _open(
+    async def _gather(
         self,
         active: ActiveStudy,
         scope: Scope,
@@ -238,4 +260,4 @@ def _await_hearsay(active: ActiveStudy) -> None:
 def _give_up(active: ActiveStudy) -> NoReturn:
     """For answers that a version has counted, and cannot ask for again."""
     _await_hearsay(active)
-    raise StudyError(KEYS_LOST)
+    raise KeysLost(KEYS_LOST)

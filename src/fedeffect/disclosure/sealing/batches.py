@@ -22,33 +22,42 @@ class Batch(Struct, frozen=True, array_like=True):
     sites: tuple[str, ...]
     digest: str
     """Of its members' labels."""
+    claims: bool
+    """It asks for its sites' one opening at the usual noise. If not, it leaves that to a later batch."""
 
     @classmethod
-    def of(cls, labels: Iterable[Label]) -> "Batch":
+    def of(cls, labels: Iterable[Label], claims: bool = True) -> "Batch":
         ordered = sorted(labels, key=lambda label: label.site)
-        return cls(tuple(label.site for label in ordered), sha256(msgspec.json.encode(ordered)))
+        return cls(tuple(label.site for label in ordered), sha256(msgspec.json.encode(ordered)), claims)
+
+    def is_of(self, labels: Iterable[Label]) -> bool:
+        return Batch.of(labels, self.claims) == self
 
 
 def repeats(fixed: Iterable[Batch]) -> dict[Batch, int]:
-    """For each batch, the most earlier ones that any of its sites has been in."""
-    been_in: Counter[str] = Counter()
-    counted = {}
-    for batch in fixed:
-        if batch not in counted:
-            counted[batch] = max(been_in[site] for site in batch.sites)
-            been_in.update(batch.sites)
-    return counted
+    """Each batch's place among its sites' openings. Place 0 goes to the first that claims it."""
+    claimed: set[str] = set()
+    others: Counter[str] = Counter()
+    places = {}
+    for batch in dict.fromkeys(fixed):
+        if batch.claims and claimed.isdisjoint(batch.sites):
+            places[batch] = 0
+            claimed.update(batch.sites)
+        else:
+            places[batch] = 1 + max(others[site] for site in batch.sites)
+            others.update(batch.sites)
+    return places
 
 
 def protection_for(asked: Iterable[Protection], repeat: int) -> Protection:
     """The most that any member asks for. The noise's variance doubles with each repeat, so that all the
-    totals that ever hold a site's sums tell less than twice what the first did."""
+    totals that ever hold a site's sums tell less than twice what one at the usual noise does."""
     min_cells, noise_scales = zip(*((each.min_cell, each.noise_scale) for each in asked), strict=True)
     return Protection(max(min_cells), max(noise_scales) * math.sqrt(2**repeat))
 
 
 def partition(
-    fixed: Sequence[Batch], labels: Mapping[str, Label], groups: Mapping[str, Hashable]
+    fixed: Sequence[Batch], labels: Mapping[str, Label], groups: Mapping[str, Hashable], claims: bool = True
 ) -> list[Batch]:
     """Batches that hold each of these sites once, and never mix `groups`.
 
@@ -59,7 +68,7 @@ def partition(
     batches = []
     for batch in fixed:
         members = [left[site] for site in batch.sites if site in left]
-        if Batch.of(members) == batch and len({groups[site] for site in batch.sites}) == 1:
+        if batch.is_of(members) and len({groups[site] for site in batch.sites}) == 1:
             batches.append(batch)
             for site in batch.sites:
                 del left[site]
@@ -67,7 +76,7 @@ def partition(
     for site, label in left.items():
         grouped[groups[site]].append(label)
     for group in grouped.values():
-        batches.extend(map(Batch.of, _by_floor(group)))
+        batches.extend(Batch.of(alike, claims) for alike in _by_floor(group))
     return sorted(batches, key=lambda batch: batch.sites)
 
 

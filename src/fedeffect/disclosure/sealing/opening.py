@@ -91,6 +91,8 @@ class Opening:
         def member(site: str) -> Member:
             return Member(self._labels[site], self._envelopes.get(site, {}).get(self._holders[holder]))
 
-        members = tuple(tuple(map(member, batch.sites)) for batch in self._batches)
+        members = tuple(member(site) for batch in self._batches for site in batch.sites)
         hands = tuple(hand for hand, holders in self._hands.items() if holder in holders)
-        return Wanted(self._scope, self._holders[holder], members, hands, self._count_shares)
+        return Wanted(
+            self._scope, self._holders[holder], tuple(self._batches), members, hands, self._count_shares
+        )

@@ -35,7 +35,8 @@ class Wanted(Struct, frozen=True):
     scope: Scope
     key: bytes
     """The public key that the envelopes are addressed to."""
-    batches: tuple[tuple[Member, ...], ...]
+    batches: tuple[Batch, ...]
+    members: tuple[Member, ...]
     hands: tuple[Hand, ...]
     count_shares: tuple[tuple[bytes, ...], ...] = ()
     """For each batch, each seed's share of the counts."""
@@ -64,10 +65,10 @@ def give(layout: Layout, fixed: Sequence[Batch], wanted: Wanted, addressee: Addr
     """`layout` is that of the scope's request, and `fixed` is the ledger's list for the scope."""
     if wanted.key != addressee.public:  # or sound envelopes would be taken for bad ones
         raise Refused("These envelopes are for a key that this coordinator no longer has.")
-    seeds: dict[Label, dict[int, bytes]] = {}
+    labels = {member.label.site: member.label for member in wanted.members}
+    seeds: dict[Label, dict[int, bytes]] = {member.label: {} for member in wanted.members}
     broken = []
-    for member in (member for members in wanted.batches for member in members):
-        seeds[member.label] = {}
+    for member in wanted.members:
         try:
             if member.envelope is not None:
                 seeds[member.label] = addressee.seeds(wanted.scope, member.label, member.envelope)
@@ -76,13 +77,13 @@ def give(layout: Layout, fixed: Sequence[Batch], wanted: Wanted, addressee: Addr
     held = set(range(SEEDS)).intersection(*seeds.values())
     given: dict[Hand, list[bytes]] = {hand: [] for hand in wanted.hands if held.issuperset(hand)}
     repeated = repeats(fixed)
-    for at, members in enumerate(wanted.batches):
-        labels = sorted((member.label for member in members), key=lambda label: label.site)
-        if (batch := Batch.of(labels)) not in repeated:
+    for at, batch in enumerate(wanted.batches):
+        members = [labels[site] for site in batch.sites if site in labels]
+        if batch not in repeated or not batch.is_of(members):
             raise Refused("The ledger has not fixed this batch.")
         if len(set(batch.sites)) < len(batch.sites):  # its sums would be magnified, and the noise would not
             raise Refused("This batch lists a site twice.")
-        holding = _Holding(layout, labels, [seeds[label] for label in labels], repeated[batch])
+        holding = _Holding(layout, members, [seeds[label] for label in members], repeated[batch])
         for hand, shares in given.items():
             if wanted.count_shares:
                 shares.append(to_bytes(holding.of_vector(hand, wanted.count_shares[at])))
