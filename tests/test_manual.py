@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.dictionary.parse import parse_dictionary
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.study.parse import parse_study
@@ -33,6 +34,8 @@ def test_an_example_is_accepted(tmp_path, text):
     if "source" in document:
         home.settings_file.write_text(text)
         assert home.source().path or home.source().postgres
+    elif text.startswith("# dictionary.toml"):
+        assert parse_dictionary(document).columns
     elif document.keys() & {"release", "columns", "approval", "resources", "omop"}:
         home.policy_file.write_text(text)
         assert home.policy().release.min_cell

@@ -3,14 +3,18 @@
 Each test moves one patient at a time from one verdict to the other, and takes the chance over many secrets.
 """
 
+import itertools
+
 import numpy as np
 import pytest
 
 from fedeffect.cohort.profile.sample import PatientSample
-from fedeffect.cohort.vetting import units_and_codes
+from fedeffect.cohort.profile.tallying import own_description
+from fedeffect.cohort.vetting import unlike
+from fedeffect.cohort.vetting.inquiry import Inquiry
 from fedeffect.cohort.vetting.leaks import Leaks
-from fedeffect.disclosure.decisions import leeway
-from fedeffect.messages.cohort.conventions import Codes, Majority, Prefix, Units
+from fedeffect.dictionary.model import NOTHING_DECLARED
+from fedeffect.messages.cohort.conventions import Codes, Majority, Units
 from fedeffect.messages.cohort.encoding import Typical
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.scoring.score import kinds
@@ -120,94 +124,56 @@ def test_a_copy_of_the_outcome_is_found_by_degrees():
     assert_is_gradual(lambda case, limits: case(limits), cases)
 
 
-@pytest.mark.parametrize("edge", ["median", "patients"])
-def test_other_units_are_found_by_degrees(edge):
-    question = wards.study(covariates=[]).question()
-    units = Units("days", Typical(centre=10.0, spread=1.0, between=0.0), 5.0)
-    days = np.linspace(-17, 17, 101)
-    if edge == "median":
-        tables = [np.r_[50 + days / 2, np.full(n, 43.0)] for n in range(20)]
-        tables = [np.r_[50 + days / 2, np.full(n, 57.0)] for n in range(10, 0, -1)] + tables
-    else:
-        tables = [np.full(n, 1000.0) + np.arange(n) for n in range(28, 12, -1)]
-    samples = [PatientSample.of_table(MemoryTable.of({"days": each})) for each in tables]
-    assert_is_gradual(
-        lambda sample, limits: refuses(units_and_codes.check, question, [units], sample, limits), samples
+def is_asked(question, conventions, table, limits):
+    return refuses(
+        unlike.miscoded, Inquiry(question, NOTHING_DECLARED, "site", table, table, limits), conventions
     )
 
 
-def test_one_patient_does_not_decide_whether_a_site_has_other_codes():
-    codes = Codes("ward", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
-
-    def chance(patients):
-        table = MemoryTable.of({"ward": ["icu"] * patients + ["north"] * 200 + ["east"] * 100})
-        asked = wards.study(cohort="ward = 'icu'").question(), [codes], PatientSample.of_table(table)
-        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
-
-    assert chance(0) - chance(1) < 0.3
-
-
-def test_one_patient_does_not_decide_whether_a_flag_is_reversed():
-    def chance(survivors):
-        table = MemoryTable.of({"died": 1.0 * (np.arange(1000) >= survivors)})
-        asked = wards.study().question(), [Majority("died", "0", 0.9)], PatientSample.of_table(table)
-        return np.mean([refuses(units_and_codes.check, *asked, Limits(secret=str(n))) for n in range(60)])
-
-    assert chance(249) - chance(250) < 0.3
-
-
-WARDS = Codes("x", {"icu": 0.05}, ("icu", "north"), 1.0, text=True)
-LISTED = Codes("x", {"icu": 0.05}, ("icu", "itu", "north"), 1.0, text=True, instead=("itu",))
-DIAGNOSES = Codes("x", {"i50": 0.1}, ("i50", "j18"), 0.5, text=True)
-GRADES = Codes("x", {"1": 0.3, "2": 0.3, "3": 0.4}, ("1", "2", "3"), 1.0, text=False)
+WARDS = Codes("x", {"icu": 0.05}, ("icu", "north"), 1.0, text=True, also=("itu",))
+DIAGNOSES = Codes("x", {"i50": 0.1}, ("i50", "j18"), 0.5, text=True, also=("i5*",))
 FLAG = Codes("x", {"0": 0.8, "1": 0.2}, ("0", "1"), 1.0, text=False)
-ALIVE = Majority("x", "alive", 0.9, text=True)
 EDGES = {
     "the needed value": (WARDS, lambda n: {"icu": n, "north": 200, "east": 100}),
-    "half of it": (WARDS, lambda n: {"icu": 15 + n, "north": 950, "intensive": 30}),
-    "other values": (WARDS, lambda n: {"north": 300, "east": 20 - n}),
-    "the site's size": (DIAGNOSES, lambda n: {"428": 76 - n}),
-    "a listed word": (LISTED, lambda n: {"itu": n, "north": 200, "east": 100}),
+    "other values": (WARDS, lambda n: {"north": 300, "east": n}),
+    "a listed word": (WARDS, lambda n: {"itu": n, "north": 200, "east": 100}),
     "known codes among many": (DIAGNOSES, lambda n: {"j18": n, "428": 200}),
-    "a matched code": (Prefix("x", ("i5*",), DIAGNOSES), lambda n: {"i51": n, "428": 200}),
-    "a shift": (GRADES, lambda n: {2: 90, 3: 90, 4: 120, 9: n}),
-    "few values": (FLAG, lambda n: {1: 200, 2: 50} | dict.fromkeys(range(3, 13 + n), 1)),
-    "a reversed share": (Majority("x", "0", 0.9), lambda n: {0: 95 + n, 1: 300}),
-    "a third word": (ALIVE, lambda n: {"alive": 30, "dead": 270, "lost": n}),
-    "the usual word": (ALIVE, lambda n: {"alive": 20 - n, "dead": 270}),
-    "a small site": (Majority("x", "0", 0.9), lambda n: {1: 25 - n}),
+    "a matched code": (DIAGNOSES, lambda n: {"i51": n, "428": 200}),
+    "a shift": (FLAG, lambda n: {1: 200, 2: n}),
+    "a reversed share": (Majority("x", "0", 0.9), lambda n: {0: 80 + n, 1: 300}),
+    "other units": (Units("x", Typical(10.0, 1.0, 0.0)), lambda n: dict.fromkeys(range(1000, 1001 + n), 1)),
 }
 
 
+def table_of(counts):
+    return MemoryTable.of({"x": np.repeat([*counts], [*counts.values()]).tolist()})
+
+
 def is_refused(conventions, counts, limits):
-    table = MemoryTable.of({"x": np.repeat([*counts], [*counts.values()]).tolist()})
-    asked = wards.study(covariates=[]).question(), conventions, PatientSample.of_table(table)
-    return refuses(units_and_codes.check, *asked, limits)
+    return is_asked(wards.study(covariates=[]).question(), conventions, table_of(counts), limits)
 
 
 @pytest.mark.parametrize("edge", EDGES)
-def test_other_codes_are_found_by_degrees(edge):
+def test_a_question_about_units_or_codes_depends_only_on_the_coarse_description(edge):
     convention, counts = EDGES[edge]
-    by_die = {int(leeway(1, limits, "codes", "x")[0]): limits for limits in SECRETS}
-    refusals = [sum(is_refused([convention], counts(n), each) for each in by_die.values()) for n in range(21)]
-    assert (refusals[0], refusals[-1]) == (6, 0)
-    assert np.abs(np.diff(refusals)).max() == 1
+    verdicts = set()
+    for patients, limits in itertools.product(range(0, 40, 2), SECRETS[:6]):
+        registered = own_description(table_of(counts(patients)), "x", limits)
+        verdicts.add(verdict := is_refused([convention], counts(patients), limits))
+        assert verdict == bool(convention.doubt(registered))
+    assert verdicts == {False, True}
 
 
-@pytest.mark.parametrize("counts", [{"dead": 100}, {"alive": 2, "dead": 100}, {0: 0, 1: 100}, {0: 2, 1: 100}])
+@pytest.mark.parametrize("counts", [{"alive": 2, "dead": 300}, {0: 0, 1: 100}, {0: 2, 1: 100}])
 def test_a_rare_outcome_that_is_reversed_is_always_found(counts):
-    words = [
-        Codes("x", {"dead": 0.02}, ("alive", "dead"), 1.0, text=True),
-        Majority("x", "alive", 0.98, True),
-    ]
-    conventions = words if "dead" in counts else [Majority("x", "0", 0.98)]
-    assert all(is_refused(conventions, counts, limits) for limits in SECRETS[:40])
+    study = wards.study(**wards.BINARY | {"outcome": "x = 'dead'" if "dead" in counts else "x"}).question()
+    usual = Majority("x", "alive", 0.98, True) if "dead" in counts else Majority("x", "0", 0.98)
+    assert all(is_asked(study, [usual], table_of(counts), limits) for limits in SECRETS[:40])
 
 
-@pytest.mark.parametrize("convention", [DIAGNOSES, Prefix("x", ("i5*",), DIAGNOSES)], ids=["=", "LIKE"])
-def test_a_few_of_the_usual_codes_do_not_excuse_another_system(convention):
+def test_a_few_of_the_usual_codes_do_not_excuse_another_system():
     def refusals(counts):
-        return {is_refused([convention], counts, limits) for limits in SECRETS[:20]}
+        return {is_refused([DIAGNOSES], counts, limits) for limits in SECRETS[:20]}
 
     assert refusals({"i50": 8, "j18": 30, "428": 4000}) == {True}
     assert refusals({"i50": 8, "j18": 1000, "c50": 3000}) == {False}

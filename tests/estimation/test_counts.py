@@ -5,8 +5,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedeffect.cohort.profile.sample import PatientSample
-from fedeffect.cohort.vetting import units_and_codes
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.local.inprocess import standing_of
 from fedeffect.messages.protocol import Limits
@@ -14,7 +12,7 @@ from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import study
-from tests.estimation.test_close_calls import refuses
+from tests.estimation.test_close_calls import is_asked
 
 
 def refusals(columns, outcome, seed=0):
@@ -22,8 +20,8 @@ def refusals(columns, outcome, seed=0):
     tables = [MemoryTable.of({"x": 1.0 * x, "treated": np.arange(len(x)) % 2.0}) for x in columns]
     limits = Limits(secret=str(seed))
     standing = {str(at): standing_of(t, question, limits, Workspace(Path())) for at, t in enumerate(tables)}
-    asked = question, agree_conventions(question, RegisteredSites(standing))
-    return [refuses(units_and_codes.check, *asked, PatientSample.of_table(each), limits) for each in tables]
+    conventions = agree_conventions(question, RegisteredSites(standing))
+    return [is_asked(question, conventions, each, limits) for each in tables]
 
 
 @pytest.mark.parametrize("outcome", ["x > 0", "x >= 1", "x = 0"])

@@ -12,6 +12,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.assemble import combine, predict
 from fedeffect.combining.estimate.types import Estimate, Interval
 from fedeffect.coordinator.compute.grouping import groups_of
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.totals import totals_of
@@ -58,6 +59,7 @@ def run_study(
     *,
     absent: Mapping[str, int] | None = None,
     late: Iterable[str] = (),
+    dictionary: Dictionary = NOTHING_DECLARED,
     limits: Limits | None = None,
     threads: int = 1,
     mapper: Mapper = map,
@@ -72,7 +74,7 @@ def run_study(
     unshared = Workspace(Path())
     standing = {site: standing_of(table, question, limits, unshared) for site, table in tables.items()}
     sleeping = set(late)
-    step = first_step(question, RegisteredSites(standing).without_word_from(sleeping))
+    step = first_step(question, RegisteredSites(standing, frozenset(sleeping), dictionary))
     non_contributors = {
         site: NonContributor(site=site, status="absent", reason="It did not answer.", rows=rows)
         for site, rows in (absent or {}).items()

@@ -16,11 +16,12 @@ import numpy as np
 
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.vetting.inquiry import asking_site
 from fedeffect.disclosure.decisions import counted_by, is_enough, slack
 from fedeffect.exact.maths import Floats, expit, floats, logit, total
 from fedeffect.exact.message import Message, sha256
 from fedeffect.learner.site.fit_sample import with_arm
-from fedeffect.messages.cohort.conventions import OUTCOME, TREATMENT, Prescribing, reversed_flag, site_mark
+from fedeffect.messages.cohort.conventions import OUTCOME, REVERSED, TREATMENT, Prescribing, site_mark
 from fedeffect.messages.cohort.encoding import Number
 from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.linear import Linear
@@ -44,8 +45,9 @@ def check_named(header: Header, site: str, table: Table, limits: Limits) -> None
 
     That comparison used every covariate. So a site whose patients lie apart on one is left to `check`.
     """
-    if (model := header.opposed.get(site_mark(site))) is not None and not _apart(header, table, limits):
-        raise _refusal(header, model)
+    model = header.opposed.get(site_mark(site))
+    if model is not None and not _is_checked(header, model, site) and not _apart(header, table, limits):
+        raise asking_site(_column(header, model), REVERSED, site)
 
 
 def _apart(header: Header, table: Table, limits: Limits) -> list[int]:
@@ -64,8 +66,8 @@ def _apart(header: Header, table: Table, limits: Limits) -> list[int]:
     return found + [len(columns) + place for place, at in enumerate(header.encoding.plain) if at in found]
 
 
-def _refusal(header: Header, model: int) -> NotEstimable:
-    return NotEstimable(reversed_flag(_column(header, model)))
+def _is_checked(header: Header, model: int, site: str) -> bool:
+    return header.dictionary.entry(_column(header, model)).is_checked_at(site_mark(site))
 
 
 def _column(header: Header, model: int) -> str:
@@ -73,19 +75,21 @@ def _column(header: Header, model: int) -> str:
     return next(name for role, name in uses(header.question) if role == wanted)
 
 
-def check(request: Message, cohort: Cohort, table: Table, limits: Limits) -> None:
+def check(request: Message, site: str, cohort: Cohort, table: Table, limits: Limits) -> None:
     header = header_of(request)
     if not header.sure:
         return
     rows = cohort.read(0, min(_ROWS, cohort.rows))
-    refusal = _fault(request, rows, (), limits)
+    refusal = _fault(request, site, rows, (), limits)
     if refusal and (apart := _apart(header, table, limits)):
-        refusal = _fault(request, rows, apart, limits)
+        refusal = _fault(request, site, rows, apart, limits)
     if refusal:
         raise refusal
 
 
-def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limits) -> NotEstimable | None:
+def _fault(
+    request: Message, site: str, rows: ModelRows, held: Sequence[int], limits: Limits
+) -> NotEstimable | None:
     """How the labels depart from the shared models, with the `held` covariates at the site's median."""
     header, design = header_of(request), Design.of(request)
     used = [at for at, term in enumerate(design.terms[: design.width]) if design.columns.arm not in term]
@@ -99,28 +103,27 @@ def _fault(request: Message, rows: ModelRows, held: Sequence[int], limits: Limit
     counted = rows.first & rows.known[OUTCOME]
     groups = counted & rows.treated, counted & ~rows.treated
     outcomes = _centred(expected[OUTCOME], rows.labels[OUTCOME], *groups)
-    if OUTCOME in header.sure and _runs_against(*outcomes, strictness):
-        return _refusal(header, OUTCOME)
+    doubted = [model for model in header.sure if not _is_checked(header, model, site)]
+    if OUTCOME in doubted and _runs_against(*outcomes, strictness):
+        return asking_site(_column(header, OUTCOME), REVERSED, site)
     if not any(isinstance(each, Prescribing) for each in header.conventions):
         return None
     arms = _centred(expected[TREATMENT], rows.labels[TREATMENT], rows.first)
     if (
-        TREATMENT in header.sure
+        TREATMENT in doubted
         and _runs_against(*arms, strictness)
         and not (header.by_two and _is_slight(*arms))
     ):
-        return _refusal(header, TREATMENT)
+        return asking_site(_column(header, TREATMENT), REVERSED, site)
     is_logistic = design.models[OUTCOME].link == "logistic"
     # Where the covariates sway neither the treatment nor the outcome, the patients may be of another kind.
     is_swayed = TREATMENT in header.sure and _runs_against(-arms[0], arms[1], strictness)
-    is_unrelated = is_swayed and OUTCOME in header.sure and _is_unrelated(*outcomes, is_logistic, strictness)
+    is_unrelated = is_swayed and OUTCOME in doubted and _is_unrelated(*outcomes, is_logistic, strictness)
     # The shared model may merely fit badly here, so no covariate may predict the outcome by itself either.
     alone = (_centred(floats(each), rows.labels[OUTCOME], *groups) for each in rows.codes)
     if is_unrelated and not any(_runs_against(side * x, y, strictness) for x, y in alone for side in (-1, 1)):
-        return NotEstimable(
-            f"Column {_column(header, OUTCOME)!r} is unrelated here to the covariates that predict it at "
-            "other sites, as when it is joined to the wrong patients. Check the site's extract."
-        )
+        finding = "is unrelated here to the covariates that predict it at other sites, as after a wrong join"
+        return asking_site(_column(header, OUTCOME), finding, site)
     return None
 
 

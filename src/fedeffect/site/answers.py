@@ -11,11 +11,9 @@ from fedeffect.cohort.profile import profile_round
 from fedeffect.cohort.profile.dry_run import added_to
 from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
 from fedeffect.cohort.table.absent_columns import WithBlanks
-from fedeffect.cohort.table.cache import TableCache
-from fedeffect.cohort.table.declared import AsDeclared
-from fedeffect.cohort.table.without_codes import WithoutCodes
+from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.vetting.columns import vet
-from fedeffect.cohort.vetting.missing_codes import summed_codes
+from fedeffect.cohort.vetting.missing_codes import with_stray_codes
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
@@ -40,9 +38,8 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
     header = header_of(request)
     if header.question.is_omop:
         return WithBlanks(table, header.question)
-    whole = AsDeclared(table, header.dictionary.columns, site_mark(site), TableCache.of(table, workspace))
-    cache = whole.table_cache
-    table = WithBlanks(whole, header.question, cache)
+    stored = table
+    table = StudyTable(stored, header, site, workspace)
     try:
         vet(
             replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
@@ -50,10 +47,10 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
         direction.check_named(header, site, table, limits)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
-    if codes := summed_codes(header.question, table, workspace.memo):  # of too few patients to refuse for
-        blanked = WithoutCodes(whole, codes, cache)
-        return WithBlanks(blanked, header.question, blanked.table_cache)
-    return table
+    dictionary = with_stray_codes(header.dictionary, header.question, table, workspace.memo)
+    if dictionary == header.dictionary:
+        return table
+    return StudyTable(stored, replace(header, dictionary=dictionary), site, workspace)
 
 
 def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
@@ -91,7 +88,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
             if header.step == "score":
                 is_unplanned = site_mark(site) in header.unplanned
                 if is_unplanned or not header.by_two or site_mark(site) in header.opposed:
-                    direction.check(request, cohort, table, limits)
+                    direction.check(request, site, cohort, table, limits)
                 models = site_models(request, cohort, table, limits, workspace, is_unplanned)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
                 draft = with_cut(draft, header.question, header.encoding.outcome, table, workspace)

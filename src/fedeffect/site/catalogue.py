@@ -11,12 +11,12 @@ import numpy as np
 from msgspec.structs import asdict
 
 from fedeffect.cohort.flat.selection import first_rows
-from fedeffect.cohort.profile.next_to_nobody import few_have_a_value, is_constant
+from fedeffect.cohort.profile.next_to_nobody import few_have_a_value, is_constant, may_show
 from fedeffect.cohort.profile.pair_counts import count_pairs
 from fedeffect.cohort.profile.tallying import standing_profile
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.decisions import margins
+from fedeffect.disclosure.decisions import always_enough, margins
 from fedeffect.messages.cohort.pairs import Pairs
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import Limits
@@ -58,9 +58,10 @@ def registration(
 
 
 def offer(table: Table, column: str, limits: Limits) -> Offer:
-    """A text value is named only if at least `min_cell` patients share it. Rarer values do not show."""
-    kind, min_cell = table.kinds[column], limits.min_cell
-    if few_have_a_value(table, column, min_cell):
+    """A text value is named only if enough patients share it. Rarer values do not show."""
+    kind = table.kinds[column]
+    plenty = always_enough(limits)
+    if few_have_a_value(table, column, limits):
         return Offer("blank")
     first = table.read(column, 0, 1) if kind == "text" else None
     if not isinstance(first, Labels):
@@ -71,15 +72,15 @@ def offer(table: Table, column: str, limits: Limits) -> Offer:
     for start, stop in spans(table):
         values, keys = table.read(column, start, stop), table.keys(start, stop)
         assert isinstance(values, Labels)
-        for code in np.flatnonzero(patients < min_cell):
+        for code in np.flatnonzero(patients < plenty):
             patients[code] += np.count_nonzero(first_rows(keys[values.codes == code]))
-        if patients.min() >= min_cell:
+        if patients.min() >= plenty:
             break
     levels = tuple(
         level
         for level, count in zip(first.levels, patients, strict=True)
-        if count >= min_cell and len(level) <= LONGEST_LEVEL
+        if may_show(int(count), limits, column, level) and len(level) <= LONGEST_LEVEL
     )
-    if not levels or is_constant(table, column, min_cell, levels):
+    if not levels or is_constant(table, column, limits, levels):
         return Offer(kind)
-    return Offer(kind, levels, levels == first.levels or few_have_a_value(table, column, min_cell, levels))
+    return Offer(kind, levels, levels == first.levels or few_have_a_value(table, column, limits, levels))

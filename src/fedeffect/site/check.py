@@ -13,10 +13,12 @@ from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
+from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
+from fedeffect.site.tables import repeats
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
 from fedeffect.study.model import IDENTIFIER
@@ -66,6 +68,9 @@ def findings(table: Snapshot, policy: Policy) -> Iterator[Finding]:
             yield Finding("error", None, f"No column is allowed as a study's {role}. {remedy}")
     for column in sorted(policy.columns.named() - {*table.kinds, IDENTIFIER}):
         yield Finding("warning", column, f"In policy.toml: {unknown('column', column, table.kinds)}")
+    limits = Limits(min_cell=policy.release.min_cell)
+    for column in repeats.suspects(table, allowed, table.kinds.keys() - table.problems.keys(), limits):
+        yield Finding("warning", column, repeats.doubt(column))
     for column in sorted({*allowed} - table.problems.keys()):  # the notes name those that are set aside
         values = table.read(column, 0, SAMPLE_ROWS)
         if table.kinds[column] == "blank":

@@ -66,17 +66,18 @@ def _check_baseline(question: Question, plan: FollowUp) -> None:
     A threshold at the very start, as in `days >= 1`, only asks for some time at risk. Keeping the times below
     one that lies past the horizon only drops a code for unknown.
     """
+    times = {plan.time, *(plan.times or {}).values()}
     start = plan.landmark or 0.0
     start += min(1.0, (plan.horizon - start) / 20)
     for role, condition in conditions(question):
         for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():
-            if test.column != plan.time or test.operator[0] not in "<>":
+            if test.column not in times or test.operator[0] not in "<>":
                 continue
             threshold = as_number(str(test.constants[0]))
             keeps_longer = (test.operator[0] == ">") == sign
             if threshold > start and (keeps_longer or threshold <= plan.horizon):
                 raise StudyError(
-                    f"The {role} depends on {plan.time!r}, the time to the outcome, so it chooses patients "
+                    f"The {role} depends on {test.column!r}, the time to the outcome, so it chooses patients "
                     "by what happened to them later. To compare those who were still followed at some time, "
                     "set `follow_up.landmark`."
                 )

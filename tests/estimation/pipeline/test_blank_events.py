@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from tests.estimation.pipeline.declaring import declaring, settled
 from tests.estimation.pipeline.test_constant_outcomes import refusals
-from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import run, wards
 
 ROWS = 3000
@@ -24,15 +24,14 @@ def followed(count=2):
     return sites
 
 
-UNLESS_TOLD = known("blanks for no event are as blanks that hide one, so the study must say which they are")
-
-
 @pytest.mark.parametrize(
-    "outcome", ["dx IS NOT NULL AND dx = 'i50'", pytest.param("dx = 'i50'", marks=UNLESS_TOLD)]
+    ("outcome", "line"), [("dx IS NOT NULL AND dx = 'i50'", ""), ("dx = 'i50'", 'columns.dx.blank = "none"')]
 )
-def test_a_blank_code_ends_follow_up_at_its_own_time(outcome):
+def test_a_blank_code_ends_follow_up_at_its_own_time(outcome, line):
     study = SURVIVAL | {"follow_up": FOLLOW_UP | {"competing": "other"}}
-    blank, filled = (run(followed(), outcome=each, **study) for each in (outcome, "filled = 'i50'"))
+    blank, filled = (
+        run(followed(), declaring(line), outcome=each, **study) for each in (outcome, "filled = 'i50'")
+    )
     assert not blank.non_contributors
     assert blank.estimate.arms.control.outcome.estimate == pytest.approx(
         filled.estimate.arms.control.outcome.estimate, abs=0.01
@@ -74,7 +73,7 @@ def test_a_composite_outcomes_refusal_gives_both_remedies():
     sites = wards(ROWS, ROWS)
     sites["site_0"]["sprain"][::2] = np.nan
     reason = refusals(sites, outcome="died OR sprain", outcome_type="binary")["site_0"]
-    assert "(sprain IS NOT NULL AND ...)" in reason and "add sprain IS NOT NULL to the cohort" in reason
+    assert 'columns.sprain.blank = "zero"' in reason and "add sprain IS NOT NULL to the cohort" in reason
 
 
 @pytest.mark.parametrize(("every", "is_refused"), [(10, True), (200, False)])
@@ -112,15 +111,14 @@ def test_a_reversed_event_is_found_though_follow_up_ends_on_either_of_two_days()
     assert len(refused) == 2 and all("seems to mark censoring" in each.reason for each in refused)
 
 
-@known("it is just what a reversed event looks like where follow-up has a ragged end")
-def test_times_that_taper_off_to_a_limit_are_not_taken_for_a_reversed_event():
+def test_times_that_taper_off_to_a_limit_are_no_reversed_event_once_that_is_declared():
     sites, random = wards(ROWS, ROWS), np.random.default_rng(0)
     for site in sites.values():
         born = np.clip(np.rint(random.normal(39, 1.5, ROWS)) - (random.random(ROWS) < 0.15) * 8, 24, 42)
         lost = np.where(random.random(ROWS) < 0.06, random.integers(20, 39, ROWS), 99)
         site["week"], site["born"] = np.minimum(born, lost), 1.0 * (born <= lost)
     plan = {"time": "week", "horizon": 36}
-    assert not run(sites, outcome="born", outcome_type="survival", follow_up=plan).non_contributors
+    assert settled(sites, outcome="born", outcome_type="survival", follow_up=plan).effect
 
 
 def test_one_site_that_seldom_censors_does_not_excuse_an_event_of_all_ones():
@@ -152,24 +150,16 @@ def test_a_code_that_a_left_join_leaves_blank_for_most_is_ambiguous(study):
 @pytest.mark.parametrize(
     ("column", "test", "blank", "is_refused"),
     [
-        ("days_to_readmit", "<= 90", 0.7, True),
-        ("time_until_death", "<= 90", 0.7, True),
-        pytest.param(
-            "days_to_readmit", "<= 90", 0.3, True, marks=known("so few blanks are as missing values")
-        ),
-        ("minutes_to_scan", "> 45", 0.3, False),
-        ("barthel", "= 100", 0.7, False),
-        pytest.param("minutes_to_scan", "> 45", 0.7, False, marks=known("most may have had no scan")),
-        ("readmit_days", "<= 90", 0.7, True),
+        ("back_after", "<= 90", 0.7, True),
+        ("back_after", "<= 90", 0.3, True),
+        ("back_after", "<= 90", 0.04, False),
+        ("viral_load", "< 200", 0.7, True),
+        ("barthel", "= 100", 0.7, True),
         ("readmit_dx", "IN (4280, 4281)", 0.7, True),
-        ("days_to_readmit", "<= 90", 0.05, False),
-        ("stay_days", "<= 90", 0.3, False),
-        ("score_at_90_days", "<= 90", 0.7, False),
-        ("viral_load", "< 200", 0.7, False),
         ("grade", "IN (0, 1, 2)", 0.7, False),
     ],
 )
-def test_a_wait_or_a_numbered_code_that_is_blank_for_many_is_ambiguous(column, test, blank, is_refused):
+def test_a_number_that_is_blank_for_many_is_asked_about_whatever_its_name(column, test, blank, is_refused):
     sites, random = followed(), np.random.default_rng(0)
     for site in sites.values():
         coded = random.integers(0, 6, ROWS) + 4280 * ("4280" in test)
@@ -177,6 +167,7 @@ def test_a_wait_or_a_numbered_code_that_is_blank_for_many_is_ambiguous(column, t
         site[column] = np.where(random.random(ROWS) < blank, np.nan, values)
     found = run(sites, outcome=f"{column} {test}", outcome_type="binary").non_contributors
     assert ["never happened" in each.reason for each in found] == [True] * 2 * is_refused
+    assert not is_refused or settled(sites, outcome=f"{column} {test}", outcome_type="binary").effect
     assert not refusals(sites, outcome=f"{column} IS NOT NULL AND {column} {test}", outcome_type="binary")
 
 
@@ -206,7 +197,6 @@ def test_a_flag_in_words_beside_a_date_can_say_what_its_blanks_mean():
     assert not refusals(sites, outcome="readmitted = 'y' AND back_on - left <= 30", outcome_type="binary")
 
 
-@known("a blank number of days is as a measurement that is missing")
 def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing():
     sites = followed(3)
     for site in sites.values():
@@ -215,7 +205,6 @@ def test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing(
     assert finished.non_contributors or finished.estimate.arms.control.outcome.low < 0.08
 
 
-@known("so few blanks are as values that are missing")
 @pytest.mark.parametrize(("outcome", "share"), [("dx = 'i50'", 0.3), ("back - left <= 30", 0.08)])
 def test_a_common_code_or_date_that_a_left_join_leaves_blank_is_not_taken_as_missing(outcome, share):
     sites, random = wards(*[ROWS] * 3), np.random.default_rng(0)

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from tests.estimation.pipeline.declaring import questions, settled
 from tests.estimation.pipeline.test_constant_outcomes import refusals
-from tests.estimation.pipeline.test_open_biases import known
-from tests.estimation.pipeline.wards import run, wards
+from tests.estimation.pipeline.wards import wards
 
 ROWS = 4000
 NINTH, TENTH = ("428", "486", "599.0"), ("i50", "j18", "n39.0")
@@ -85,7 +85,25 @@ def test_a_word_or_a_lettered_code_of_the_ninth_revision_names_no_revision(codes
     assert not refused(coded((codes[0], *TENTH[1:]), (codes[1], *NINTH[1:]), 0.4), outcome)
 
 
-@known("codes of both shapes at most sites may be one system's, as the names of wards are")
 def test_a_change_of_system_at_every_site_is_found():
     sites = coded(TENTH, NINTH, 0.5, changed=3)
-    assert run(sites, outcome="dx = 'i50'", outcome_type="binary").non_contributors
+    assert len(questions(sites, outcome="dx = 'i50'", outcome_type="binary")) == 3
+
+
+def test_wards_of_both_shapes_are_one_system_once_that_is_declared():
+    sites = coded(("b12", "c14", "101"), ("b12", "202", "303"), 0.5, changed=3)
+    assert settled(sites, outcome="dx = 'b12'", outcome_type="binary").effect
+
+
+@pytest.mark.parametrize(
+    ("systems", "outcome", "cause"),
+    [
+        ('["ICD-10"]', "dx IN ('i50', '428')", "than the dictionary's"),
+        ('["ICD-9", "ICD-10"]', "dx = 'i50'", "Name both systems' codes"),
+        ('["ICD-9", "ICD-10"]', "dx IN ('i50', '428')", None),
+    ],
+)
+def test_sites_and_studies_are_held_to_the_declared_systems(systems, outcome, cause):
+    line = f"columns.dx.systems = {systems}"
+    found = questions(coded(TENTH, NINTH, 0.5), line, outcome=outcome, outcome_type="binary")
+    assert [cause in reason for reason in found.values()] == [True] * bool(cause)

@@ -214,7 +214,7 @@ MISLEADING = {
         BINARY | {"outcome": "status = 'dead'"},
         "left join",
     ),
-    "event 1 or blank": ("event", only_if("event", "event"), SURVIVAL, "left join"),
+    "event 1 or blank": ("event", only_if("event", "event"), SURVIVAL, "is blank"),
     "treatment 1 or blank": ("treated", only_if("treated", "treated"), {}, "left join"),
     "control 1 or blank": ("rare", only_if("rare", "rare"), {"negative_controls": ["rare"]}, "left join"),
     "cohort 1 or blank": ("hospice", only_if("hospice", "hospice"), {"cohort": "hospice = 0"}, "left join"),

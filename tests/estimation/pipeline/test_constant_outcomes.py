@@ -9,6 +9,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import header_of
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.declaring import settled
 from tests.estimation.pipeline.wards import BINARY, run, wards
 
 ROWS = 2000
@@ -51,7 +52,7 @@ def test_an_outcome_that_a_filler_makes_the_same_for_everyone_is_refused(form, f
     broken, rows = filled(sites["site_0"], column, filler), np.flatnonzero(sites["site_0"]["died"] == 0)[:few]
     broken[column][rows] = sites["site_0"][column][rows]
     found = refusals(sites | {"site_0": broken}, **changes)
-    assert list(found) == ["site_0"] and column in found["site_0"] and "the same for" in found["site_0"]
+    assert list(found) == ["site_0"] and column in found["site_0"]
 
 
 @pytest.mark.parametrize(
@@ -87,7 +88,7 @@ def scored_late(request, columns, folder):
 @pytest.mark.parametrize(("column", "filler", "changes"), [("died", 0.0, BINARY), *FILLERS.values()])
 def test_a_filled_outcome_is_refused_in_a_table_that_the_plan_never_saw(column, filler, changes, tmp_path):
     sites = hospitals()
-    with pytest.raises(NotEstimable, match="the same for"):
+    with pytest.raises(NotEstimable, match=column):
         scored_late(run(sites, **changes).request, filled(sites["site_0"], column, filler), tmp_path)
 
 
@@ -109,13 +110,13 @@ def test_a_filler_that_gives_everyone_the_usual_answer_is_refused():
     assert list(refusals(sites, **BINARY | {"outcome": "survived"})) == ["site_0"]
 
 
-def test_a_site_with_no_censoring_is_not_taken_for_a_filler():
+def test_a_site_with_no_censoring_stays_in_once_that_is_declared():
     sites, random = wards(*[ROWS] * 4), np.random.default_rng(2)
     for at, site in enumerate(sites.values()):
         site["stay"] = random.exponential(8, ROWS)
         site["discharged"] = 1.0 * (random.random(ROWS) > 0.04 * (at > 0))
     study = {"outcome": "discharged", "outcome_type": "survival", "follow_up": {"time": "stay", "horizon": 7}}
-    assert not refusals(sites, **study)
+    assert settled(sites, **study).effect
 
 
 def test_an_event_of_all_ones_is_refused_where_others_are_often_censored():

@@ -71,7 +71,7 @@ def test_the_gate_releases_that_a_later_controls_fit_did_not_converge(monkeypatc
     asked = {"negative_controls": ["a", "bb", "ccc"]}
     (refusal,) = run(sites, **asked).non_contributors
     proposed = ProposedRefusal(None, None, "not_estimable", refusal.reason, study(**asked).question())
-    assert "'control' model did not converge" in _safe_reason(proposed, Release())
+    assert "'control' model did not converge" in _safe_reason(proposed, "site", Release())
 
 
 @pytest.mark.parametrize("seed", range(2))

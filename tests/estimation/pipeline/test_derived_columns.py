@@ -95,7 +95,10 @@ ICD9 = {"I50.1": "428.1", "I50.9": "428.9", "E11.9": "250.00", "J44.0": "496", "
     ("first", "reason"),
     [
         (lambda raw: raw | {"weight": raw["weight"] * 2.2}, "'weight' seems to be in other units"),
-        (lambda raw: raw | {"code": [ICD9[code] for code in raw["code"]]}, "'code' is coded differently"),
+        (
+            lambda raw: raw | {"code": [ICD9[code] for code in raw["code"]]},
+            "'code' is partly in another system",
+        ),
         (lambda raw: raw | {"dose": np.where(raw["age"] < 45, 9999, raw["dose"])}, "code for 'unknown'"),
         (lambda raw: raw | {"came_on": raw["age"]}, "'stay' holds dates"),
         (lambda raw: {name: raw[name] for name in raw if name != "dose"}, "no column 'dose'"),

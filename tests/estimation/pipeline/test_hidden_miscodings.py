@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.declaring import settled
 from tests.estimation.pipeline.test_coding import SURVIVAL, network, refused, words
 from tests.estimation.pipeline.wards import BINARY, entry, run, wards
 
@@ -113,8 +114,10 @@ def test_a_column_may_be_blank_where_another_stands_in_for_it(event):
     sites = hospitals()
     for name, own in sites.items():
         own["died_on"], own["death"] = [own["died_on"], blank(None)][:: -1 if name == "site_1" else 1]
-    study = outcome(event) if "NULL" in event else {"subgroups": {"dead": event}}
-    assert not refused(run(sites, **study).estimate)
+    if "NULL" in event:
+        assert settled(sites, **outcome(event)).effect.high < 0
+    else:
+        assert not refused(run(sites, subgroups={"dead": event}).estimate)
 
 
 def test_naming_both_spellings_of_a_code_is_the_remedy():

@@ -9,6 +9,7 @@ from fedeffect.combining.estimate.types import Omission
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.declaring import declaring
 from tests.estimation.pipeline.wards import EXACT, covers, run
 
 
@@ -262,13 +263,14 @@ def test_a_site_that_numbers_classes_lower_is_left_out_though_the_first_class_is
     assert Omission("modifiers.kind", ("site_0",)) in finished.estimate.omissions
 
 
-def with_areas(spelt):
+def with_areas(spelt, *lines):
     def areas(random, rows, at):
         names = np.array([spelt(n, at) for n in range(5)], object)
         return {"kind": random.choice(names, rows), "diabetes": 1.0 * (random.random(rows) < 0.3)}
 
     names = ["kind", "diabetes"]
-    return run(network([8000] * 3, areas, lambda c: 2 * c["diabetes"]), covariates=names, modifiers=names)
+    sites = network([8000] * 3, areas, lambda c: 2 * c["diabetes"])
+    return run(sites, declaring(*lines), covariates=names, modifiers=names)
 
 
 def own_wards(n, at):
@@ -281,13 +283,15 @@ def own_wards(n, at):
         pytest.param(lambda n, at: f"{3 * at + n + 21:03}", id="021"),
         pytest.param(lambda n, at: f"{(3 * at + n + 21) * (n > 0):03}", id="000"),
         pytest.param(lambda n, at: str(3 * at + n + 1001), id="1001"),
-        pytest.param(
-            own_wards, marks=pytest.mark.xfail(strict=True, reason="one site's 1 may be another's 0")
-        ),
     ],
 )
 def test_areas_in_digits_that_differ_by_hospital_leave_the_other_curves(spelt):
     found = curve(with_areas(spelt), "diabetes")
+    assert found["1"].estimate - found["0"].estimate == pytest.approx(2, abs=0.2)
+
+
+def test_wards_that_are_numbered_from_one_leave_the_other_curves_once_they_are_declared_as_codes():
+    found = curve(with_areas(own_wards, 'columns.kind.type = "code"'), "diabetes")
     assert found["1"].estimate - found["0"].estimate == pytest.approx(2, abs=0.2)
 
 

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from tests.estimation.pipeline.declaring import settled
 from tests.estimation.pipeline.test_coding import refused
-from tests.estimation.pipeline.wards import BINARY, covers, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
 
 
 def still_open(reason):
@@ -62,13 +63,12 @@ def test_a_sex_that_is_filled_with_zeros():
     check_harmless(sites, "male", lambda own: 0 * own["male"], covariates=["male"])
 
 
-@still_open("A contrary policy looks like swapped arms, which a network of three or four cannot outvote.")
-def test_among_four_sites_one_may_treat_the_least_sick():
+def test_among_four_sites_one_may_treat_the_least_sick_once_that_is_declared():
     sites = wards(*[1500] * 4)
     sites["site_1"]["treated"] = 1.0 * (
         np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
     )
-    assert not refused(run(sites).estimate)
+    assert covers(settled(sites).effect, true_effect(sites))
 
 
 def test_ones_in_an_outcome_of_several_flags():

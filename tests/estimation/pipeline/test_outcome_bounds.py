@@ -1,14 +1,10 @@
 """A continuous outcome's bounds: where they come from, what they cut, and what the result says of that."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 
 from fedeffect.dictionary.model import Dictionary, Entry
-from fedeffect.local import inprocess
 from fedeffect.messages.request import header_of
-from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.test_chosen_patient import long_stays
 from tests.estimation.pipeline.wards import BINARY, EXACT, covers, joined, run, study, ward, wards
@@ -129,11 +125,10 @@ def test_the_interval_allows_for_values_that_default_bounds_surely_cut(cost):
     ("declared", "source", "highest"), [((-10.0, 40.0), "dictionary", 40), ((-8.0, 1e6), "profile", 30)]
 )
 def test_a_dictionarys_range_gives_the_bounds_unless_it_is_far_wider_than_the_values(
-    declared, source, highest, monkeypatch
+    declared, source, highest
 ):
     dictionary = Dictionary(columns={"days": Entry(range=declared)})
-    monkeypatch.setattr(inprocess, "RegisteredSites", partial(RegisteredSites, dictionary=dictionary))
-    found = run(wards(1000, 1000)).estimate.outcome_bounds
+    found = run(wards(1000, 1000), {"dictionary": dictionary}).estimate.outcome_bounds
     assert found.source == source and found.low >= declared[0]
     assert found.high == pytest.approx(highest, rel=0.2)
 

@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from benchmarks.unlike_hospitals import MIXES, STUDIES, Mix, hospital
+from tests.estimation.pipeline.declaring import declaring, settled
 from tests.estimation.pipeline.test_coding import coded, network, refused
 from tests.estimation.pipeline.wards import BINARY, run
 
@@ -18,10 +19,13 @@ def estimate(sites, **study):
     return run(sites, **BINARY | {"covariates": ["age", "male", "worst"]} | study).estimate
 
 
-@pytest.mark.parametrize("count", [2, 4])
 @pytest.mark.parametrize(
-    ("mix", "study"),
-    [("maternity", "adults"), ("maternity", "under 40"), ("women's", "women"), ("newly joined", "survival")],
+    ("mix", "study", "count"),
+    [
+        *(("maternity", study, count) for study in ("adults", "under 40") for count in (3, 4)),
+        *(("women's", "women", count) for count in (2, 4)),
+        *(("newly joined", "survival", count) for count in (2, 4)),
+    ],
 )
 def test_it_stays_in(mix, study, count):
     found = estimate(among_general(MIXES[mix], count), **STUDIES[study])
@@ -29,9 +33,27 @@ def test_it_stays_in(mix, study, count):
     assert not any("other units" in warning for warning in found.warnings)
 
 
-@pytest.mark.xfail(strict=True, reason="Outside a cohort of one sex, it cannot be told from a flag of zeros.")
-def test_a_womens_hospital_is_in_the_subgroup_of_women():
-    found = estimate(among_general(MIXES["women's"], 3), subgroups={"women": "male = 0"})
+def test_a_lone_general_hospital_beside_a_maternity_hospital_stays_in_once_that_is_declared():
+    study = BINARY | {"covariates": ["age"]} | STUDIES["under 40"]
+    assert settled(among_general(MIXES["maternity"], 2), **study).effect
+
+
+@pytest.mark.parametrize(
+    "role", [{}, {"cohort": "income > 40000"}, {"subgroups": {"poor": "income < 30000"}}]
+)
+@pytest.mark.parametrize("factor", [1 / 3, 3])
+def test_a_richer_or_poorer_district_raises_no_question(factor, role):
+    sites, random = among_general(Mix()), np.random.default_rng(0)
+    for at, site in enumerate(sites.values()):
+        site["income"] = np.rint(random.lognormal(10.5, 0.6, 3000) * (1 if at else factor))
+    found = estimate(sites, covariates=["age", "income"], **role)
+    assert not refused(found) and not any("'income'" in warning for warning in found.warnings)
+
+
+def test_a_womens_hospital_is_in_the_subgroup_of_women_once_that_is_declared():
+    study = BINARY | {"covariates": ["age", "male", "worst"], "subgroups": {"women": "male = 0"}}
+    declared = declaring('columns.male.at.site_0 = "checked"')
+    found = run(among_general(MIXES["women's"], 3), declared, **study).estimate
     assert not refused(found) and not found.subgroups["women"].omitted
 
 
@@ -88,11 +110,11 @@ def test_small_sites_do_not_vote_that_a_true_zero_is_impossible():
     assert not refused(estimate(sites, **STUDIES["days at home"]))
 
 
-def test_a_fixed_tariff_is_no_code():
+def test_a_fixed_tariff_is_no_code_once_that_is_declared():
     sites = network(2)
     for columns in sites.values():
         columns["days"] = coded("days", 45_000)(columns)
-    assert run(sites).summaries.keys() == sites.keys()
+    assert settled(sites).effect
 
 
 def test_a_score_that_jumps_as_another_covariate_does_is_no_code():

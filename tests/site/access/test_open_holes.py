@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
@@ -40,13 +40,16 @@ def test_the_sums_for_fitting_have_noise():
     assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study may name only a registered value")
 def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
     def chance(patients):
         table = MemoryTable.of({"ward": ["icu"] * patients + ["north", "south"] * 100})
-        return np.mean(["icu" in offer(table, "ward", Limits(secret=str(n))).levels for n in range(60)])
+        secrets = [Limits(secret=str(n)) for n in range(120)]
+        offered = ["icu" in offer(table, "ward", each).levels for each in secrets]
+        described = ["icu" in descriptions(table, ["ward"], each)["ward"].levels for each in secrets]
+        return np.mean([offered, described], 1)
 
-    assert chance(11) - chance(10) < 0.3
+    chances = np.array([chance(patients) for patients in range(10, 22)])
+    assert not chances[0].any() and chances[-1].min() > 0.95 and np.diff(chances, axis=0).max() < 0.3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise is scaled to hide one patient")

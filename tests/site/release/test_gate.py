@@ -1,14 +1,19 @@
 import dataclasses
+import math
+import re
 
 import msgspec
 import numpy as np
 import pytest
 
+from fedeffect.cohort.vetting.inquiry import asking_site
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.dictionary.lines import line, site_line
+from fedeffect.dictionary.usual_codes import without_public_parts
 from fedeffect.disclosure.draft import PartSize
 from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
-from fedeffect.messages.cohort.conventions import Codes, Prefix
+from fedeffect.messages.cohort.conventions import Codes
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.fit_cohort import first_step
@@ -92,12 +97,26 @@ def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, releas
 
 
 def test_a_refusal_under_like_gives_its_cause_and_no_code(gate):
-    usual = Codes("dx", {"i50.9": 0.3}, ("i50.9", "j18.7"), 1.0, text=True)
+    usual = Codes("dx", {"i50.9": 0.3}, ("i50.9", "j18.7"), 1.0, text=True, also=("i50*",))
     own = Description(Kind.TEXT, 1000, levels={"icd:i50.9": 300, "icd:j18.7": 700})
-    reason = Prefix("dx", ("i50*",), usual).fault(own)
+    reason = str(asking_site("dx", usual.doubt(own), "north"))
     refusal = ProposedRefusal(TASK, None, "not_estimable", reason, question(outcome="dx LIKE 'I50%'"))
     said = gate.release(refusal, open_policy()).note
-    assert "'dx' is coded differently" in said and "Recode" in said and "i50" not in said
+    assert "'dx' seems to be coded differently" in said and "i50" not in said
+
+
+@pytest.mark.parametrize(
+    ("line", "released"),
+    [
+        (site_line("x", "ward 7"), True),
+        (site_line("x", "ward 8"), False),
+        (line("x", "missing", [-1, 99.9, 999]), True),
+        (line("x", "missing", [999, 612]), False),
+        ("Only 999 patients.", False),
+    ],
+)
+def test_a_line_may_hold_the_sites_own_name_and_the_usual_codes(line, released):
+    assert (not re.search(r"\d", without_public_parts(line, "ward 7"))) == released
 
 
 @pytest.mark.parametrize(("rows", "told"), [(0, 0), (11, 11), (12, 22), (21, 22), (1000, 1001)])
@@ -110,9 +129,10 @@ def test_a_refusal_never_understates_the_patients_who_are_left_out(gate, rows, t
 
 
 def test_only_values_that_enough_patients_share_are_registered():
-    ward = ["north"] * 11 + ["south"] * 10 + ["east"] * 30
-    table = MemoryTable.of({"patient_id": [*range(21), *[99] * 30], "ward": ward, "same": ["x"] * 51})
-    assert offer(table, "ward", Limits()) == Offer("text", ("north",), complete=False)
+    ward = ["north"] * 16 + ["south"] * 10 + ["east"] * 30
+    table = MemoryTable.of({"patient_id": [*range(26), *[99] * 30], "ward": ward, "same": ["x"] * 56})
+    assert offer(table, "ward", Limits(mu=math.inf)) == Offer("text", ("north",), complete=False)
+    assert all({*offer(table, "ward", Limits(secret=str(n))).levels} <= {"north"} for n in range(20))
     assert offer(table, "ward", Limits(min_cell=1)) == Offer(
         "text", ("east", "north", "south"), complete=True
     )

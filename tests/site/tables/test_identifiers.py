@@ -5,6 +5,8 @@ import pyarrow as pa
 import pytest
 
 from fedeffect.data.sources.source import TableError
+from fedeffect.messages.protocol import Limits
+from fedeffect.site.tables.repeats import suspects
 from fedeffect.study.keys import identifier_hashes, text_hashes
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
@@ -113,9 +115,44 @@ def test_a_name_that_is_only_like_an_identifiers_is_a_column(tmp_path, name):
     assert patients(table_of(tmp_path, {name: PEOPLE})) == 300
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing tells an identifier of unknown name from a ward or a doctor")
-def test_rows_that_repeat_an_identifier_of_unknown_name_are_one_patients(tmp_path):
-    assert patients(table_of(tmp_path, {"fallnummer": PEOPLE})) == 100
+@pytest.mark.parametrize("mapping", [{}, {"columns": {"fallnummer": "fall"}}])
+def test_rows_that_repeat_a_declared_identifier_are_one_patients(tmp_path, mapping):
+    path = write_parquet(tmp_path / "t.parquet", {"age": ROWS, "fall" if mapping else "fallnummer": PEOPLE})
+    table = snapshot_of(path, identifier="Fallnummer", **mapping)
+    assert (patients(table), list(table.kinds)) == (100, ["age"])
+
+
+def visits(people, rows_each):
+    random = np.random.default_rng(0)
+    who = np.repeat(np.arange(people), rows_each)
+    fixed = {name: random.integers(0, 2, people)[who] for name in ("male", "treated")}
+    return fixed | {"who": who + 1000, "pulse": random.normal(80, 9, len(who)), "age": 40 + who % 50}
+
+
+@pytest.mark.parametrize(
+    ("people", "rows_each", "spelt"),
+    [
+        (150, 2, int),
+        (1500, 6, int),
+        (1500, 6, "H{}".format),
+        (150_000, 3, int),
+        pytest.param(
+            150_000, 3, "H{}".format, marks=pytest.mark.xfail(strict=True, reason="it is set aside")
+        ),
+    ],
+)
+def test_an_identifier_of_unknown_name_is_asked_about(tmp_path, people, rows_each, spelt):
+    columns = visits(people, rows_each)
+    columns["who"] = [*map(spelt, columns["who"])]
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
+    assert suspects(table, ["male", "treated", "pulse"], ["who", "age"], Limits()) == ["who"]
+
+
+def test_a_doctor_who_fixes_only_the_treatment_is_no_patient(tmp_path):
+    columns = visits(300, 20)
+    columns["male"] = np.random.default_rng(1).permutation(columns["male"])
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
+    assert not suspects(table, ["male", "treated", "pulse"], ["who"], Limits())
 
 
 @pytest.mark.parametrize(("patients_with_many", "is_refused"), [(1, True), (12, False)])
@@ -136,10 +173,12 @@ def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, pati
         ("patient", "anon_case_id"),
         ("hashed_patient_id", "record_id"),
         ("pid", "hashed_mrn"),
-        pytest.param(
-            "hashed_mrn", "record_id", marks=pytest.mark.xfail(strict=True, reason="it may be a chart's")
-        ),
     ],
 )
 def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, visit):
     assert patients(table_of(tmp_path, {patient: ROWS // 4, visit: ROWS // 2})) == 75
+
+
+def test_a_declared_identifier_comes_before_any_usual_name(tmp_path):
+    columns = {"hashed_mrn": ROWS // 4, "record_id": ROWS // 2}
+    assert patients(table_of(tmp_path, columns, identifier="hashed_mrn")) == 75

@@ -210,7 +210,7 @@ def encoded_cohort(
     question, encoding = header.question, header.encoding
     assert encoding is not None
     vetted = vet(header, table, limits, workspace.memo)
-    faults = sorted(vetted.miscoded), sorted(vetted.unrecorded)
+    faults = sorted(vetted.miscoded), sorted(vetted.unrecorded), vetted.dictionary
     name = sha256(canonical_json([_FORMAT, question, faults, encoding, repr(limits), table.rows]))
     path = workspace.folder / f"cohort-{name[:32]}"
     packer = None

@@ -12,6 +12,7 @@ from fedeffect.cohort.profile.sample import PATIENTS, PatientSample
 from fedeffect.cohort.vetting import numerals
 from fedeffect.cohort.vetting.leaks import Leaks
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.exact import lines
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
@@ -27,7 +28,7 @@ FEW = 1e-9
 
 _ODD_SHARE = 0.05  # of patients, who may have levels that the network does not expect; a judgement
 _NUMBERS_ELSEWHERE = (
-    "numbers at other sites. Recode it here; or if they are codes, list it under `text` there"
+    "numbers at other sites. Recode it here; or if they are codes, say so with `type` in dictionary.toml"
 )
 _UNSEEN = "no site that answered in time had any. Submit the study again"
 
@@ -40,6 +41,9 @@ class Vetted:
     """Covariates that the site can still adjust for, though it can form no subgroup on them."""
     unrecorded: frozenset[str]
     """Columns that say no for everyone. The site counts as lacking them."""
+    checked: frozenset[str] = frozenset()
+    """Columns that the dictionary vouches for at this site, however unlike the others' they are."""
+    dictionary: Dictionary = NOTHING_DECLARED
 
 
 @dataclass(frozen=True)
@@ -73,31 +77,39 @@ class Encoder:
         for index, column in enumerate(encoding.described):
             values, kind = sample.read(column.name), sample.table.kinds[column.name]
             about = column.name, study
+            entry = vetted.dictionary.entry(column.name)
+            is_checked = column.name in vetted.checked
             if _is_stray_text(column, values, sample.table, limits):
                 values, own[index] = np.full(len(values), np.nan), None
-            if _is_filler(column, values, limits, about) and _is_filler(
-                column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"]
+            if (
+                not is_checked
+                and _is_filler(column, values, limits, about)
+                and _is_filler(column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"])
             ):
                 values, kind, own[index] = np.full(len(values), np.nan), "blank", None
             filled[column.name] = _filled(values, kind, limits, about)
-            leaks.check(column.name, values)
+            leaks.check(column.name, values, vetted.dictionary)
             strange = column.name in vetted.miscoded
             if isinstance(column, Category):
                 if column.blanks and column.name in vetted.unrecorded:
                     own[index] = None
                 # Its own levels adjust a site as well as the network's would, but mean nothing to others.
-                strange |= column.name in question.modifiers and _has_odd_levels(
-                    column, values, limits, about
+                is_declared = is_checked or entry.levels or entry.type == "code"
+                strange |= (
+                    column.name in question.modifiers
+                    and not is_declared
+                    and _has_odd_levels(column, values, limits, about)
                 )
             elif isinstance(values, Labels):
                 others = _NUMBERS_ELSEWHERE if column.typical else _UNSEEN
                 raise NotEstimable(f"Column {column.name!r} holds text here, but {others}.")
-            elif found := rescaled(column, values, sample.table, limits, about):
+            elif found := rescaled(column, values, sample.table, limits, about, is_checked):
                 own[index] = found
                 strange |= column.typical is not None
             if index not in encoding.crowded:
                 unforeseen.check_values(column, values, limits, about)
-            if isinstance(column, Number) and isinstance(values, np.ndarray) and kind == "number":
+            may_be_codes = kind == "number" and not entry.type and column.name not in (question.derived or ())
+            if isinstance(column, Number) and isinstance(values, np.ndarray) and may_be_codes:
                 numerals.check(
                     column.name, values, sample, question.covariates, slack(limits, "numerals", about)
                 )
@@ -145,7 +157,7 @@ class Encoder:
 def _is_stray_text(column: Number | Category, values: Values, table: Table, limits: Limits) -> bool:
     """Whether a number is text here that next to nobody has, and so was registered as blank."""
     is_text = isinstance(column, Number) and isinstance(values, Labels)
-    return is_text and few_have_a_value(table, column.name, limits.min_cell)
+    return is_text and few_have_a_value(table, column.name, limits)
 
 
 def _is_filler(column: Number | Category, values: Values, limits: Limits, about: object) -> bool:

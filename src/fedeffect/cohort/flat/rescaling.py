@@ -5,8 +5,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.unforeseen import SURE_CELLS
 from fedeffect.cohort.profile.sample import PATIENTS, in_order, rough_spread
-from fedeffect.cohort.vetting.missing_codes import codes_among
-from fedeffect.cohort.vetting.unrecorded import has_pile_of_zeros
+from fedeffect.cohort.vetting.missing_codes import codes_among, has_pile_of_zeros
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.cohort.description import NORMAL_SCORES, PROBABILITIES
@@ -19,12 +18,16 @@ _MOST_CLIPPED = 0.02  # of patients, whose different values may share an end cod
 _NARROWEST = 12  # times less spread than the network's, at which the models could hardly see it; likewise
 
 
-def rescaled(column: Number, values: Floats, table: Table, limits: Limits, about: object) -> Number | None:
+def rescaled(
+    column: Number, values: Floats, table: Table, limits: Limits, about: object, is_checked: bool = False
+) -> Number | None:
     """The column's encoding at this site, or None if the network's serves. `values` are the cohort's.
 
     Other units show in the whole table too. What shows only in the cohort comes of how that was chosen.
+    A column that `is_checked` is in the network's units, by the dictionary.
     """
-    own, move = column, _move(column, values, limits)
+    own = column
+    move = None if is_checked and column.typical else _move(column, values, limits)
     if move and (
         not column.typical or _move(column, np.asarray(table.read(column.name, 0, PATIENTS)), limits)
     ):
@@ -73,9 +76,11 @@ def _move_of_all(column: Number, values: Floats, limits: Limits) -> tuple[float,
     centre, spread = float(ordered[len(ordered) // 2]), rough_spread(ordered)
     if (typical := column.typical) is None:
         return 1 / (spread or 1.0), -centre / (spread or 1.0)
-    if typical.in_other_units(column.name, centre, spread):
+    if typical.in_other_units(centre, spread):
         return typical.conversion(centre, spread)
     # A difference, or a number that is mostly 0, has the same median on any scale.
+    if abs(centre - typical.centre) > typical.spread:
+        return None
     gaps = np.sort(np.abs(ordered[ordered != centre] - centre))
     if not is_enough(len(gaps), limits, "narrow", column.name, least=SURE_CELLS * limits.min_cell):
         return None

@@ -4,29 +4,26 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect.cohort.flat.selection import select
-from fedeffect.cohort.table.absent_columns import WithBlanks
-from fedeffect.cohort.table.cache import TableCache
+from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.messages.cohort.fillers import Varied
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
 from fedeffect.study.roles import selection_of, uses
 from fedeffect.study.table import Table, spans
 
 
-def count_cohort_rows(header: Header, table: Table, limits: Limits, workspace: Workspace) -> int:
+def count_cohort_rows(header: Header, site: str, table: Table, limits: Limits, workspace: Workspace) -> int:
     """An exact upper bound, whatever is wrong with other columns. It must not leave the site as it is.
 
     Raises as vetting does if a column that selects the cohort is at fault, since the count is then false.
     """
     question = selection_of(header.question)
     columns = {column for _, column in uses(question)}
-    conventions = tuple(
-        each for each in header.conventions if each.column in columns and not isinstance(each, Varied)
-    )
-    table = WithBlanks(table, question, TableCache.of(table, workspace))
-    vet(replace(header, question=question, conventions=conventions), table, limits, workspace.memo)
+    conventions = tuple(each for each in header.conventions if each.column in columns)
+    header = replace(header, question=question, conventions=conventions)
+    table = StudyTable(table, header, site, workspace)
+    vet(header, table, limits, workspace.memo)
     rows = 0
     for span in spans(table):
         workspace.checkpoint()

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +26,11 @@ from fedeffect.study.table import Labels, Values, is_blank
 
 
 def describe(
-    values: Values, limits: Limits, most_levels: int = MOST_LEVELS, about: object = None
+    values: Values,
+    limits: Limits,
+    most_levels: int = MOST_LEVELS,
+    about: object = None,
+    may_name: Callable[[str, int], bool] = lambda level, patients: True,
 ) -> tuple[Description, list[int]]:
     """The description, and the number of patients in each of its levels or bins, for the release gate.
 
@@ -39,7 +44,9 @@ def describe(
     patients, blanks = rounded([len(blank), blanks], limits).tolist()
 
     def levels(counts: list[tuple[str, int]]) -> dict[str, int]:
-        return {level: int(rounded(count, limits)) for level, count in sorted(counts)}
+        return {
+            level: int(rounded(count, limits)) for level, count in sorted(counts) if may_name(level, count)
+        }
 
     if isinstance(values, Labels):
         plenty = always_enough(limits)

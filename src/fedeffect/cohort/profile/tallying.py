@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.profile.describing import describe
-from fedeffect.cohort.profile.next_to_nobody import few_have_a_value, is_constant
+from fedeffect.cohort.profile.next_to_nobody import few_have_a_value, is_constant, may_show
 from fedeffect.cohort.profile.sample import PatientSample, in_order
 from fedeffect.cohort.table.cache import CachedTable, TableCache
 from fedeffect.cohort.table.distinct import Distinct
 from fedeffect.cohort.table.masks import stored_flag
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.decisions import noise_room, raised
+from fedeffect.disclosure.decisions import always_enough, noise_room, raised
 from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import count_bits
@@ -45,20 +45,32 @@ def descriptions(table: Table, columns: Iterable[str], limits: Limits) -> dict[s
     """That part of the standing profile which the planner reads, without a pass over all rows."""
     sample = _sample(table, limits)
     found = (name for name in columns if name in table.kinds)
-    return {name: _describe(table, name, _read(sample, name, limits), limits.min_cell) for name in found}
+    return {name: _describe(table, name, _read(sample, name, limits), limits) for name in found}
+
+
+def own_description(table: Table, column: str, limits: Limits) -> Description:
+    """As it is registered, but a word that nearly everyone has is named, since this stays at the site."""
+    return _with_every_word(column, _read(_sample(table, limits), column, limits), limits)
 
 
 def _read(sample: PatientSample, column: str, limits: Limits) -> Values:
     """A column that next to nobody has filled is read as one that nobody has."""
     values = sample.read(column)
-    is_sparse = np.count_nonzero(~np.asarray(is_blank(values))) < limits.min_cell
-    is_empty = is_sparse and few_have_a_value(sample.table, column, limits.min_cell)
+    is_sparse = np.count_nonzero(~np.asarray(is_blank(values))) < always_enough(limits)
+    is_empty = is_sparse and few_have_a_value(sample.table, column, limits)
     return np.full(len(values), np.nan) if is_empty else values
 
 
-def _describe(table: Table, column: str, values: Values, min_cell: int) -> Description:
-    found = describe(values, Limits(min_cell=min_cell), MOST_NAMED)[0]
-    is_hidden = found.kind == Kind.TEXT and is_constant(table, column, min_cell, found.levels)
+def _with_every_word(column: str, values: Values, limits: Limits) -> Description:
+    def may_name(level: str, patients: int) -> bool:
+        return may_show(patients, limits, column, level)
+
+    return describe(values, Limits(min_cell=limits.min_cell), MOST_NAMED, may_name=may_name)[0]
+
+
+def _describe(table: Table, column: str, values: Values, limits: Limits) -> Description:
+    found = _with_every_word(column, values, limits)
+    is_hidden = found.kind == Kind.TEXT and is_constant(table, column, limits, found.levels)
     return replace(found, levels={}) if is_hidden else found
 
 
@@ -80,8 +92,8 @@ def is_worth_keeping(table: Table, columns: Iterable[str]) -> bool:
 
 def _column_profile(sample: PatientSample, column: str, limits: Limits) -> ColumnProfile:
     table, values = sample.table, _read(sample, column, limits)
-    description = _describe(table, column, values, limits.min_cell)
-    if description.kind == Kind.BLANK and few_have_a_value(table, column, limits.min_cell):
+    description = _describe(table, column, values, limits)
+    if description.kind == Kind.BLANK and few_have_a_value(table, column, limits):
         return ColumnProfile(description, _tally_blanks(table, column, limits))
     if isinstance(values, Labels):
         return ColumnProfile(description, _tally_text(table, column, values.levels, description, limits))

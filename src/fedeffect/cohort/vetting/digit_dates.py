@@ -1,13 +1,12 @@
-"""Refuses sums of dates that are held as numbers such as 20240131, from which the next day is 70 away."""
+"""Asks about sums of dates that are held as numbers such as 20240131, from which the next day is 70 away."""
 
 from functools import cache
 
 import numpy as np
 
-from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.cohort.vetting.inquiry import Inquiry, asking
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, nodes
 from fedeffect.study.model import Question
@@ -20,18 +19,16 @@ _BEYOND = 32e6  # any date of eight digits, in any order
 _CHOOSING = ("least", "greatest", "coalesce", "floor", "abs")
 
 
-def check(question: Question, sample: PatientSample, limits: Limits) -> None:
-    for column in sorted(_summed(question)):
-        if sample.table.kinds.get(column) == "number":
-            values = np.asarray(sample.read(column))
-            days = _as_eight_digits(values)
-            dated = max(int(np.count_nonzero(_are_dates(*order))) for order in _orders(days))
-            least = _LEAST_SHARE * np.count_nonzero((days > 0) & (days < _BEYOND))
-            if is_enough(dated, limits, "digit dates", column, least=least):
-                raise NotEstimable(
-                    f"Column {column!r} seems to hold dates as numbers, such as YYYYMMDD, whose differences "
-                    "are not days. Save them as YYYY-MM-DD."
-                )
+def check(inquiry: Inquiry) -> None:
+    for column in sorted(_summed(inquiry.question)):
+        if inquiry.table.kinds.get(column) != "number" or inquiry.entry(column).type == "number":
+            continue
+        days = _as_eight_digits(np.asarray(inquiry.leading(column)))
+        dated = max(inquiry.leading_patients(_are_dates(*order)) for order in _orders(days))
+        least = _LEAST_SHARE * inquiry.leading_patients((days > 0) & (days < _BEYOND))
+        if is_enough(dated, inquiry.limits, "digit dates", column, least=least):
+            finding = "seems to hold dates as numbers, such as YYYYMMDD, whose differences are not days"
+            raise asking(column, finding, "Save them as YYYY-MM-DD.", "type", "number")
 
 
 def _summed(question: Question) -> set[str]:

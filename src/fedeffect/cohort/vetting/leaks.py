@@ -13,10 +13,14 @@ from numpy.typing import ArrayLike
 
 from fedeffect.cohort.flat.selection import truth
 from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.dictionary.lines import add, line
+from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.decisions import counted_by, is_enough, leeway, most_leeway
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.study.derived import sources
 from fedeffect.study.model import Question
+from fedeffect.study.roles import formulas
 from fedeffect.study.table import Labels, Values, is_blank
 
 # All thresholds here are judgements, between missing a leak and refusing a strong predictor.
@@ -34,6 +38,7 @@ class Leaks:
 
     def __init__(self, question: Question, sample: PatientSample, limits: Limits) -> None:
         self._limits, self._about = limits, (counted_by(question), question.derived or {})
+        self._derived = formulas(question)
         self._most = most_leeway(limits)
         self._measured = question.outcome_type == "continuous"
         if self._measured:
@@ -51,12 +56,16 @@ class Leaks:
             np.flatnonzero(~self._marked)[:_FEW_OTHERS],
         )
 
-    def check(self, column: str, values: Values) -> None:
+    def check(self, column: str, values: Values, dictionary: Dictionary = NOTHING_DECLARED) -> None:
+        stored = sorted(sources([column], self._derived))
+        if all(dictionary.entry(name).recorded == "before" for name in stored):
+            return
         values = values if len(self._known) == len(values) else values[self._known]
         if self._is_copy(column, values) if self._measured else self._separates(column, values):
             raise NotEstimable(
                 f"The covariate {column!r} gives the outcome away, so it seems to be recorded after it. "
-                "Adjusting for it would hide the effect. Remove it from the covariates."
+                "Adjusting for it would hide the effect, so remove it from the covariates. If it is known "
+                f"before treatment, {add(*(line(name, 'recorded', 'before') for name in stored))}."
             )
 
     def _leeway(self, column: str) -> int:

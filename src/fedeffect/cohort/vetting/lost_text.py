@@ -5,12 +5,13 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from fedeffect.cohort.vetting.inquiry import Inquiry, asking
+from fedeffect.dictionary.lines import add, line
 from fedeffect.disclosure.decisions import always_enough, is_enough, patients_among
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study import codes
 from fedeffect.study.conditions import COMPARISONS, Test, places_like
 from fedeffect.study.formulas import spelt
-from fedeffect.study.model import Question
 from fedeffect.study.roles import every_test, formulas
 from fedeffect.study.table import Labels, Table, spans
 from fedeffect.support import checkpoints
@@ -18,12 +19,16 @@ from fedeffect.support import checkpoints
 Doubts = Callable[[Test, Sequence[str]], list[bool]]
 """For each of a column's codes, whether the test's answer is in doubt."""
 
+_BOTH_SPELLINGS = "Name both spellings in the condition, or recode them in the site's mapping."
 _CODE = re.compile(r"([a-z]\d{2,3}|\d{3})\.?[a-z\d*?]+")  # an ICD code or a pattern, beyond its category
 
 
-def check(question: Question, table: Table, limits: Limits) -> None:
+def check(inquiry: Inquiry) -> None:
+    question, table, limits = inquiry.question, inquiry.table, inquiry.limits
     own, tests = table.kinds.keys() - formulas(question).keys(), dict[str, list[Test]]()
     for test in dict.fromkeys(test for _, test in every_test(question)):
+        if inquiry.entry(test.column).checked:
+            continue
         if test.column in own and test.is_of_text and test.operator != "blank":
             tests.setdefault(test.column, []).append(test)
     for column, every in tests.items():
@@ -34,14 +39,15 @@ def check(question: Question, table: Table, limits: Limits) -> None:
         if _are_doubtful(_order_differs, orders, table, limits):
             raise NotEstimable(
                 f"Column {column!r} holds numbers here, which do not sort as the quoted text beside them "
-                "does. Write a number without quotes. If they are codes, list it under `text` in the site's "
-                "mapping."
+                "does. Write a number without quotes. If they are codes, "
+                f"{add(line(column, 'type', 'code'))}."
             )
         if _are_doubtful(_zeros_matter, likes, table, limits):
-            raise NotEstimable(
-                f"Column {column!r} holds codes that seem to have lost zeros at their start or end, on which "
-                "a LIKE depends. Export them as text, with their zeros, or list the codes with IN."
+            finding = (
+                "holds codes that seem to have lost zeros at their start or end, on which a LIKE depends"
             )
+            remedy = "Export them as text, with their zeros, or list the codes with IN."
+            raise asking(column, finding, remedy, "checked", True)
         if table.kinds[column] == "text":
             _check_leading_zeros([test for test in every if test.operator in ("=", "in")], table, limits)
 
@@ -55,11 +61,8 @@ def _check_leading_zeros(tests: Sequence[Test], table: Table, limits: Limits) ->
         return [level in short for level in levels]
 
     if short and _are_doubtful(doubts, tests, table, limits):
-        raise NotEstimable(
-            f"Column {tests[0].column!r} has codes that differ from the study's only by zeros at the start. "
-            "If they are the same codes, name both spellings in the condition, or recode them in the site's "
-            "mapping. If not, exclude them by name."
-        )
+        finding = "has codes that differ from the study's only by zeros at the start"
+        raise asking(tests[0].column, finding, _BOTH_SPELLINGS, "checked", True)
 
 
 def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
@@ -91,10 +94,8 @@ def _check_points(tests: Sequence[Test], table: Table, limits: Limits) -> None:
 
     about = "points", [*map(spelt, tests)]
     if any(named.values()) and _are_doubtful(doubts, tests[:1], table, limits, about):
-        raise NotEstimable(
-            f"Column {tests[0].column!r} has codes that differ from the study's only by a point. Recode it "
-            "in the site's mapping, or name both spellings in the condition."
-        )
+        finding = "has codes that differ from the study's only by a point"
+        raise asking(tests[0].column, finding, _BOTH_SPELLINGS, "checked", True)
 
 
 def _is_code(text: str, has_point: bool) -> bool:

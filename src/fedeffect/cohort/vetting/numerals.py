@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.profile.sample import PatientSample
+from fedeffect.dictionary.lines import add, line
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.table import Labels, Values, is_blank
@@ -45,7 +46,8 @@ def check(
     if all(_is_jagged(_unexplained(each, groups), places, counts, slack) for each in labels):
         raise NotEstimable(
             f"The covariate {column!r} seems to hold codes, but is read as a measurement, so it would not be "
-            "adjusted for. List it under `text` in each site's mapping."
+            f"adjusted for. If they are codes, {add(line(column, 'type', 'code'))}. If it is a measurement, "
+            f"{add(line(column, 'type', 'number'))}."
         )
 
 

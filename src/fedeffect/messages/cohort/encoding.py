@@ -4,6 +4,7 @@ journal/encoding.md gives the design. The limits on other units are judgements, 
 against mistaking an unusual hospital for one.
 """
 
+import math
 from bisect import bisect_left
 from typing import Literal
 
@@ -14,7 +15,6 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import look_up
-from fedeffect.messages.cohort.column_names import least_factor
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, TAIL_UNIT, Covariate
 from fedeffect.study.codes import among, as_number, may_be_another_code
 from fedeffect.study.seasons import SEASON_TERMS
@@ -22,6 +22,8 @@ from fedeffect.study.table import Labels, Values
 
 MOST_MERGED = 0.03
 """The share of a site's patients whose common levels may go unnamed, and so share a code."""
+
+LARGE_FACTOR = 5.0  # weeks are 7 days, and one site's stays may well be 4 times as long as another's
 
 _TAIL_START = 4  # standard deviations, where a scale of CODE_UNIT to each ends
 
@@ -35,21 +37,33 @@ class Typical(Struct, frozen=True):
     centre: float = 0.0
     spread: float = 0.0
     between: float = 0.0
+    low: float = 0.0
+    high: float = 0.0
+    """The usual site has next to no patient below or above these."""
 
-    def in_other_units(self, column: str, centre: float, spread: float) -> bool:
+    def in_other_units(self, centre: float, spread: float) -> bool:
         """Whether a site's median and spread are further out than a different mix of patients can explain.
 
-        Other units multiply both alike, or move the median by very many spreads. A children's hospital's ages
-        do neither. A maternity hospital's do the first, but by less than any unit of time.
+        Other units multiply both alike, which a children's hospital's ages do not. A maternity hospital's
+        ages and a rich district's incomes may, but the usual site has such patients too.
         """
-        smaller, larger = sorted((spread, self.spread))
-        if smaller == 0 or centre == self.centre:
+        (near, near_spread), (far, far_spread) = sorted(
+            [(abs(centre), spread), (abs(self.centre), self.spread)]
+        )
+        narrow, wide = sorted((spread, self.spread))
+        if narrow == 0:
             return False
+        if self.low < 0 < self.high and near < near_spread / 2 and far < far_spread / 2:
+            return wide > 12 * narrow  # a change from baseline has no level to go by
         distance = abs(centre - self.centre)
-        apart = distance > max(4 * smaller, 6 * self.between, max(abs(centre), abs(self.centre)) / 3)
-        low, high = sorted((abs(centre) * self.spread, abs(self.centre) * spread))
-        is_multiple = larger > least_factor(column) * smaller and high < 1.7 * low
-        return larger > 12 * smaller or (apart and (is_multiple or distance > 8 * larger))
+        if distance > 20 * wide:  # as Fahrenheit is from Celsius
+            return True
+        if near == 0 or far / near <= 1 + 6 * self.between / abs(self.centre):
+            return False
+        factor = far / near
+        is_multiple = max(factor / 1.7, math.sqrt(factor)) < far_spread / near_spread < 1.7 * factor
+        is_stranger = distance > 3 * narrow and not self.low <= centre <= self.high
+        return is_multiple and (is_stranger or factor >= LARGE_FACTOR)
 
     def conversion(self, centre: float, spread: float) -> tuple[float, float]:
         """The gain and shift that take a site's median and spread to these."""

@@ -1,118 +1,131 @@
-"""Takes the network's units and codes from the sites' standing profiles.
+"""Drafts the conventions for a study's columns from the sites' standing profiles.
 
-The result is a list of `messages.cohort.conventions`, which every request carries.
-
-journal/coding.md explains the rules. Their limits are judgements, which trade missed miscodings against
-refusals of sound sites.
+Each site counts once, whatever its size. A site that the dictionary shows to be wrong, or vouches for as
+different, is left out. The limits are judgements.
 """
 
+import glob
 import math
-import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from statistics import median_low
 
 from msgspec.structs import replace
 
+from fedeffect.dictionary.lines import add, site_line
+from fedeffect.dictionary.model import Entry
 from fedeffect.exact.maths import coarse
-from fedeffect.messages.cohort.column_names import LEAST_TIME_FACTOR, least_factor
 from fedeffect.messages.cohort.conventions import (
+    BLANK,
     NAMEABLE,
     Clock,
     Codes,
     Convention,
     Majority,
-    Prefix,
+    Positive,
     Prescribing,
-    System,
+    Recorded,
+    Threshold,
     Units,
+    share_below,
+    varied_share,
 )
-from fedeffect.messages.cohort.description import FEW_VALUES, Description, Kind, level_of
-from fedeffect.messages.cohort.fillers import Positive
-from fedeffect.planning.cohort.answering_blanks import agree_filled
+from fedeffect.messages.cohort.description import FEW_VALUES, PROBABILITIES, Description, Kind, level_of
 from fedeffect.planning.cohort.bound import least_share
 from fedeffect.planning.cohort.consensus import typical_of
 from fedeffect.planning.cohort.numeral_text import as_numbers
-from fedeffect.planning.cohort.one_sex import columns_of_one_sex
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
-from fedeffect.planning.cohort.varied_outcome import agree_varied
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Test
-from fedeffect.study.derived import sources
-from fedeffect.study.formulas import Operation, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.roles import Role, condition_of, every_test, formulas, measures, operands, uses
+from fedeffect.study.roles import Role, condition_of, every_test, measures, operands, uses
 from fedeffect.study.spelling import some_of
 
-Voters = Mapping[str, Description]
+Sites = Mapping[str, Description]
 """Each site's description of one column, with the largest site first."""
 
-_MOST_VOTERS = 101  # only the largest sites vote, which bounds the time in a large network
+_MOST_SITES = 101  # only the largest count, which bounds the time in a large network
+_MOST_NAMED = 4  # sites in one message
 _TOO_FEW_FOR_DISCORD = (3, 4)
-"""Numbers of sites at which one can be outvoted, but cannot be found discordant, since that needs 80% to
+"""Numbers of sites at which one can stand alone, but cannot be found discordant, since that needs 80% to
 agree."""
-_REVISIONS_STARTS = re.compile(r"[a-df-uw-z][\d*]|e[1-7]\d(?!\d)"), re.compile(r"\d")
-"""ICD-9 has codes in V too, and in E from E800 and below E100."""
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
-_EVENTS: tuple[Role, ...] = ("outcome", "follow_up", "negative_control")
-_SELECTING: tuple[Role, ...] = ("cohort", "subgroup")
+_EVENTS = {"outcome", "follow_up", "negative_control"}
+_SELECTING = {"cohort", "subgroup"}
+_LEAST_EXCLUDED, _MOST_EXCLUDED = 0.05, 0.4
+"""The shares of patients between which a cohort's flag is taken for an exclusion. One that halves them, as a
+sex does, is a kind of patient, and a hospital may treat only one kind."""
+_SHOWN_ZEROS = 20  # expected zeros at which a profile nearly always shows some
 
 
-def agree_conventions(
-    question: Question, registered: RegisteredSites, events: Collection[Role] = _EVENTS
-) -> tuple[Convention, ...]:
-    """The conventions for the columns that a study reads. Each site has one vote, whatever its size.
+@dataclass(frozen=True)
+class _Use:
+    """What a study makes of one column."""
 
-    Raises StudyError where the sites split evenly, since neither side can be trusted.
-    """
-    tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
-    for role, test in every_test(question):
-        tests[test.column] += [(role, test)] * (test.operator != "blank")
-    computed = {column: role for role, column in operands(question)}
-    measured = computed | {column: role for role, column in measures(question)}
-    subtracted = {
-        name
-        for formula in formulas(question).values()
-        for node in nodes(formula)
-        if isinstance(node, Operation) and node.operator == "-"
-        for name in sources(names(node), formulas(question))
-    }
+    column: str
+    entry: Entry
+    roles: set[Role]
+    tests: list[tuple[Role, Test]]
+    is_measured: bool  # it is a continuous outcome, a time, or part of a formula
+
+    @property
+    def numbers(self) -> list[float]:
+        """Those that it is compared with."""
+        found = (as_number(str(each)) for _, test in self.tests for each in test.constants)
+        return [number for number in found if not math.isnan(number)]
+
+
+def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[Convention, ...]:
+    """Raises StudyError where the sites split evenly, since neither side can then be the usual one."""
     found: list[Convention] = []
-    for column in sorted({*tests, *measured}):
-        voters = dict([*registered.descriptions(column).items()][:_MOST_VOTERS])
-        numbers = {name: as_numbers(site) for name, site in voters.items()}
-        clocks = _clocks(column, voters, registered) if column in computed else {}
-        if clocks and column in subtracted:
-            found.append(_clock(column, clocks))
-        if 2 * len(clocks) >= len(voters) and clocks:  # dates have no units, but bare numbers beside them do
-            found.append(Units(column, typical_of([voters[name] for name in clocks])))
-        else:
-            is_time = question.follow_up and column == question.follow_up.time
-            shares = _event_shares(question, voters, registered) if is_time else {}
-            found += _units(column, voters, tests[column], measured.get(column), shares)
-        found += _words(column, voters, tests[column])
-        found += _prefixes(column, voters, tests[column])
-        found += _system(column, voters, tests[column])
-        as_flag = [(computed[column], Test(column, "=", (1.0,)))] if column in computed else []
-        found += _numbered(column, numbers, tests[column] or as_flag, column in measured)
-        if any(role in events for role, _ in tests[column]):
-            found += _majority(column, numbers)
-        is_ordered = any(test.operator[0] in "<>" for _, test in tests[column])
-        if measured.get(column) == "outcome" or is_ordered or column in computed:
-            found += filter(None, [Positive.among(column, [*numbers.values()])])
-    # A hospital that treats one sex belongs in a cohort of that sex. Otherwise it may be zeros.
-    selecting = columns_of_one_sex(question, registered)
-    found += filter(
-        None, map(registered.recorded, sorted({column for _, column in uses(question)} - selecting))
-    )
-    found += agree_filled(question, registered)
-    if "outcome" in events:
-        found += agree_varied(question, registered, _MOST_VOTERS)
+    for use in _uses(question, registered):
+        found += _recorded(use, registered)
+        if not (use.tests or use.is_measured):
+            continue
+        described = [*registered.descriptions(use.column).items()][:_MOST_SITES]
+        sites = {name: own for name, own in described if _is_usual(name, own, use.entry)}
+        numbers = {name: as_numbers(own) for name, own in sites.items()}
+        kinds = {name: _held(registered.sites[name], use.column) for name in sites if sites[name].numeric}
+        if use.is_measured and {*kinds.values()} - {"number"}:
+            found.append(_clock(use.column, kinds))
+            continue
+        is_time = question.follow_up and use.column == question.follow_up.time
+        found += _units(use, numbers, _event_shares(question, sites, registered) if is_time else {})
+        found += _words(use, sites)
+        found += _numbered(use, numbers)
+        found += _majority(use, numbers)
+        found += _positive(use, numbers)
     if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
         found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
+
+
+def _uses(question: Question, registered: RegisteredSites) -> Iterator[_Use]:
+    roles: dict[str, set[Role]] = defaultdict(set)
+    for role, column in uses(question):
+        roles[column].add(role)
+    tests: dict[str, list[tuple[Role, Test]]] = defaultdict(list)
+    for role, test in every_test(question):
+        tests[test.column].append((role, test))
+    measured = {column for _, column in (*operands(question), *measures(question))}
+    for column in sorted(roles):
+        entry = registered.dictionary.entry(column)
+        yield _Use(column, entry, roles[column], tests[column], column in measured)
+
+
+def _is_usual(name: str, own: Description, entry: Entry) -> bool:
+    """Whether the site may stand for the others."""
+    if name in entry.at:
+        return False
+    if entry.range and own.kind == Kind.NUMBER:
+        return entry.range[0] <= own.centre <= entry.range[1]
+    return not entry.levels or _used(own) <= _declared_values(entry)
+
+
+def _declared_values(entry: Entry) -> set[str]:
+    return {*entry.named_levels, *map(level_of, entry.missing or ())}
 
 
 def trusted_columns(
@@ -123,35 +136,35 @@ def trusted_columns(
     The tally of any other says nothing of how many of its patients meet a condition.
     """
     try:
-        conventions = agree_conventions(question, registered, events=())
+        conventions = agree_conventions(question, registered)
     except StudyError:
         return lambda name, site: []
     columns = sorted({column for _, column in uses(question)})
     tested = {test.column for _, test in every_test(question) if test.operator != "blank"}
 
-    def is_sound(column: str, own: Description | None) -> bool:
-        return (
-            own is not None
-            and not (column in tested and _is_one_or_blank(own))
-            and not any(_breaks(each, own) for each in conventions if each.column == column)
-        )
+    def is_sound(name: str, column: str, own: Description | None) -> bool:
+        entry = registered.dictionary.entry(column)
+        if own is None or entry.changes_values_at(name, holds_numbers=own.kind != Kind.TEXT):
+            return False
+        if entry.is_checked_at(name):
+            return True
+        if not _is_usual(name, own, entry) or (column in tested and _is_one_or_blank(own)):
+            return False
+        return not any(_is_doubted(each, own) for each in conventions if each.column == column)
 
-    return lambda name, site: [
-        column
-        for column in columns
-        if is_sound(column, site.description(column))
-        and not registered.dictionary.entry(column).changes_values_at(name, holds_numbers=True)
-    ]
+    return lambda name, site: [each for each in columns if is_sound(name, each, site.description(each))]
 
 
-def _breaks(convention: Convention, own: Description) -> bool:
-    if isinstance(convention, Positive):
-        return (numbers := as_numbers(own)).kind == Kind.NUMBER and numbers.cuts[0] == 0
-    if isinstance(convention, Units):
-        return convention.fault(as_numbers(own) if convention.of_text else own) is not None
-    if isinstance(convention, Codes | Majority):
-        return convention.fault(own if convention.text else as_numbers(own)) is not None
-    return isinstance(convention, Prefix) and convention.fault(own) is not None
+def _is_doubted(convention: Convention, own: Description) -> bool:
+    numbers = as_numbers(own)
+    match convention:
+        case Positive():
+            return numbers.kind == Kind.NUMBER and numbers.cuts[0] == 0
+        case Units():
+            return bool(convention.doubt(numbers))
+        case Codes():
+            return bool(convention.doubt(own if convention.text else numbers))
+    return False
 
 
 def _is_one_or_blank(own: Description) -> bool:
@@ -161,168 +174,143 @@ def _is_one_or_blank(own: Description) -> bool:
     return own.blanks > 0 and (is_constant or own.kind == Kind.BLANK)
 
 
-def _clocks(column: str, sites: Voters, registered: RegisteredSites) -> dict[str, str]:
-    """The sites where the column holds dates or times of day, and which."""
-    profiles = {name: registered.sites[name].profile(column) for name in sites}
-    return {name: each.tally.temporal for name, each in profiles.items() if each and each.tally.temporal}
+def _recorded(use: _Use, registered: RegisteredSites) -> Iterator[Recorded]:
+    """It is drafted though no site is in doubt, since one may come back with another table."""
+    recorded = registered.recorded(use.column)
+    if recorded is None:
+        return
+    is_needed = bool(use.roles & {"outcome", "follow_up"})
+    if "cohort" in use.roles and recorded.least_share >= _LEAST_EXCLUDED:
+        sites = registered.descriptions(use.column).values()
+        halving = [own for own in sites if len(own.levels) == 2 and varied_share(own) > _MOST_EXCLUDED]
+        is_needed |= 2 * len(halving) < len(sites)
+    yield replace(recorded, is_needed=is_needed)
 
 
-def _clock(column: str, sites: Mapping[str, str]) -> Clock:
-    dated = [name for name, kind in sites.items() if kind == "date"]
-    if 2 * len(dated) == len(sites):
-        raise _split(column, sites, dated)
-    return Clock(column, "date" if 2 * len(dated) > len(sites) else "time")
+def _held(site: RegisteredSite, column: str) -> str:
+    profile = site.profile(column)
+    return (profile and profile.tally.temporal) or "number"
 
 
-def _event_shares(question: Question, sites: Voters, registered: RegisteredSites) -> dict[str, float]:
+def _clock(column: str, kinds: Mapping[str, str]) -> Clock:
+    clock = Clock(column, Counter(kinds.values()).most_common(1)[0][0])
+    _check_usual(column, kinds, lambda name: clock.doubt(kinds[name]))
+    return clock
+
+
+def _event_shares(question: Question, sites: Sites, registered: RegisteredSites) -> dict[str, float]:
     event = condition_of(question, question.outcome)
     return {name: least_share(event, registered.sites[name].profiles(event.columns())) for name in sites}
 
 
-def _units(
-    column: str,
-    sites: Voters,
-    tests: Sequence[tuple[Role, Test]],
-    measure: Role | None,
-    events: Mapping[str, float],
-) -> Iterator[Convention]:
-    """A number's usual units.
-
-    A threshold in a condition shows which units the analyst means, so if any sites' values lie near it, only
-    those sites vote.
-    """
-    thresholds = [number for number in _numbers(tests) if number]  # zero is the same in any units
-    if of_text := any(test.operator[0] in "<>" and not test.is_of_text for _, test in tests):
-        sites = {name: as_numbers(site) for name, site in sites.items()}
-    sites = {name: site for name, site in sites.items() if site.kind == Kind.NUMBER}
-    near = {name: site for name, site in sites.items() if any(_reaches(site, t) for t in thresholds)}
-    if (thresholds or measure) and (voters := near or sites):
-        typical = typical_of(list(voters.values()))
-        is_count = 2 * sum(map(_is_small_count, voters.values())) > len(voters)
-        units = Units(column, typical, LEAST_TIME_FACTOR if is_count else least_factor(column), of_text)
-        if measure == "follow_up":
-            alike = [name for name, site in voters.items() if 0.5 <= site.centre / (typical.centre or 1) <= 2]
-            usual = median_low([events.get(name, 0.0) for name in alike] or [0.0])
-            units = Units(column, typical, LEAST_TIME_FACTOR, of_text, float(coarse(usual, 6)))
-        _check_upheld(column, voters, lambda name: units.fault(voters[name], events.get(name, 0.0)))
-        yield units
+def _units(use: _Use, sites: Sites, events: Mapping[str, float]) -> Iterator[Units]:
+    """A threshold shows which units the analyst means, so only the sites whose values lie near it count."""
+    numbers = [number for number in use.numbers if number]  # zero is the same in any units
+    sites = {name: own for name, own in sites.items() if own.kind == Kind.NUMBER}
+    sites = {name: own for name, own in sites.items() if _reaches(own, numbers)} or sites
+    if not sites or not (numbers or use.is_measured) or use.entry.is_coded:
+        return
+    typical = typical_of([*sites.values()])
+    alike = {name: own for name, own in sites.items() if 0.5 <= own.centre / (typical.centre or 1) <= 2}
+    usual_events = median_low([events.get(name, 0.0) for name in alike] or [0.0])
+    units = Units(use.column, typical, _thresholds(use, alike), float(coarse(usual_events, 6)))
+    _check_usual(use.column, sites, lambda name: units.doubt(sites[name], events.get(name, 0.0)))
+    yield units
 
 
-def _is_small_count(site: Description) -> bool:
-    """Small whole numbers from 0 or 1, such as a stay's days. Only a unit of time could rescale those."""
-    common = site.cuts[6:17]  # from the 2nd to the 69th percentile
-    return common[0] in (0, 1) and site.centre <= FEW_VALUES and all(cut == round(cut) for cut in common)
-
-
-def _reaches(site: Description, threshold: float) -> bool:
+def _reaches(site: Description, numbers: Iterable[float]) -> bool:
     low, high = site.cuts[0], site.cuts[-1]
-    return low - abs(low) / 3 <= threshold <= high + abs(high) / 2
+    return any(low - abs(low) / 3 <= number <= high + abs(high) / 2 for number in numbers)
 
 
-def _words(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """A convention for each text value that a condition tests for equality."""
-    sites = {name: site for name, site in sites.items() if site.kind == Kind.TEXT and site.levels}
-    listed = {word for _, test in tests for word in test.constants if isinstance(word, str)}
-    roles: dict[str, set[Role]] = defaultdict(set)
-    for role, test in tests:
-        for word in listed.intersection(test.constants if test.operator in ("=", "in") else ()):
-            roles[word].add(role)
-    for word in sorted(roles):
-        if not (users := [site for site in sites.values() if word in site.levels]):
-            continue
-        known = {word, *_in_general_use(users, ties=True)}
-        # A ward or a specialty may be found at a few sites only. Such a cohort is empty elsewhere, rightly.
-        local = len(known) < 2 or len(known) > (FEW_VALUES if 2 * len(users) >= len(sites) else 3)
-        if not (local and roles[word] <= {*_SELECTING}):
-            beside = {each for _, test in tests if word in test.constants for each in test.constants}
-            codes = _codes(column, users, [word], known | listed, text=True)
-            yield replace(codes, instead=tuple(sorted((listed & beside) - known)))
-
-
-def _prefixes(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """A convention for a column's LIKE patterns. The commonest code that they match stands for them all."""
-    likes = [(role, test) for role, test in tests if test.operator == "like"]
-    matched: Counter[str] = Counter()
-    for site in sites.values() if likes else ():
-        matched.update(
-            {level: n for level, n in site.levels.items() if any(t.matches(level) for _, t in likes)}
-        )
-    patterns = tuple(sorted({str(test.constants[0]) for _, test in likes}))
-    for level, _ in matched.most_common(1):
-        for codes in _words(column, sites, [(role, Test(column, "=", (level,))) for role, _ in likes]):
-            if isinstance(codes, Codes):
-                yield Prefix(column, patterns, codes)
-
-
-def _system(column: str, sites: Voters, tests: Sequence[tuple[Role, Test]]) -> Iterator[Convention]:
-    """A convention where all the codes that a study names begin as only one revision's do."""
-    codes = [str(code) for _, test in tests for code in test.constants]
-    lettered, numbered = (all(map(start.match, codes)) for start in _REVISIONS_STARTS)
-    if any(role != "subgroup" for role, _ in tests) and codes and (lettered or numbered):
-        system, texts = System(column, lettered), [site for site in sites.values() if site.kind == Kind.TEXT]
-        if texts and 2 * sum(map(system.is_alone_in, texts)) >= len(texts):
-            yield system
-
-
-def _numbered(
-    column: str, sites: Voters, tests: Sequence[tuple[Role, Test]], is_measured: bool
-) -> Iterator[Convention]:
-    """A convention for small codes, such as 0 and 1 or 1 and 2. A shift alters each, so all are needed."""
-    sites = {
-        name: site
-        for name, site in sites.items()
-        if site.numeric and 2 <= len(_used(site)) <= 5 and _used(site) <= _SMALL_CODES
-    }
-    if not (wanted := set(map(level_of, _numbers(tests)))) or not sites:
-        return
-    voters = {name: site for name, site in sites.items() if wanted <= _used(site)} or sites
-    users = list(voters.values())
-    if len(known := _in_general_use(users, ties=False)) < 2:
-        raise _split(column, voters, [name for name in voters if _used(voters[name]) != _used(users[0])])
-    if max(map(float, known)) - min(map(float, known)) < len(known):
-        codes, highest = _codes(column, users, known, known, text=False), max(known, key=float)
-        is_open = not is_measured and all(_ends_by(float(highest), role, test) for role, test in tests)
-        yield replace(codes, or_more=highest) if is_open and len(known) == 2 else codes
-
-
-def _ends_by(code: float, role: Role, test: Test) -> bool:
-    """Whether the test gives this code the same answer as any higher number."""
-    last = max(_numbers([(role, test)]), default=math.inf)
-    return test.operator != "like" and (last < code or (last == code and test.operator in (">=", "<")))
-
-
-def _majority(column: str, sites: Voters) -> Iterator[Convention]:
-    sites = {name: site for name, site in sites.items() if 0 < len(site.levels) <= 2}
-    if not (commonest := [max(site.levels, key=site.share) for site in sites.values()]):
-        return
-    value = max(commonest, key=commonest.count)
-    share = median_low(
-        site.share(value) for site, own in zip(sites.values(), commonest, strict=True) if own == value
+def _thresholds(use: _Use, sites: Sites) -> tuple[Threshold, ...]:
+    tests = [test for _, test in use.tests if test.operator != "blank"]
+    if use.is_measured or not sites or any(test.operator[0] not in "<>" for test in tests):
+        return ()
+    values = {(as_number(str(test.constants[0])), test.operator[0] == ">") for test in tests}
+    return tuple(
+        Threshold(value, median_low(share_below(own, value) for own in sites.values()), keeps_higher)
+        for value, keeps_higher in sorted(each for each in values if not math.isnan(each[0]))
     )
-    if share >= 0.75:
-        majority = Majority(column, value, float(coarse(share, 6)), math.isnan(as_number(value)))
-        _check_upheld(column, sites, lambda name: majority.fault(sites[name]))
-        yield majority
 
 
-def _numbers(tests: Iterable[tuple[Role, Test]]) -> list[float]:
-    numbers = []
-    for _, test in tests:
-        for constant in test.constants:
-            with suppress(ValueError):
-                numbers.append(float(constant))
-    return numbers
+def _words(use: _Use, sites: Sites) -> Iterator[Codes]:
+    """A convention for each word that the study looks for, and for the commonest code that a LIKE matches."""
+    sites = {name: own for name, own in sites.items() if own.kind == Kind.TEXT and own.levels}
+    patients = sum((Counter(own.levels) for own in sites.values()), Counter[str]())
+    listed = [str(each) for _, test in use.tests if test.operator in ("=", "in") for each in test.constants]
+    patterns = [str(test.constants[0]) for _, test in use.tests if test.operator == "like"]
+    likes = [test for _, test in use.tests if test.operator == "like"]
+    matched = [level for level, _ in patients.most_common() if any(test.matches(level) for test in likes)]
+    also = tuple(sorted({*patterns, *map(glob.escape, listed)}))
+    for word in sorted({*listed, *matched[:1]} & patients.keys()):
+        users = [own for own in sites.values() if word in own.levels]
+        known = {word, *_in_general_use(users), *_declared_values(use.entry)}
+        # A ward or a specialty may be found at a few sites only. Such a cohort is empty elsewhere, rightly.
+        is_local = len(known) < 2 or len(known) > (FEW_VALUES if 2 * len(users) >= len(sites) else 3)
+        if not (is_local and {role for role, _ in use.tests} <= _SELECTING):
+            yield replace(_codes(use.column, users, [word], known, text=True), also=also)
 
 
-def _used(site: Description) -> set[str]:
-    return {level for level, patients in site.levels.items() if patients}
+def _numbered(use: _Use, sites: Sites) -> Iterator[Codes]:
+    """A convention for small codes, such as 0 and 1 or 1 and 2. A shift alters each, so all are needed."""
+    sites = {name: own for name, own in sites.items() if own.numeric and 2 <= len(_used(own)) <= 5}
+    sites = {name: own for name, own in sites.items() if _used(own) <= _SMALL_CODES}
+    wanted = set(map(level_of, use.numbers))
+    sites = {name: own for name, own in sites.items() if wanted <= _used(own)} or sites
+    if not sites or not (wanted or use.is_measured):
+        return
+    usual = Counter(_used(own) for own in sites.values()).most_common(1)[0][0]
+    if max(map(float, usual)) - min(map(float, usual)) >= len(usual):  # they are not consecutive
+        return
+    users = [own for own in sites.values() if _used(own) == usual]
+    codes = _codes(use.column, users, usual, {*usual, *_declared_values(use.entry)}, text=False)
+    _check_usual(use.column, sites, lambda name: codes.doubt(sites[name]))
+    yield codes
 
 
-def _in_general_use(sites: Sequence[Description], ties: bool) -> set[str]:
-    """The levels that most sites use.
+def _majority(use: _Use, sites: Sites) -> Iterator[Majority]:
+    tests = [test for role, test in use.tests if role in _EVENTS]
+    if any(test.operator == "blank" for test in tests):
+        blanks = median_low([own.blanks / max(own.patients, 1) for own in sites.values()] or [0.0])
+        if blanks > 0.5:
+            yield Majority(use.column, BLANK, float(coarse(blanks, 6)))
+    sites = {name: own for name, own in sites.items() if len(_used(own)) == 2}
+    if not sites or all(test.operator == "blank" for test in tests):
+        return
+    commonest = {name: max(own.levels, key=own.share) for name, own in sites.items()}
+    value = Counter(commonest.values()).most_common(1)[0][0]
+    share = median_low(sites[name].share(value) for name in sites if commonest[name] == value)
+    majority = Majority(use.column, value, float(coarse(share, 6)), math.isnan(as_number(value)))
+    alike = {name: own for name, own in sites.items() if value in own.levels}
+    _check_usual(use.column, alike, lambda name: majority.doubt(sites[name]))
+    yield majority
 
-    A site votes against one only if it is large enough to have named it.
-    """
+
+def _positive(use: _Use, sites: Sites) -> Iterator[Positive]:
+    """Where a quarter of the sites never have a zero. One with too few to show in its profile has no say."""
+    measured = [own for own in sites.values() if own.kind == Kind.NUMBER and own.filled >= 100]
+    rarest = min(filter(None, map(_share_of_zeros, measured)), default=1)
+    telling = [own for own in measured if _share_of_zeros(own) or rarest * own.filled >= _SHOWN_ZEROS]
+    positive = sum(own.cuts[0] > 0 and not own.levels for own in telling)
+    if positive and 4 * positive >= len(telling):
+        yield Positive(use.column)
+
+
+def _share_of_zeros(site: Description) -> float:
+    """Roughly, for a measurement that is never negative. More lie between the last such cut and the next."""
+    if site.cuts[0] != 0:
+        return 0.0
+    zeros = site.cuts.count(0)
+    return float(PROBABILITIES[zeros - 1 : zeros + 1].mean()) + _SHOWN_ZEROS / 2 / site.filled
+
+
+def _used(site: Description) -> frozenset[str]:
+    return frozenset(level for level, patients in site.levels.items() if patients)
+
+
+def _in_general_use(sites: Sequence[Description]) -> set[str]:
+    """The levels that at least half of the sites use, among those large enough to have named them."""
     shares: dict[str, list[float]] = defaultdict(list)
     for site in sites:
         for level in _used(site):
@@ -330,32 +318,28 @@ def _in_general_use(sites: Sequence[Description], ties: bool) -> set[str]:
     known = set()
     for level, found in shares.items():
         enough = NAMEABLE / median_low(found)
-        against = sum(not site.levels.get(level) and site.filled >= enough for site in sites)
-        known |= {level} if len(found) + ties > against else set()
+        if len(found) >= sum(level not in site.levels and site.filled >= enough for site in sites):
+            known.add(level)
     return known
 
 
 def _codes(
     column: str, users: Sequence[Description], needed: Iterable[str], known: set[str], text: bool
 ) -> Codes:
-    usual = {
-        value: float(coarse(median_low(site.share(value) for site in users if value in _used(site)), 6))
-        for value in sorted(needed)
-    }
+    usual = {each: float(coarse(median_low(own.share(each) for own in users), 6)) for each in sorted(needed)}
     largest = users[:5]  # a small site cannot name its rarer values
-    covered = max(sum(site.levels.get(value, 0) for value in known) / site.filled for site in largest)
+    covered = max(sum(own.levels.get(value, 0) for value in known) / own.filled for own in largest)
     return Codes(column, usual, tuple(sorted(known)), float(coarse(covered, 8)), text)
 
 
-def _check_upheld(column: str, voters: Voters, fault: Callable[[str], str | None]) -> None:
-    """Raises StudyError unless most of the voters conform."""
-    if 2 * len(dissenters := [*filter(fault, voters)]) >= len(voters):
-        raise _split(column, voters, dissenters)
-
-
-def _split(column: str, voters: Iterable[str], dissenters: Sequence[str]) -> StudyError:
-    sides = (some_of(sorted(side), 8) for side in (dissenters, {*voters} - {*dissenters}))
-    return StudyError(
-        f"Column {column!r} has other units or codes at {' than at '.join(sides)}, and neither side is a "
-        "majority. Have one side recode it in its mapping."
-    )
+def _check_usual(column: str, sites: Iterable[str], doubt: Callable[[str], str | None]) -> None:
+    """Raises StudyError unless most of the sites are free of doubt."""
+    doubted = sorted(filter(doubt, sites))
+    others = sorted({*sites} - {*doubted})
+    if doubted and len(doubted) >= len(others):
+        lines = (site_line(column, site) for site in doubted[:_MOST_NAMED])
+        raise StudyError(
+            f"Column {column!r} has other units or codes at {some_of(doubted, _MOST_NAMED)} than at "
+            f"{some_of(others, _MOST_NAMED)}, and neither side is a majority. Have one side recode it in its "
+            f"mapping, or declare its `range` or `levels`. If only their patients differ, {add(*lines)}."
+        )

@@ -74,12 +74,6 @@ def least_share(condition: Condition, profile: StandingProfile) -> float:
     return max(1 - most.not_holds / max(rows, 1), 0.0)
 
 
-def mostly_holds(condition: Condition, profile: StandingProfile) -> bool:
-    """Whether more of the table's rows surely meet the condition than fail it, give or take the noise."""
-    rows, most = _likely(condition, profile)
-    return rows - most.not_holds > most.fails
-
-
 def _likely(condition: Condition, profile: StandingProfile) -> tuple[int, _Most]:
     """The table's rows and the condition's bounds, less the noise's mean."""
     profile = {name: ColumnProfile(each.description, each.tally.likely()) for name, each in profile.items()}

@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.cohort.conventions import Recorded
 from fedeffect.messages.cohort.description import (
     FEW_VALUES,
     MOST_LEVELS,
@@ -22,8 +23,15 @@ from fedeffect.messages.cohort.description import (
     Description,
     Kind,
 )
-from fedeffect.messages.cohort.encoding import MOST_MERGED, Category, Encoding, Number, Outcome, Typical
-from fedeffect.messages.cohort.fillers import Recorded
+from fedeffect.messages.cohort.encoding import (
+    LARGE_FACTOR,
+    MOST_MERGED,
+    Category,
+    Encoding,
+    Number,
+    Outcome,
+    Typical,
+)
 from fedeffect.messages.cohort.profile_summary import Profile
 from fedeffect.messages.gaps import Gap, gaps_to_measure
 from fedeffect.messages.learner.problem import CODE_UNIT, ROWS_TO_SEND_TAILS
@@ -49,6 +57,7 @@ _ROWS_TO_LEARN_TAILS = 10_000
 _HEAVY, _HEAVY_IF_SMALL = 5.5, 4.0
 """A covariate whose outermost quantile is so many standard deviations out gets a tail, in a study of any
 size. Small sites' quantiles end sooner. See journal/bugs/skewed-confounders.md."""
+_RARE = 3  # the place of the quantile below which lie 3 patients in 1,000
 _MOST_MIXED = 64  # sites whose quantiles are mixed, which bounds the time
 _REACH = 3.9
 """The furthest that a knot may lie from the centre, in units of CODE_UNIT."""
@@ -82,10 +91,8 @@ class AgreedColumn:
             _column(name, sites, measured, heard),
             [1 - site.blanks / max(site.patients, 1) for site in sites],
         )
-        if recorded := Recorded.among(name, sites):
-            filled = [
-                share * (not recorded.is_doubted(site)) for share, site in zip(filled, sites, strict=True)
-            ]
+        if (recorded := Recorded.of(name, sites)) and any(map(recorded.says_no, sites)):
+            filled = [share * (not recorded.says_no(site)) for share, site in zip(filled, sites, strict=True)]
             if isinstance(column, Category):  # a site that does not record it codes it as blank
                 column = replace(column, blanks=True)
         return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
@@ -227,9 +234,7 @@ def _number(name: str, sites: Sequence[Description], blanks: bool) -> Number:
     if not sites:
         return Number(name, (0.0, 1.0), (0.0, CODE_UNIT), 0.0, 1.0, (0.0, 1.0), True, False, None)
     typical = typical_of(sites)
-    sites = [site for site in sites if not typical.in_other_units(name, site.centre, site.spread)] or sites[
-        :1
-    ]
+    sites = [site for site in sites if not typical.in_other_units(site.centre, site.spread)] or sites[:1]
     # The largest stand for the rest, but the codes must reach the sites at either end too.
     ends = (end(sites, key=lambda site: site.centre) for end in (min, max))
     sites = [*sites[:_MOST_MIXED], *(site for site in ends if site not in sites[:_MOST_MIXED])]
@@ -262,7 +267,10 @@ def typical_of(sites: Sequence[Description]) -> Typical:
     voters = sites[: len(sites) - 1 + len(sites) % 2]  # an odd number, so that the median is a site's
     centre = median_low(site.centre for site in voters)
     between = 1.5 * median_low(abs(site.centre - centre) for site in voters)
-    return Typical(centre, median_low(site.spread for site in voters), between)
+    low, high = (float(median_low(site.quantiles[at] for site in voters)) for at in (_RARE, -1 - _RARE))
+    if centre <= FEW_VALUES and all(float(each).is_integer() for each in (low, centre)) and low in (0, 1):
+        high = max(high, LARGE_FACTOR * centre)  # only a unit of time could rescale a small count
+    return Typical(centre, median_low(site.spread for site in voters), between, low, high)
 
 
 def _mean_and_deviation(quantiles: Floats) -> tuple[float, float]:

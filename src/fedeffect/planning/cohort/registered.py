@@ -12,9 +12,9 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
+from fedeffect.messages.cohort.conventions import Recorded
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
-from fedeffect.messages.cohort.fillers import Recorded
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.planning.cohort import consensus
 from fedeffect.planning.cohort.bound import least_share

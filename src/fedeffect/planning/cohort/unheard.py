@@ -63,7 +63,7 @@ def conversions(question: Question, registered: RegisteredSites) -> Iterator[Con
         }
         typical = typical_of([*tables.values()]) if tables else None
         for site, own in tables.items():
-            if typical and typical.in_other_units(column, own.centre, own.spread):
+            if typical and typical.in_other_units(own.centre, own.spread):
                 yield Conversion(site, index, *typical.conversion(own.centre, own.spread))
 
 

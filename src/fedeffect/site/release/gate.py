@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedeffect.dictionary.usual_codes import without_public_parts
 from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.outgoing import outgoing as protected_for_release
@@ -211,7 +212,7 @@ class Gate:
                     query["parcel"] = self._parcel(outgoing, layout, Message.decode(body)).encode()
                 return Envelope("summary", routes.SUMMARY, body, task.step, task, query, computed_s)
             case ProposedRefusal(task=task, cohort_rows=rows):
-                reason = _safe_reason(outgoing, policy.release)
+                reason = _safe_reason(outgoing, self._site, policy.release)
                 # These rows count against the share of patients covered, so noise or rounding only adds.
                 if rows and outgoing.decided and outgoing.question:
                     about = "refusal", selection_of(outgoing.question)
@@ -272,10 +273,10 @@ def broken_limit(draft: Draft, release: Release) -> str | None:
     return None
 
 
-def _safe_reason(refusal: ProposedRefusal, release: Release) -> str:
+def _safe_reason(refusal: ProposedRefusal, site: str, release: Release) -> str:
     """The reason, unless it holds a number that neither the analyst wrote nor the policy sets."""
     public = f"0 1 {release.min_cell} {canonical_json(refusal.question).decode()}"
-    if set(_NUMBER.findall(refusal.reason)) <= set(_NUMBER.findall(public)):
+    if set(_NUMBER.findall(without_public_parts(refusal.reason, site))) <= set(_NUMBER.findall(public)):
         return refusal.reason[:REASON_LENGTH]
     return "The site cannot contribute, for a reason that it may not release."
 

@@ -43,6 +43,7 @@ from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.site.omop.permitted import PermittedCohort, check_usable
 from fedeffect.site.release.gate import REJECTED, ProposedRefusal, ProposedSummary, denied_use
 from fedeffect.site.release.outbox import Outbox
+from fedeffect.site.tables import repeats
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
@@ -374,12 +375,12 @@ class Responder:
                 return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
         header, study = header_of(request), _study_of(request)
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
-        key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), limits]))
+        key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), header.dictionary, limits]))
         charged = study
         if rows is None and task.step in ("profile", "score"):
             with suppress(NotEstimable, StudyError), aside():
                 table = _permitted(snapshot, selection_of(header.question))
-                found = count_cohort_rows(header, table, limits, workspace)
+                found = count_cohort_rows(header, self._site, table, limits, workspace)
                 rows = max(found, always_enough(limits))  # the same for none and for a few
                 if is_out_of_reach(found, limits):  # so the cohort's patients did not decide it
                     charged = replace(study, cohort=None)
@@ -404,6 +405,8 @@ class Responder:
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
+        if isinstance(snapshot, Snapshot):
+            repeats.check(header_of(request), snapshot, policy, limits, workspace.memo)
         is_kept = self._outbox.answer(key) is not None
         occasion = occasion_of(task, request, limits)
         is_new_draw = occasion is not None and not self._budget.has_seen(occasion)

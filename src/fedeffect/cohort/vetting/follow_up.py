@@ -1,0 +1,155 @@
+"""Asks about a survival study's times and events. The shares are judgements."""
+
+from collections import Counter
+from dataclasses import dataclass, replace
+
+import numpy as np
+from msgspec import structs
+
+from fedeffect.cohort.flat.selection import numbers, truth
+from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
+from fedeffect.cohort.vetting import blanks
+from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, asking
+from fedeffect.dictionary.lines import add, top_line
+from fedeffect.disclosure.decisions import lowered, margins
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.protocol import NotEstimable
+from fedeffect.study.conditions import Mask
+from fedeffect.study.derived import sources
+from fedeffect.study.model import FollowUp
+from fedeffect.study.roles import condition_of, formulas
+from fedeffect.study.table import is_blank
+
+_UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
+
+
+@dataclass(frozen=True)
+class _Endings:
+    """How each row of a batch ended."""
+
+    batch: Batch
+    time: Floats
+    event: Mask
+    competing: Mask
+    unknown: Mask  # neither is known to have happened, and the event is blank
+
+
+def check(inquiry: Inquiry, plan: FollowUp) -> None:
+    question = inquiry.question
+    for outcome in (question.outcome, *(question.secondary_outcomes or ())):
+        own = structs.replace(plan, time=(plan.times or {}).get(outcome, plan.time))
+        _check_outcome(replace(inquiry, question=structs.replace(question, outcome=outcome)), own)
+
+
+def _check_outcome(inquiry: Inquiry, plan: FollowUp) -> None:
+    question = inquiry.question
+    numbers(inquiry.table, plan.time, 0, 0)  # refuses text
+    event = condition_of(question, question.outcome)
+    competing = condition_of(question, plan.competing) if plan.competing else None
+    found = []
+    for batch in inquiry.batches({plan.time, *event.columns(), *(competing.columns() if competing else ())}):
+        holds, known = event.evaluate(batch.columns)
+        other = competing.evaluate(batch.columns).holds & ~holds if competing else np.zeros_like(holds)
+        found.append(_Endings(batch, np.asarray(batch.columns[plan.time]), holds, other, ~known & ~other))
+    if not found:
+        return
+    _check_blank_events(inquiry, plan, found)
+    if inquiry.dictionary.row is None:
+        _check_intervals(inquiry, plan, found)
+    if not _is_checked(inquiry, plan.time):
+        _check_times(inquiry, plan, found)
+    if not _is_checked(inquiry, event.columns()[0]):
+        _check_direction(inquiry, plan, event.columns()[0])
+
+
+def _stored(inquiry: Inquiry, column: str) -> str:
+    """The column whose entry answers for this one, which may be derived."""
+    return min(sources([column], formulas(inquiry.question)), default=column)
+
+
+def _is_checked(inquiry: Inquiry, column: str) -> bool:
+    return inquiry.entry(_stored(inquiry, column)).checked
+
+
+def _check_blank_events(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> None:
+    """A blank event is taken for none, which is wrong by the share of blanks that hide one."""
+    outcome = inquiry.question.outcome
+    columns = condition_of(inquiry.question, outcome).columns()
+    ended, unknown = 0, Counter[str]()
+    for each in found:
+        early = (each.time > (plan.landmark or 0)) & (each.time <= plan.horizon)
+        ended += each.batch.patients(early)
+        for column in columns:
+            unknown[column] += each.batch.patients(
+                early & each.unknown & is_blank(each.batch.columns[column])
+            )
+    for column in (name for name in columns if inquiry.entry(name).blank != "none"):
+        about = "blank events", column, outcome, plan
+        if inquiry.is_enough(unknown[column], *about, least=blanks.LOST_SHARE * ended):
+            finding = f"Where {column!r} is blank, follow-up ended early, with or without the event."
+            raise blanks.doubt(inquiry, column, finding, f"add {column} IS NOT NULL to the cohort")
+
+
+def _check_intervals(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> None:
+    """Some patients have events in two separate episodes. Nobody has in two pieces of one follow-up."""
+    once, twice = 0, 0
+    for each in found:
+        keys = each.batch.keys[each.batch.cohort]
+        _, patient, rows = np.unique(keys, return_inverse=True, return_counts=True)
+        events = np.bincount(patient, each.event[each.batch.cohort], len(rows))
+        once += int(np.count_nonzero((rows > 1) & (events == 1)))
+        twice += int(np.count_nonzero(events > 1))
+    outcome = inquiry.question.outcome
+    if inquiry.is_enough(once, "once", outcome) and not inquiry.is_enough(twice, "twice", outcome):
+        raise NotEstimable(
+            f"Patients have several rows of {plan.time!r} here, but hardly ever two events, as if each row "
+            "were an interval of one follow-up. A study needs a row for each whole follow-up. If each row is "
+            f"an episode with a follow-up of its own, {add(top_line('row', 'episode'))}."
+        )
+
+
+def _check_times(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> None:
+    """Asks about times that are mostly negative, or are missing far more often for one kind of ending."""
+    about = inquiry.question.outcome, plan, inquiry.question.cohort
+    column = _stored(inquiry, plan.time)
+    keys = np.concatenate([each.batch.keys for each in found])
+    cohort = np.concatenate([each.batch.cohort for each in found])
+    time = np.concatenate([each.time for each in found])
+    event = np.concatenate([each.event for each in found])
+    competing = np.concatenate([each.competing for each in found])
+    eventless = ~event & ~competing & ~np.concatenate([each.unknown for each in found])
+    count = Batch(keys, {}, cohort).patients
+    if inquiry.is_enough(count(time < 0), "negative", about, least=count(time > 0)):
+        finding = f"gives mostly negative times in {plan.time!r}"
+        raise asking(column, finding, "Subtract its dates the other way round.", "checked", True)
+    for had, ending, lacking, gap in (
+        ("the event", event, ~(time >= 0), _UNTIMED_GAP),
+        ("the competing event", competing, ~(time >= 0), _UNTIMED_GAP),
+        ("no event", eventless, ~(time >= 0), _UNTIMED_GAP),
+        ("no event", eventless, ~(time > 0), _INSTANT_GAP),
+    ):
+        others = count(~ending)
+        usual = lowered(count(lacking & ~ending), others, inquiry.limits, had, gap, about) / max(others, 1)
+        least = (usual + gap) * count(ending)
+        if inquiry.is_enough(count(lacking & ending), "untimed", had, gap, about, least=least):
+            finding = f"gives no time in {plan.time!r} for patients who had {had}"
+            raise asking(column, finding, "It must hold the time at which follow-up ended.", "checked", True)
+
+
+def _check_direction(inquiry: Inquiry, plan: FollowUp, column: str) -> None:
+    """Those who are followed to the common end of follow-up are the ones who had no event."""
+    question, limits = inquiry.question, inquiry.limits
+    about = question.outcome, plan, question.derived or {}
+    time = numbers(inquiry.table, plan.time, 0, CHECKED_PATIENTS)
+    event, known = truth(question.outcome, inquiry.table, 0, len(time))
+    latest = in_order(time)[-limits.min_cell - margins(1, limits, "end", about)[0] :]
+    last = known & np.isin(time, latest[:1])
+    ended = inquiry.leading_patients(last)
+    if not inquiry.is_enough(inquiry.leading_patients(known & ~event), "eventless", about):
+        return
+    if not inquiry.is_enough(ended, "last", about, least=max(3 * limits.min_cell, len(time) / 200)):
+        return
+    if lowered(inquiry.leading_patients(last & event), ended, limits, "at the end", about) > 0.98 * ended:
+        finding = "gives the outcome to all who reach the end of follow-up, so it seems to mark censoring"
+        remedy = "Reverse the condition, or recode it in the site's mapping."
+        raise asking(_stored(inquiry, column), finding, remedy, "checked", True)

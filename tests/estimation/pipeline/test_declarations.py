@@ -1,0 +1,172 @@
+"""What each key of the dictionary does to a study: how its columns are read, and which tables are refused."""
+
+import numpy as np
+import pytest
+
+from fedeffect.messages.request import header_of
+from tests.estimation.pipeline.declaring import declaring, lines_in, questions, settled
+from tests.estimation.pipeline.test_coding import SURVIVAL, coded, diagnosed, network, renamed
+from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, rows_of, run, wards
+
+
+def exactly(sites, *lines, late=(), **study):
+    finished = run(sites, declaring(*lines) | EXACT | {"late": late}, **study)
+    assert not finished.non_contributors
+    return finished.estimate.effect
+
+
+def identified(sites):
+    """So that each patient keeps their fold when their values change."""
+    return {name: own | {"patient_id": np.arange(len(own["treated"]))} for name, own in sites.items()}
+
+
+@pytest.mark.parametrize("late", [(), ("site_1",)])
+@pytest.mark.parametrize(("column", "code"), [("days", 999), ("lab", 0), ("diabetes", 9)])
+def test_a_declared_code_is_read_as_a_blank(column, code, late):
+    def estimate(value, *lines):
+        sites = identified(network(3))
+        for own in sites.values():
+            own[column] = coded(column, value, 10)(own)
+        return exactly(sites, *lines, late=late).estimate
+
+    assert estimate(code, f"columns.{column}.missing = [{code}]") == pytest.approx(estimate(np.nan), abs=0.02)
+
+
+def test_minus_one_for_never_is_asked_about_until_the_study_reads_it_rightly():
+    """The outside case minus_one_for_never_treated."""
+    sites = wards(3000, 3000)
+    right = run(sites).estimate.effect
+    for own in sites.values():
+        late = np.where(np.arange(3000) % 10 < 7, -1, 3 + np.arange(3000) % 27)
+        own["wait"] = np.where(own["treated"], np.arange(3000) % 3, late)
+    first, _ = lines_in(questions(sites, treatment="wait <= 2")["site_0"])
+    assert first == "columns.wait.missing = [-1]"
+    assert "(wait IS NOT NULL AND ...)" in questions(sites, first, treatment="wait <= 2")["site_0"]
+    assert covers(exactly(sites, first, treatment="wait IS NOT NULL AND wait <= 2"), right.estimate)
+
+
+def test_zero_for_unknown_below_a_threshold_is_asked_about_though_every_site_has_it():
+    sites = network(2)
+    for own in sites.values():
+        own["urea"] = coded("urea", 0, 8)(own)
+    assert lines_in(questions(sites, cohort="urea < 4")["site_0"])[0] == "columns.urea.missing = [0]"
+    assert not questions(sites, cohort="urea > 0")
+
+
+def test_a_date_that_stands_for_never_is_asked_about():
+    sites = wards(1500, 1500)
+    for own in sites.values():
+        own["came"] = np.datetime64("2024-01-01") + np.arange(1500) % 300
+        own["dosed"] = np.where(own["treated"], own["came"] + 1, np.datetime64("1900-01-01"))
+        own["dosed"][::5] = own["came"][::5] + 9
+    assert "'dosed' seems to hold a code" in questions(sites, treatment="dosed - came <= 2")["site_0"]
+
+
+def test_a_flag_that_is_one_or_blank_is_read_rightly_once_its_blanks_are_declared_zero():
+    sites = identified(network(2))
+    right = exactly(sites, **BINARY)
+    for own in sites.values():
+        own["died"] = np.where(own["died"], 1, np.nan)
+    line = lines_in(questions(sites, **BINARY)["site_0"])[0]
+    assert exactly(sites, line, **BINARY).estimate == pytest.approx(right.estimate, abs=1e-9)
+
+
+def test_a_blank_that_means_nothing_happened_is_never_read_as_unknown():
+    sites = network(2)
+    for own in sites.values():
+        own["urea"][::30] = np.nan
+    study = BINARY | {"outcome": "urea > 5"}
+    assert not questions(sites, **study)
+    assert "(urea IS NOT NULL AND ...)" in questions(sites, 'columns.urea.blank = "none"', **study)["site_0"]
+
+
+def test_numbers_that_are_declared_as_codes_are_adjusted_for():
+    sites = {f"site_{at}": diagnosed(200, 8000, at) for at in range(2)}
+    for own in sites.values():
+        own["diagnosis"] = np.array([float(code[1:]) for code in own["diagnosis"]])
+    study = BINARY | {"covariates": ["diagnosis"], "features": None}
+    line = lines_in(questions(sites, **study)["site_0"])[0]
+    assert exactly(sites, line, **study).estimate == pytest.approx(0, abs=0.02)
+
+
+BROKEN = {
+    "slightly other units": ("lab", lambda x: 1.1 * x, "columns.lab.range = [120, 160]", "`range`"),
+    "another level": ("payer", renamed("c", "d"), 'columns.payer.levels = ["a", "b", "c"]', "`levels`"),
+    "another number": ("diabetes", lambda x: x + 1, "columns.diabetes.levels = [0, 1]", "`levels`"),
+    "no flag": ("diabetes", lambda x: 2 * x, 'columns.diabetes.type = "flag"', "neither 0 nor 1"),
+    "text": ("age", lambda x: np.where(x > 70, "old", "young"), 'columns.age.type = "number"', "holds text"),
+}
+
+
+@pytest.mark.parametrize("late", [(), ("site_1",)])
+@pytest.mark.parametrize("fault", BROKEN)
+def test_a_table_that_contradicts_the_dictionary_is_refused(fault, late):
+    column, recode, line, cause = BROKEN[fault]
+    sites = network(3)
+    sites["site_1"][column] = recode(sites["site_1"][column])
+    (refusal,) = run(sites, declaring(line) | {"late": late}).non_contributors
+    assert refusal.site == "site_1" and repr(column) in refusal.reason and cause in refusal.reason
+
+
+def test_a_declared_range_finds_an_outcome_in_slightly_other_units():
+    sites = wards(*[3000] * 3)
+    sites["site_1"]["days"] *= 1.3
+    assert list(questions(sites, "columns.days.range = [-5, 25]")) == ["site_1"]
+
+
+def test_a_few_slips_of_the_pen_refuse_no_site():
+    sites = network(2)
+    sites["site_0"]["age"][:9] = 650
+    assert not questions(sites, "columns.age.range = [0, 120]")
+
+
+def test_a_declared_range_settles_an_even_split():
+    sites = network()
+    for site in ("site_0", "site_2"):
+        sites[site]["days"] *= 24
+    assert list(questions(sites)) == [None]
+    assert list(questions(sites, "columns.days.range = [-10, 40]")) == ["site_0", "site_2"]
+
+
+def test_a_column_that_a_site_is_declared_to_lack_is_blank_there_whatever_it_holds():
+    sites = identified(network(3))
+    declared = exactly(sites, 'columns.lab.at.site_1 = "never measured"')
+    del sites["site_1"]["lab"]
+    assert declared.estimate == pytest.approx(exactly(sites).estimate, abs=0.02)
+
+
+def test_a_strong_predictor_is_no_leak_once_it_is_declared_to_come_first():
+    sites = network(2)
+    for own in sites.values():
+        own["moribund"] = own["died"] * (np.arange(1500) % 4 > 0)
+    assert settled(sites, **BINARY, covariates=[*COVARIATES, "moribund"]).effect
+
+
+def test_a_request_holds_only_the_entries_of_its_own_columns_and_sites():
+    sites = network(2)
+    idle = "columns.weight.range = [0, 300]", 'columns.age.at.elsewhere = "checked"'
+    assert run(sites, declaring(*idle)).request.encode() == run(sites).request.encode()
+    request = run(sites, declaring(*idle, 'columns.age.at.site_1 = "checked"')).request
+    assert list(header_of(request).dictionary.columns) == ["age"] and b"site_1" not in request.encode()
+
+
+def in_intervals(own):
+    """A row for each 30 days of a patient's follow-up, with the event on the last."""
+    pieces = np.ceil(own["time"] / 30).astype(int)
+    rows = rows_of(own, np.repeat(np.arange(len(pieces)), pieces))
+    stops = 30.0 * np.concatenate([1 + np.arange(count) for count in pieces])
+    return rows | {"event": rows["event"] * (rows["time"] <= stops), "time": np.minimum(rows["time"], stops)}
+
+
+def test_rows_that_are_intervals_of_one_follow_up_are_refused():
+    """The outside case start_stop_rows."""
+    sites = {name: in_intervals(own) for name, own in identified(network(2)).items()}
+    assert lines_in(questions(sites, **SURVIVAL)["site_0"]) == ['row = "episode"']
+    assert "a row is an interval" in questions(sites, 'row = "interval"', **SURVIVAL)["site_0"]
+    assert "a row is a patient" in questions(sites, 'row = "patient"', **SURVIVAL)["site_0"]
+    assert not questions(sites, 'row = "episode"', **SURVIVAL)
+
+
+def test_a_patients_separate_episodes_raise_no_question():
+    sites = {name: own | {"patient_id": np.arange(1500) // 3} for name, own in network(2).items()}
+    assert not questions(sites, **SURVIVAL)
