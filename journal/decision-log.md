@@ -55,8 +55,24 @@ has its own, and `tests/site/` runs the real one.
 - **A slow home hid a doubt** (2 of 300). Doubts went to the sites that the ledger knew, and later to any site with an empty log.
   A third coordinator restated a site's entries just after the list was made, so it was neither. Now every exchange enters each doubt
   that is later than the caller's certificate.
+- **Two slow machines took the lease from each other for ever** (1 of about 1,400). A machine registers before it polls, so one whose
+  registration took over 4 s looked dead. A new holder now has 30 s more until its first poll.
+- **Three failures were the checkers' own.** They blamed a machine for an answer that a restore had lost, for two edits that cancelled out
+  before it saw them, and for a lost doubt that came back from a disk after the rejoining. That last needs a second `site rejoin`.
 - **The first mix was too kind.** With homes that kept nothing, 0 of 30 schedules failed, since a running machine always supplied the
   lost entry. An event that puts every machine back together with the network catches that mutant in the first 20.
+
+## What it costs
+
+| | Before | After |
+|---|--:|--:|
+| `up` with 12 sites until `ready`, two runs | 4.0 s, 4.0 s | 4.0 s, 4.1 s |
+| An idle site's processor time each second, two runs | 10.7 ms, 10.0 ms | 11.6 ms, 13.4 ms |
+| Lines of source | | about 850 more |
+
+The times are from an overloaded machine, and nothing was measured at 1,000 sites. A site's first start writes two more small records, and
+each restart one. The source was meant to shrink, and did not. About 880 lines went, but the lease, the signatures, vouching, salvage
+and the 150 lines that read earlier releases' files are all new.
 
 ## Wrong guesses
 

@@ -85,8 +85,14 @@ async def test_a_coordinator_that_keeps_losing_touch_lets_a_sites_only_machine_r
 async def test_a_standby_takes_over_only_from_a_machine_that_cannot_work(main, standby, is_relieved):
     poll(presence := started(), "main", 1 if main is None else 10, **main or {})
     poll(presence, "standby", 10.1, **{"state": "queued"} | standby)
-    assert presence.should_relieve("a", "main", "standby", 1, 10.2) == is_relieved
+    assert presence.should_relieve("a", "main", "standby", 0.5, 10.2) == is_relieved
     assert not presence.should_relieve("a", "main", "standby", 9, 10.2)  # its turn has only just begun
+
+
+async def test_a_machine_that_has_just_taken_the_lease_has_time_to_register():
+    poll(presence := started(), "main", 1)
+    assert not presence.should_relieve("a", "main", "standby", 2, 30)
+    assert presence.should_relieve("a", "main", "standby", 2, 40)
 
 
 async def test_a_coordinator_that_waited_long_for_a_majority_is_unsure_when_it_first_serves():

@@ -87,8 +87,9 @@ class History:
         self.world.tally["answers"] += 1
 
     def may_be_out(self):
+        """What a restore has lost can come back from a disk, unseen by the rejoining that followed."""
         withdrawals = (each.acknowledged_at for each in self.restrictions if each.of == SITE)
-        return max([self.doubted_at, self.removed_at, *withdrawals]) >= self.rejoined_at
+        return self.doubted_at >= 0 or max([self.removed_at, *withdrawals]) >= self.rejoined_at
 
 
 class HospitalMachine(Caller):
@@ -308,7 +309,7 @@ async def decisions(world):
         for machine in machines:
             machine.is_cut_off = False
             machine.start()
-        await asyncio.sleep(40)
+        await asyncio.sleep(70)
         digests = {machine.disk.book.log.digest for machine in machines}
         world.check(len(digests) == 1, "one log", "the machines' logs still differ")
         return any(sent_at > now() - 25 for _, sent_at, _ in history.answers)

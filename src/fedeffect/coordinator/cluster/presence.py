@@ -42,6 +42,9 @@ ABANDONED_S = 60.0
 RETURN_S = 3.0
 """A site polls again as soon as it is answered. One that has not within this long is offline, however slowly
 its network beats (journal/own-slowness.md)."""
+SETTLING_S = 30.0
+"""A machine that has taken the lease registers before it polls. Without this time for that, two machines on a
+slow link would take the lease from each other for ever (journal/decision-log.md)."""
 MOST_MACHINES = 4
 """Of one site, that are told apart. A node that restarts is a new one."""
 
@@ -304,7 +307,8 @@ class Presence:
         def is_recent(at: float) -> bool:
             return now - self.lag_s - self._excused(at) < self._offline_s
 
-        if is_recent(held_since):
+        has_polled = any(each.machine == holder and at > held_since for at, each in self._machines(site))
+        if is_recent(held_since if has_polled else held_since + SETTLING_S):
             return False
         heard = {each.machine: each for at, each in self._machines(site) if is_recent(at)}
         return holder not in heard or (node in heard and heard[node].can_relieve(heard[holder]))
