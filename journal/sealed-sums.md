@@ -40,7 +40,7 @@ One coordinator of three knows six or seven tenths of the noise's variance, and 
 0.32. Making up for that would cost as much as three or ten batches, so the manual states the weaker protection instead.
 
 For the same reason the seeds come from the table's version, and not from a secret of the site's, unless the policy sets
-`site_secret`. The prototype required one. Someone who can guess a whole table can already work out its noise.
+`site_secret`. A newly enrolled site's does, and the prototype required it of all. Someone who can guess a whole table can already work out its noise.
 
 **A wrong guess: that the deal could follow the sorted list of coordinators.** A repeated study has the same seeds. If `a` is
 replaced by `d`, then `b` moves from the second place to the first, and the two deals together give it all ten. So seats are kept in the ledger,
