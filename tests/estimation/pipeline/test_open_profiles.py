@@ -81,7 +81,7 @@ def test_idle_categories_do_not_widen_the_profiles_of_flags_that_add_up():
     assert many.high - many.low < 3 * (few.high - few.low)
 
 
-@known("the subgroup stays a term of the basis, though only the sites' rough shares of it vary")
+@known("nothing shows the effect in the subgroup, so the profile has to allow for it")
 def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
     def widening(seed):
         sites, random = wards(3000, 900, 1500, seed=seed), np.random.default_rng(seed)
@@ -100,7 +100,6 @@ def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
     assert np.median([*map(widening, range(5))]) < 1.5
 
 
-@known("no site says how the subgroup goes with the modifier")
 def test_a_withheld_subgroups_effect_does_not_pass_for_a_modifiers():
     def is_covered(seed):
         sites, random = wards(*[1500] * 12, seed=seed), np.random.default_rng(seed)
@@ -110,6 +109,8 @@ def test_a_withheld_subgroups_effect_does_not_pass_for_a_modifiers():
             columns["days"] = random.normal(3, 1, 1500) + 2 * columns["copd"] * treated
         profile = MemoryTable.of({"age": np.array([65.0]), "diabetes": np.ones(1), "copd": np.zeros(1)})
         finished = run(sites, modifiers=["age", "diabetes"], subgroups={"lungs": "copd = 1"})
+        inside = MemoryTable.of({"age": np.array([65.0]), "diabetes": np.ones(1), "copd": np.ones(1)})
+        assert finished.predict(inside) == [None]
         return covers(finished.predict(profile)[0], 0)
 
     assert all(misses <= 1 for misses in accumulate(not is_covered(seed) for seed in range(10)))
