@@ -33,6 +33,7 @@ from fedeffect.combining.estimate.uneven_variance import with_measured_variance
 from fedeffect.combining.estimate.unseen import unseen
 from fedeffect.combining.estimate.warnings import warnings
 from fedeffect.combining.estimate.weights import published, weights_of
+from fedeffect.combining.estimate.withheld_subgroups import leaving_open
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.combining.totals import assemble as from_totals
 from fedeffect.disclosure.sealing.totals import totals_of
@@ -199,6 +200,8 @@ def effects_or_causes(
     place = None if site is None else network.names.index(site)
     if place is not None and (off_scale := network.sums[place].off_scale):
         return [f"Column {off_scale[0]!r} is not on the network's scale at this site."] * len(psi)
+    withheld = leaving_open(network, psi)
+    psi = withheld.psi
     codes, readings = network.request.basis.codes(profiles), []
     other = _profiles_otherwise(network) if place is None else None
     for each in [*function.readings(place), *filter(None, [other])]:
@@ -207,7 +210,7 @@ def effects_or_causes(
         readings.append([fine or coarse for fine, coarse in zip(finer, each.at(psi, place), strict=True)])
     effects = [reduce(spanning, found) for found in zip(*readings, strict=True)]
     causes = unseen(network, profiles, psi, function.sums.gram)
-    return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
+    return [cause or withheld.answer(row, effects[row]) for row, cause in enumerate(causes)]
 
 
 def intervals_of(answers: Sequence[Interval | str]) -> list[Interval | None]:
