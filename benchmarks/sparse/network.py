@@ -35,6 +35,10 @@ class HeldHistory(history.StoredHistory):
         starts = np.searchsorted(words, np.arange(flags.shape[0] + 1) << 32)
         self._files = {"starts": starts, "history": words.astype(np.uint32)}
 
+    def repeat(self, copies):
+        starts = np.cumsum(np.append(0, np.tile(np.diff(self._files["starts"]), copies)))
+        self._files = {"starts": starts, "history": np.tile(self._files["history"], copies)}
+
     def _read(self, file, kind, start, stop):
         return self._files[file][start:stop]
 

@@ -12,10 +12,12 @@ from benchmarks.sparse.world import WINDOWS, World
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop.history import concept_hashes
 from fedeffect.disclosure.sums import protected, total_of
+from fedeffect.exact.message import Message
 from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse import history
 from fedeffect.learner.site.sparse.answers import answer
 from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FURTHEST
 
@@ -132,3 +134,19 @@ def test_answers_do_not_depend_on_blocks_threads_or_what_is_kept(tmp_path, monke
 def test_a_network_under_the_floor_gets_an_empty_model(tmp_path):
     model = network.fit(sources_of(make(7, sizes=(8, 7))[0], tmp_path), Limits(), 0)
     assert not len(model.checked) and not model.coefficients.any()
+
+
+@pytest.mark.parametrize("size", [2**12, 2**45])
+def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, size):
+    sources = sources_of(make(8, sizes=(2000,))[0], tmp_path)
+    rng = np.random.default_rng(0)
+    state = pipeline.begin(network.PROBLEM, WINDOWS, {"site0": 2000})
+    while isinstance(state, pipeline.State):
+        layout = state.request.layout
+        vector = answer(state.request, sources["site0"])
+        if state.steps:
+            vector[layout.counts :] += rng.integers(-size, size, layout.size - layout.counts)
+        with np.errstate(invalid="raise", divide="raise", over="raise"):
+            state = pipeline.advance(state, [total_of(layout, vector, ("site0",), Limits())])
+    model = SparseModel.of(Message.decode(state.message().encode()))
+    assert np.isfinite([*model.centres, *model.scales, model.penalty]).all() and (model.scales > 0).all()

@@ -70,6 +70,11 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
     adjusted = adjusted if study.covariates else "no covariates"
     if study.is_omop:
         adjusted += " and the latest values of any common measurements"
+    if estimate.history:
+        adjusted += (
+            ", and for the patients' histories, by their number of coded concepts and the score of a "
+            f"large-scale propensity model (a lasso, which kept {plural(estimate.history.selected, 'flag')})"
+        )
     if study.proxies:
         yield (
             f"To allow for an unmeasured confounder we used doubly robust proximal inference, with "

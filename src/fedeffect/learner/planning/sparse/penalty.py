@@ -12,7 +12,7 @@ from fedeffect.learner.planning.sparse.descent import Descent
 
 _SHARE_OF_SIGNAL = 0.8
 """Chance alone may take so many columns past the penalty, for each unit of the score's chi-squared."""
-_FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 12  # such columns, for each row
+_FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 16  # such columns, for each row
 _LEAST, _MOST = 4.0, 4096.0  # on the loss summed over rows
 
 
