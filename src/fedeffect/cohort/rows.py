@@ -75,6 +75,7 @@ class Block:
     sparse: SparseFlags | None = None  # in the columns that the request lists
     others: tuple[OtherOutcome, ...] = ()
     at_risk: FollowUp | None = None  # for the `others` of a survival study: follow-up if no outcome ended it
+    excluded: Mask | None = None  # in the cohort for the `others`, but not at risk of the main outcome
     clusters: NDArray[np.int32] | None = None  # the site's own numbers for them, if the study names a column
 
     def model_codes(self) -> Codes:

@@ -29,7 +29,7 @@ from fedeffect.scoring.score.site_models import site_models
 from fedeffect.site import pooled_answers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
-from fedeffect.study.other_outcomes import as_recorded
+from fedeffect.study.other_outcomes import as_recorded, for_every_outcome
 from fedeffect.study.table import Table
 
 
@@ -65,13 +65,14 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     is_described = header.step == "profile" and not header.counts_only
     offered = common_measurements(compiled, limits) if is_described else []
     if offered:
-        request = with_header(request, replace(header, question=with_measurements(header.question, offered)))
+        described = with_measurements(for_every_outcome(header.question), offered)
+        request = with_header(request, replace(header, question=described))
     draft = _answer(request, site, table, limits, workspace)
     return with_provenance(draft, header.question, compiled, limits, offered)
 
 
 def _answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    history = cast(CohortTable, table).history if header_of(request).question.is_omop else None
+    compiled = cast(CohortTable, table) if header_of(request).question.is_omop else None
     table = vetted(request, site, table, limits, workspace)
     if header_of(request).step in SHARED_STEPS:
         request = core_of(request)
@@ -83,7 +84,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
             draft = profile_round.answer(header, table, limits, workspace)
             return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
         if header.question.is_pooled:
-            return pooled_answers.answer(request, site, table, history, limits, workspace)
+            return pooled_answers.answer(request, site, table, compiled, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:
             if header.step == "score":
                 is_unplanned = site_mark(site) in header.unplanned

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.encoded import EncodedCohort, encoded_cohort
 from fedeffect.cohort.flat.encoder import FEW
 from fedeffect.cohort.flat.exclusions import excluded_rows
+from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
@@ -33,7 +34,7 @@ from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.omop.events import History
+from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
 from fedeffect.study.table import Table
 
@@ -50,18 +51,25 @@ class _Rows(WithOtherOutcomes):
 
 
 def answer(
-    request: Message, site: str, table: Table, history: History | None, limits: Limits, workspace: Workspace
+    request: Message,
+    site: str,
+    table: Table,
+    compiled: CohortTable | None,
+    limits: Limits,
+    workspace: Workspace,
 ) -> Draft:
     header = header_of(request)
     assert header.encoding is not None
     for_models = replace(header, question=modelled(header.question))
     with encoded_cohort(for_models, table, limits, workspace) as encoded:
         source = None
-        if history is not None:
-            source = CohortHistory(encoded, history, encoded.table_rows, _name(request, encoded))
+        if compiled is not None:
+            source = CohortHistory(encoded, compiled.history, encoded.table_rows, _name(request, encoded))
         model = SparseModel.of(request)
         learned_from = Scored.of(model, source) if model and source else encoded
-        cohort = _Rows(encoded, header.question, header.encoding, table, source, learned_from)
+        cohort = _Rows(
+            encoded, header.question, header.encoding, table, source, learned_from, compiled=compiled
+        )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
         if header.step == "score":
@@ -95,6 +103,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     question = asked.question
     encoded = cohort.encoded
     census = encoded.census
+    if encoded.question.cohort != question.cohort:  # rows and attrition are those of the main outcome
+        census = CohortMembership(question, cohort.table).census()
     arrays = layout.zeros(pooled.open_shapes(request, site))
     arrays["rows"][:], arrays["arms"][:] = stated_rows(census.rows, census.patients, census.about, limits)
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
@@ -114,7 +124,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     sums = vectors[0]
     if asked.sparse and cohort.source:
         sums = np.append(sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models))
-    cells = {"patients": [census.eligible_patients], "arms": census.patients if own_plan else ()}
+    cells = {"patients": [encoded.census.eligible_patients], "arms": census.patients if own_plan else ()}
     return Draft(Message({}, arrays), cells, sums=sums)
 
 

@@ -6,8 +6,9 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from fedeffect.study.grammar import parse_condition
+from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import OutcomeType, Question
+from fedeffect.study.omop.columns import NO_PRIOR_OUTCOME
 from fedeffect.study.roles import without_unused
 from fedeffect.study.table import Kind
 
@@ -61,8 +62,20 @@ def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
     return without_unused(recorded)
 
 
+def for_every_outcome(question: Question) -> Question:
+    """The question with all who are at risk of any outcome in its cohort.
+
+    In a design, a prior main outcome leaves a patient out of that outcome alone.
+    """
+    if not (question.is_omop and question.cohort and other_outcomes(question)):
+        return question
+    terms = (term for term in and_terms(question.cohort) if term != NO_PRIOR_OUTCOME)
+    return replace(question, cohort=" AND ".join(terms))
+
+
 def modelled(question: Question) -> Question:
     """The question without the outcomes that have no models, which a site encodes apart."""
+    question = for_every_outcome(question)
     follow_up = question.follow_up and replace(question.follow_up, times=UNSET)
     alone = replace(question, secondary_outcomes=UNSET, negative_controls=(), follow_up=follow_up)
     return without_unused(replace(alone, estimand=question.whom))

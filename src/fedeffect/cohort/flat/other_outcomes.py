@@ -1,7 +1,7 @@
 """Adds a study's secondary outcomes and negative controls to its cohort, from the table's own columns."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from msgspec import structs
@@ -9,11 +9,13 @@ from msgspec import structs
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.flat.encoded import EncodedCohort
 from fedeffect.cohort.flat.selection import follow_up_of, numbers, truth
+from fedeffect.cohort.listed_events import with_events
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome, Places
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.cohort.encoding import Encoding, Outcome
 from fedeffect.study.model import LARGEST_OUTCOME, Question
+from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import Other, other_outcomes
 from fedeffect.study.table import BLOCK_ROWS, Table
 
@@ -30,6 +32,8 @@ class WithOtherOutcomes:
     question: Question
     encoding: Encoding
     table: Table
+    compiled: CohortTable | None = field(default=None, kw_only=True)
+    """The same table, if it was compiled from OMOP tables and so lists each outcome's events."""
 
     @property
     def rows(self) -> int:
@@ -51,6 +55,8 @@ class WithOtherOutcomes:
         if not others:
             return block
         rows = self.encoded.table_rows(start, stop)
+        if self.compiled is not None:
+            return with_events(block, rows, self.question, self.compiled)
         pieces = np.split(rows, np.flatnonzero(np.diff(rows // _MOST_TABLE_ROWS)) + 1)
         at_risk = None
         if self.question.follow_up:

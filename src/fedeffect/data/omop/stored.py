@@ -91,6 +91,9 @@ class StoredCohort:
         is_prior = entries["value"] == PRIOR
         return Events(rows[~is_prior], entries["value"][~is_prior].astype(np.float64), rows[is_prior])
 
+    def at_risk(self, start: int, stop: int) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        return self._dense(columns.DAYS_AT_RISK, start, stop), self._dense(columns.DIED, start, stop) == 1
+
     def measurements(self) -> dict[str, int]:
         spans = self.manifest.sparse.items()
         return {column: stop - start for column, (start, stop) in spans if columns.measured(column)}

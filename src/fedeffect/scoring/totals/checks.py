@@ -20,13 +20,13 @@ def check_sums(
     plan: ScorePlan, block: Block, rows: WeightedRows, propensity: Floats, outcome: Modelled
 ) -> Named:
     most_rows = np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each)
-    counted = rounded(np.minimum(rows.room(np.ones(len(propensity)), most_rows), 1.0))
+    counted = rounded(np.minimum(rows.room(np.ones(len(propensity)), most_rows), 1.0)) * rows.inside
 
     followed = np.empty((2, len(propensity)), bool)
     followed[sealed.UNKNOWN] = block.ending == Ending.CENSORED if plan.is_survival else ~block.known
     followed[sealed.REACHED] = plan.is_survival & (block.ending == Ending.HORIZON)
 
-    squares = np.square(outcome.residual) * outcome.recorded
+    squares = np.square(outcome.residual) * outcome.recorded * rows.inside
     most_squares = np.full(2, FURTHEST * sealed.error_noise(plan))
     squares *= np.minimum(rows.room(squares, most_squares), 1.0)
     errors = np.stack([np.rint(np.square(block.treated - propensity) * counted), rounded(squares)])

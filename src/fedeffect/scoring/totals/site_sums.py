@@ -92,8 +92,9 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterato
     measures = plan.measures()
     populations = len(plan.populations)
     for measure in measures[:populations]:
-        rows = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
-        rows = replace(rows, retention=scored.retention)
+        whole = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
+        whole = replace(whole, retention=scored.retention)
+        rows = whole if block.excluded is None else whole.only(~block.excluded)
         yield _named(measure, _main_sums(measure, block, rows, scored.outcome))
         if not measure.is_headline:
             continue
@@ -105,7 +106,7 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterato
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
         if plan.shares:
             yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
-        for other, sums in other_sums(measures[populations:], rows, block.others, block.at_risk):
+        for other, sums in other_sums(measures[populations:], whole, block.others, block.at_risk):
             yield _named(other, sums)
 
 
@@ -118,7 +119,8 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
     if measure.is_restated:
         return sums
     sums["patients"] = rows.patients(rows.inside & block.known)
-    sums["outside"] = rows.patients(~rows.inside & block.known)
+    is_counted = block.known if block.excluded is None else block.known & ~block.excluded
+    sums["outside"] = rows.patients(~rows.inside & is_counted)
     sums["rows"] = summed(rounded(floats(rows.arms & rows.inside)))
     if measure.has_hazards:
         follow_up = FollowUp(block.outcome, block.ending)
@@ -131,7 +133,7 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
 
 def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     furthest = float(rounded(measure.furthest.max() / 2))
-    return summed(np.clip(rows.by_patient(rounded(evidence)), -furthest, furthest))
+    return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
 
 
 def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats]:

@@ -16,7 +16,7 @@ def table_weights(plan: ScorePlan, rows: WeightedRows) -> Floats:
     """(2, rows): how much each row counts before weighting, and how much weighting adds to that."""
     headline = plan.headline
     most_rows = np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each)
-    plain = np.minimum(rows.room(np.ones(len(rows.weights)), most_rows), 1.0)
+    plain = np.minimum(rows.room(np.ones(len(rows.weights)), most_rows), 1.0) * rows.inside
     control, treated = headline.usual_weight * headline.what.recorded / plan.rows_each
     relative = rows.limited(headline.furthest).weights / np.where(rows.treated, treated, control)
     return np.stack([plain, relative - plain])

@@ -54,5 +54,8 @@ class PermittedCohort:
     def events(self, outcome: str, start: int, stop: int) -> Events | None:
         return self._cohort.events(outcome, start, stop)
 
+    def at_risk(self, start: int, stop: int) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        return self._cohort.at_risk(start, stop)
+
     def measurements(self) -> dict[str, int]:
         return self._cohort.measurements()

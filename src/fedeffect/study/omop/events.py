@@ -75,5 +75,8 @@ class CohortTable(Table, Protocol):
     def events(self, outcome: str, start: int, stop: int) -> Events | None:
         """None if the site cannot resolve that outcome's concepts."""
 
+    def at_risk(self, start: int, stop: int) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        """Each row's last day at risk if no outcome ends it, and whether death does."""
+
     def measurements(self) -> dict[str, int]:
         """Each measurement's column, with the number of rows that have a value."""

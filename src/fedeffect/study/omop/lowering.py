@@ -79,6 +79,8 @@ def lowered(study: Study) -> Study:
     modifiers = tuple(flags.get(name, name) for name in study.modifiers)
     covariates = (*columns.DEMOGRAPHICS, *(flags.get(name, name) for name in study.covariates), *modifiers)
     times = {name: columns.days_to(name) for name in design.outcomes[1:]}
+    if len(design.outcomes) > 1:  # the models then serve patients who have had the main outcome too
+        covariates += (columns.NO_PRIOR_OUTCOME,)
     return replace(
         study,
         follow_up=replace(follow_up, times=times or UNSET),
@@ -87,9 +89,6 @@ def lowered(study: Study) -> Study:
         modifiers=modifiers,
         subgroups={name: renamed(text, flags) for name, text in study.subgroups.items()},
         derived={name: renamed(text, flags) for name, text in (study.derived or {}).items()} or UNSET,
-        fit_cohort=study.fit_cohort
-        if study.fit_cohort is UNSET
-        else _with_rules(design, study.fit_cohort and renamed(study.fit_cohort, flags)),
     )
 
 
