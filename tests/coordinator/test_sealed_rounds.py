@@ -8,6 +8,7 @@ from fedeffect.coordinator.cluster.seats import seated
 from fedeffect.coordinator.scheduling.openings import BAD_ENVELOPES, KEYS_LOST
 from fedeffect.wire.committee import Committee, EnvelopeKey
 from tests.coordinator.sealed_toy import Draws, Keys, SealedCompute, SealingSite, is_near
+from tests.simulation.loop import now
 
 ROWS = {"s1": 1000, "s2": 900, "s3": 100, "s4": 100}
 SOME = {"min_site_share": 0.5, "min_patient_share": 0.5, "wait_s": 0}
@@ -168,6 +169,27 @@ def test_a_driver_that_dies_while_opening_costs_no_further_draw(simulated):
         await version(net, study, 1)
         assert driver.run is None
         assert all([*opened.values()] == [0] for opened in net.draws.repeats.values())
+
+
+def test_a_holder_that_is_paused_between_its_two_shares_costs_little_time(simulated):
+    @simulated
+    async def _(net):
+        await start(net)
+        study = await waiting_for(net, "s4")
+        driver, paused = net.driver_of(study), []
+        for machine in net.world.machines.values():
+
+            async def pausing(wanted, *rest, machine=machine, shares=machine.run.compute.shares):
+                if wanted.count_shares and machine is not driver and not paused:
+                    paused.append(now())
+                    machine.paused_until = now() + 60
+                    await asyncio.sleep(60)
+                return await shares(wanted, *rest)
+
+            machine.run.compute.shares = pausing
+        net.sites["s4"].holds = False
+        await version(net, study, 1)
+        assert now() - paused[0] < 3
 
 
 def test_a_study_returns_to_a_first_plan_whose_sites_have_gone(simulated):

@@ -162,6 +162,20 @@ def test_a_far_stricter_site_does_not_close_the_others_sums():
     assert strict.sites == ("z",) and not strict.sums
 
 
+def test_no_floor_is_more_than_doubled_by_two_sites_that_ask_for_different_things():
+    asked = {"a": LIMITS, "b": replace(LIMITS, min_cell=30), "c": replace(LIMITS, mu=1 / 3)}
+    network = Network(1, {site: summary_of(site, each) for site, each in asked.items()})
+    assert [batch.sites for batch in unpacked(network.open())] == [("a", "b"), ("c",)]
+
+
+def test_a_summary_may_not_ask_for_noise_that_no_holder_would_give():
+    fine = Layout((Part("all", (1,), 2.0**-32, 1.0),))
+    exact = fine.pack([30, 30], {"all": 1})
+    sealed.check(fine, Message(arrays=seal(fine, exact, replace(LIMITS, mu=0.01), b"a")))
+    with pytest.raises(BadSummary, match="more noise"):
+        sealed.check(fine, Message(arrays=seal(fine, exact, replace(LIMITS, mu=2.0**-15), b"a")))
+
+
 def test_without_noise_the_total_is_exact():
     limits = replace(LIMITS, min_cell=1)
     (total,) = Network(3, {site: summary_of(site, limits) for site in "ab"}).totals()

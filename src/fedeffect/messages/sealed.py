@@ -23,6 +23,8 @@ FLOOR_MARGIN = 10
 MOST_NOISE = 2**16
 """As a multiple of a layout's. It is far above what a policy and a study can ask for together."""
 
+_ROOM_FOR_REPEATS = 64  # a batch's deviation may grow by this much, which is a dozen repeats
+
 _VECTOR = "sealed"
 _PROTECTION = "sealed_protection"
 _NONCE = "sealed_nonce"
@@ -99,9 +101,11 @@ def nonce_of(summary: Message) -> bytes:
     return summary.arrays[_NONCE].tobytes()
 
 
-def check(summary: Message) -> None:
+def check(layout: Layout, summary: Message) -> None:
     """A masked vector may hold anything. Its range is checked in the total."""
     check_range(summary, _PROTECTION, (1, 0), (MOST_ROWS, MOST_NOISE))
+    deviation = layout.noise_steps.max() * protection_in(summary).noise_scale
+    require(deviation < LARGEST / _ROOM_FOR_REPEATS, "it asks for more noise than its sums can hold")
     if not is_sealed(summary):
         require(is_possible(vector_of(summary), sites=1), "its sums are out of range")
 

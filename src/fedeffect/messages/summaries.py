@@ -57,8 +57,8 @@ def summary_bytes(request: Message, site: str) -> int:
 def check_summary(request: Message, site: str, summary: Message) -> None:
     """Raises BadSummary unless its shape, size and range are right."""
     layout.check_shapes(_shapes(request, site), summary)
-    if sealed_layout(request):
-        sealed.check(summary)
+    if sums := sealed_layout(request):
+        sealed.check(sums, summary)
     step = header_of(request).step
     if step in ("profile", "score") and header_of(request).question.is_omop:
         provenance.check(summary)

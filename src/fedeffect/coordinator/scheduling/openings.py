@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 # These are judgements. No promise rests on them.
 SHARES_S = 60.0
 SILENT_S = 0.5
-"""A holder whose heartbeat is so overdue is not waited for."""
+"""A holder whose heartbeat is so overdue at two looks is not waited for. One may follow our own stall."""
 HEARSAY_S = 5.0
 """How long a driver waits to hear of answers that another has used, before it does without them."""
 PAGE_NUMBERS = 1 << 18
@@ -204,11 +204,14 @@ class Opener:
             mesh.tasks.spawn(self._shares_of(holder, wanted)): (holder, wanted)
             for holder, wanted in opening.wanted().items()
         }
+        overdue: set[str] = set()
         try:
             while opening.state == state:
                 await asyncio.wait(calls, timeout=SILENT_S / 2, return_when=asyncio.FIRST_COMPLETED)
+                were_overdue = overdue
+                overdue = {holder for holder, _ in calls.values() if not mesh.is_prompt(holder, SILENT_S)}
                 for call, (holder, wanted) in list(calls.items()):
-                    if call.done() or not mesh.is_prompt(holder, SILENT_S):
+                    if call.done() or holder in overdue & were_overdue:
                         opening.hear(holder, wanted, call.result() if call.done() else None)
                         call.cancel()
                         del calls[call]

@@ -82,10 +82,12 @@ def partition(
 
 def _by_floor(labels: Iterable[Label]) -> Iterator[list[Label]]:
     """Sets apart sites that ask for a far higher floor, which could keep the others' sums closed."""
-    alike: list[Label] = []
-    for label in sorted(labels, key=lambda label: label.protection.floor):
-        if alike and label.protection.floor > FLOOR_SPREAD * alike[0].protection.floor:
+    first, *others = sorted(labels, key=lambda label: label.protection.floor)
+    alike, joint = [first], first.protection
+    for label in others:
+        joint = protection_for((joint, label.protection), 0)
+        if joint.floor > FLOOR_SPREAD * alike[0].protection.floor:
             yield alike
-            alike = []
+            alike, joint = [], label.protection
         alike.append(label)
     yield alike
