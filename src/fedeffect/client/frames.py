@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from fedeffect.client.profiles import answers, causes, needed
 from fedeffect.combining.bundle import Bundle
-from fedeffect.combining.estimate.assemble import PredictionError, intervals_of
+from fedeffect.combining.estimate.assemble import intervals_of
 from fedeffect.combining.estimate.types import (
     Arms,
     Attrition,
@@ -24,6 +24,7 @@ from fedeffect.combining.estimate.types import (
     Interval,
     Totals,
 )
+from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.console import tables
 from fedeffect.study.table import fold
 from fedeffect.wire.shown import NotPublished, Shown

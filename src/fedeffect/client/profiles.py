@@ -8,8 +8,9 @@ import pyarrow as pa
 
 from fedeffect.combining import dispatch
 from fedeffect.combining.bundle import Bundle
-from fedeffect.combining.estimate.assemble import PredictionError, intervals_of
+from fedeffect.combining.estimate.assemble import intervals_of
 from fedeffect.combining.estimate.types import Interval
+from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import FLAG_WORDS, ProfileColumns
 from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_typed
 from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource

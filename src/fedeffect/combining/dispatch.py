@@ -8,8 +8,9 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from fedeffect.combining.estimate.assemble import PredictionError, combine
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.combining.estimate.types import Estimate, Interval
+from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import ProfileColumns
 from fedeffect.exact.message import Message
 from fedeffect.frozen import LAST_METHOD

@@ -13,7 +13,7 @@ from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import Measure
-from fedeffect.messages.score.sealed import DETAIL, score_layout
+from fedeffect.messages.score.sealed import DETAIL, profile_noise, score_layout
 
 _ROWS_NOISE = 5.0  # patients
 
@@ -58,6 +58,8 @@ def cost_of(request: PooledScore, summary: Message, limits: Limits) -> Cost:
     own = request.own_plan(summary)
     measures = [*request.plan.measures(), *(own.measures() if own else ())]
     main = sum(_told(measure) for measure in measures if measure.outcome == 0)
+    if request.features:
+        main += float(np.square(request.plan.headline.usual_weight.max() / profile_noise(request.plan)))
     other = max((_told(measure) for measure in measures if measure.outcome), default=0.0)
     return Cost(main / (scale * scale), other / (scale * scale))
 

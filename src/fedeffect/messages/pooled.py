@@ -19,6 +19,7 @@ from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.request import Header, header_of
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.census import census_layout
+from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.sealed import MOST_NOISE, Protection
@@ -38,6 +39,7 @@ class PooledScore:
     basis: Basis
     plan: ScorePlan
     sparse: SparseModel | None
+    features: EffectFeatures | None
 
     @staticmethod
     @lru_cache(maxsize=4)
@@ -46,7 +48,9 @@ class PooledScore:
         if header.encoding is None or header.basis is None or header.totals is None:
             raise ValueError("This is not the request of a Score round.")
         basis = Basis(header.basis, header.question, header.encoding)
-        return PooledScore(message, header, header.encoding, basis, header.totals, SparseModel.of(message))
+        sparse = SparseModel.of(message)
+        features = effect_features(header, header.totals)
+        return PooledScore(message, header, header.encoding, basis, header.totals, sparse, features)
 
     @property
     def question(self) -> Question:
@@ -68,6 +72,14 @@ class PooledScore:
         min_cell, noise_scale = summary.arrays["own_protection"].tolist()
         floor = Protection(int(min_cell), noise_scale).floor
         return score_layout(plan).read(summary.arrays["own"], (site,), floor, noise_scale)
+
+
+def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
+    """None if the study has no modifier that the sites could describe."""
+    assert header.basis is not None and header.encoding is not None
+    terms = [term for term in header.basis.terms if term.kind != "subgroup"]
+    rows = sum(plan.populations[0].rows)
+    return EffectFeatures(terms, header.encoding, rows, header.question.seed) if terms else None
 
 
 def is_pooled_round(header: Header) -> bool:

@@ -76,6 +76,8 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     expected = sum(memory.sizes.values()) + memory.unheard_rows
     layout = pooled.sums_layout(step.request)
     plan = score_plan(header, layout, step.totals, expected / max(counted, 1))
+    if features := pooled.effect_features(header, plan):
+        plan = replace(plan, features=(features.plain, len(features.features)))
     header = replace(header, step="score", totals=plan, features=memory.models.features, method=METHOD)
     return Step("score", header.request(memory.with_sparse_model(memory.models.message())), final=True)
 

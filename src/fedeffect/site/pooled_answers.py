@@ -118,7 +118,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits))
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
-    vectors = score_vectors(plans, asked.encoding, cohort, models, losses)
+    vectors = score_vectors(plans, asked.encoding, cohort, models, losses, asked.features)
     if own_plan:
         arrays["own"] = vectors[1]
     sums = vectors[0]

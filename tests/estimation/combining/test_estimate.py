@@ -6,8 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.combining.estimate.assemble import PredictionError, combine
+from fedeffect.combining.estimate.assemble import combine
 from fedeffect.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.combining.studies import binary, hospitals, patients, run, sound, true_effect

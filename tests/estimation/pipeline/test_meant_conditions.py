@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedeffect.combining.estimate.assemble import PredictionError
+from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.wards import BINARY, EXACT, run, wards

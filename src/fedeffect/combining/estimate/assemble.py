@@ -30,12 +30,13 @@ from fedeffect.combining.estimate.table_one import table_one
 from fedeffect.combining.estimate.tables import balance, overlap
 from fedeffect.combining.estimate.types import Estimate, Interval, ModifierPoint
 from fedeffect.combining.estimate.uneven_variance import with_measured_variance
-from fedeffect.combining.estimate.unseen import unseen
+from fedeffect.combining.estimate.unseen import PredictionError, unseen
 from fedeffect.combining.estimate.warnings import warnings
 from fedeffect.combining.estimate.weights import published, weights_of
 from fedeffect.combining.estimate.withheld_subgroups import leaving_open
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.combining.totals import assemble as from_totals
+from fedeffect.combining.totals.predicting import predicted
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
@@ -44,10 +45,6 @@ from fedeffect.messages.request import ScoreRequest, question_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Table
-
-
-class PredictionError(ValueError):
-    """The profiles or the site do not fit the study."""
 
 
 def combine(
@@ -182,9 +179,7 @@ def effects_or_causes(
 ) -> list[Interval | str]:
     """As `predict`, but a row for which the study has no effect gets a sentence that says why."""
     if question_of(request).is_pooled:
-        raise PredictionError(
-            "A study of OMOP tables, or with `estimand` or further outcomes, has no profiles."
-        )
+        return predicted(request, summaries, totals_of(request, summaries, opening), profiles, site)
     try:
         psi = ScoreRequest.read(request).basis.evaluate(profiles)
     except ValueError as error:

@@ -1,7 +1,8 @@
 """Finds the profiles for which a study has no effect, since it saw no such patients."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from fedeffect.exact.maths import Floats, normal_quantile, total
 from fedeffect.messages.cohort.description import NORMAL_SCORES
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest, header_of
 from fedeffect.study.codes import as_number
@@ -32,21 +34,33 @@ _TAIL = 8
 """A skewed source may lie so many times beyond its known range, since sites hide their extremes. A judgement:
 codes for unknown and most other units lie further."""
 
+Asked = ScoreRequest | PooledScore
 Findings = Iterator[tuple[Mask, str]]
+
+
+class PredictionError(ValueError):
+    """The profiles or the site do not fit the study."""
 
 
 def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) -> list[str | None]:
     """For each profile, why it has no effect, or None. `gram` is the sum of psi psi' behind the effects."""
-    request, margin = network.request, _margin(network)
-    causes: list[str | None] = [None] * profiles.rows
-    for rows, cause in (
-        *_values(request, profiles, margin),
-        *_spellings(request, profiles),
-        *_sources(request, profiles, margin),
-        *_cohort(request, profiles),
-        *_terms(request, psi, gram),
-        *(_references(network, psi)),
-    ):
+    unlike = unlike_any_patient(network.request, profiles, [site.rows for site in network.sums])
+    findings = chain(unlike, _terms(network.request, psi, gram), _references(network, psi))
+    return first_causes(profiles.rows, findings)
+
+
+def unlike_any_patient(request: Asked, profiles: Table, site_rows: Sequence[float]) -> Findings:
+    """The profiles that the request alone shows to be outside the study."""
+    margin = _margin(site_rows)
+    yield from _values(request, profiles, margin)
+    yield from _spellings(request, profiles)
+    yield from _sources(request, profiles, margin)
+    yield from _cohort(request, profiles)
+
+
+def first_causes(profiles: int, findings: Findings) -> list[str | None]:
+    causes: list[str | None] = [None] * profiles
+    for rows, cause in findings:
         for row in np.flatnonzero(rows).tolist():
             causes[row] = causes[row] or cause
     return causes
@@ -60,18 +74,18 @@ def are_seen(network: Contributors, psi: Floats, gram: Floats) -> Mask:
     return seen
 
 
-def _margin(network: Contributors) -> int:
+def _margin(site_rows: Sequence[float]) -> int:
     """How far a profile may lie beyond a column's known range, in codes.
 
     Sites hide their most extreme values, so patients reach beyond that range: the more so, the smaller the
     sites. The margin ends where a normal column's codes would.
     """
-    rows = median(np.array([site.rows for site in network.sums], float))
+    rows = median(np.array(site_rows, float))
     known = float(normal_quantile(1 - min(Limits().min_cell / rows, 0.5)))
     return CODE_LIMIT - round(CODE_UNIT * min(known, NORMAL_SCORES[-1]))
 
 
-def _values(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
+def _values(request: Asked, profiles: Table, margin: int) -> Findings:
     question = request.question
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
     sources = {each.values.name: each for each in header_of(request.message).source_columns}
@@ -121,7 +135,7 @@ def _about(value: float) -> str:
     return f"{value:.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.3g}"
 
 
-def _spellings(request: ScoreRequest, profiles: Table) -> Findings:
+def _spellings(request: Asked, profiles: Table) -> Findings:
     """The profiles that spell yes or no unlike the study's tests, which would take it for the opposite."""
     tested: dict[str, set[object]] = {}
     for role, test in every_test(request.question):
@@ -142,7 +156,7 @@ def _spellings(request: ScoreRequest, profiles: Table) -> Findings:
                 yield np.isin(values.codes, others), cause
 
 
-def _sources(request: ScoreRequest, profiles: Table, margin: int) -> Findings:
+def _sources(request: Asked, profiles: Table, margin: int) -> Findings:
     """The profiles whose modifier or subgroup would be worked out from a value unlike any patient's.
 
     A blank is left to the formula. A date may be any date, since new patients come after the study.
@@ -209,7 +223,7 @@ def _is_moment(text: str, kind: str) -> bool:
     return True
 
 
-def _cohort(request: ScoreRequest, profiles: Table) -> Findings:
+def _cohort(request: Asked, profiles: Table) -> Findings:
     """The profiles that fail one of the cohort's conditions, of those that read the modifiers alone."""
     question = request.question
     if (text := question.cohort) is None:

@@ -9,6 +9,7 @@ from fedeffect.combining.estimate.types import Diagnostic, Estimate, Heterogenei
 from fedeffect.combining.totals import diagnostics, history, outcomes, sites, survival, table
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.totals.warnings import warnings
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
@@ -61,6 +62,8 @@ def combine(
     omissions = _omissions(network)
     scale = asked.encoding.outcome.scale
     borrowing = network.agreement.borrowing
+    profiles = Profiles.of(network)
+    statistic, degrees, p_value = profiles.variation() if profiles else (None, 0, None)
     return Estimate(
         method=METHOD,
         round=sha256(request.encode()),
@@ -86,11 +89,13 @@ def combine(
         table_one=table_one,
         subgroups=outcomes.subgroups(network),
         contrasts=outcomes.contrasts(network),
-        modifiers={},
+        modifiers={name: profiles.curve(name) for name in question.modifiers} if profiles else {},
         negative_controls=controls.effects(),
         secondary_outcomes=outcomes.secondary_outcomes(network) or UNSET,
         estimands=estimands,
-        heterogeneity=Heterogeneity(None, 0, None, borrowing.spread * scale if borrowing else None),
+        heterogeneity=Heterogeneity(
+            statistic, degrees, p_value, borrowing.spread * scale if borrowing else None
+        ),
         sensitivity=robustness,
         survival=survival.survival(network, headline),
         rates=survival.rates(network, arms),

@@ -190,7 +190,7 @@ class Basis:
     def grid(self, modifier: str) -> tuple[tuple[float | str, ...], Floats]:
         """Some values of one modifier, and psi at each: NaN in every column that depends on anything else."""
         index = self._question.covariates.index(modifier)
-        values, along = self._points(index)
+        values, along = self.points(index)
         own = [
             1 + at for at, term in enumerate(self.terms) if term.kind != "subgroup" and term.source == index
         ]
@@ -205,7 +205,7 @@ class Basis:
         psi[:, [0, *own]] = units[[0, *own]].T / UNIT
         return values, psi
 
-    def _points(self, index: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
+    def points(self, index: int) -> tuple[tuple[float | str, ...], NDArray[np.int16]]:
         column = self._columns[index]
         if index not in self.covariates:
             return (), np.zeros(0, np.int16)

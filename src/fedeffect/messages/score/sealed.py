@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.score.balance_terms import BINS
-from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
+from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, Measure, ScorePlan
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
 
 # A ratio part's entries. Pairs run (control, treated).
@@ -46,6 +46,8 @@ them who were in it all the same."""
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
 _TAIL_NOISE = 4.0
+_GRAM_NOISE = 2.0  # a usual patient's triangle of products has length 0.7
+_PROFILE_SHARE = 0.15
 _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
 DETAIL = 1.5
@@ -88,6 +90,7 @@ def score_layout(plan: ScorePlan) -> Layout:
     parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
     parts.append(part("freedom", [COUNT_NOISE]))
     parts += _checks(plan)
+    parts += _profiles(plan)
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
     return Layout(tuple(parts), count_total(plan))
@@ -133,6 +136,28 @@ def _checks(plan: ScorePlan) -> Iterator[Part]:
         yield part("expected", [float(plan.headline.noise.max()) * _EXPECTED_NOISE])
     else:
         yield part("propensities", np.full((2, BINS), count))
+
+
+def _profiles(plan: ScorePlan) -> Iterator[Part]:
+    """The regression on the modifiers' features. A symmetric matrix is sent as its upper triangle."""
+    plain, every = plan.features
+    if not every:
+        return
+    count = _GRAM_NOISE * plan.rows_each
+    if plan.is_own:
+        yield part("mix", np.full(every, COUNT_NOISE * plan.rows_each))
+        return
+    noise = profile_noise(plan)
+    yield part("gram", np.full(math.comb(every + 1, 2), count))
+    yield part("pull", np.full(every, noise))
+    yield part("meat", np.full(math.comb(plain + 1, 2), FURTHEST * noise * noise))
+
+
+def profile_noise(plan: ScorePlan) -> float:
+    """Many features share it, so in a large study it is far less than the headline's."""
+    headline = plan.headline
+    least = headline.usual_weight * LEAST_NOISE
+    return DETAIL * float(np.maximum(least, _PROFILE_SHARE * headline.noise).max())
 
 
 def error_noise(plan: ScorePlan) -> float:

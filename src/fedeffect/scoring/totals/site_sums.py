@@ -12,6 +12,7 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import sealed
+from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.totals import table
@@ -19,6 +20,7 @@ from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums
 from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
+from fedeffect.scoring.totals.profiles import profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed
 
@@ -45,7 +47,12 @@ class _Scored:
 
 
 def score_vectors(
-    plans: Sequence[ScorePlan], encoding: Encoding, cohort: Cohort, models: SiteFit, losses: Losses
+    plans: Sequence[ScorePlan],
+    encoding: Encoding,
+    cohort: Cohort,
+    models: SiteFit,
+    losses: Losses,
+    features: EffectFeatures | None = None,
 ) -> list[Vector]:
     """The exact sums in each plan's layout. The plans must be of one study."""
     censoring = Censoring.fit(cohort, models) if plans[0].is_survival else None
@@ -59,7 +66,7 @@ def score_vectors(
             scored = _Scored(
                 block, fitted, *censoring.scores(block, fitted.means, floats(plans[0].time_scale))
             )
-        return [added(_block_sums(plan, encoding, scored)) for plan in plans]
+        return [added(_block_sums(plan, encoding, features, scored)) for plan in plans]
 
     sums: list[Named] = [{} for _ in plans]
     for terms in blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace):
@@ -87,7 +94,9 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     return Modelled(means, residual * block.known, block.known / chance)
 
 
-def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterator[Named]:
+def _block_sums(
+    plan: ScorePlan, encoding: Encoding, features: EffectFeatures | None, scored: _Scored
+) -> Iterator[Named]:
     block = scored.block
     measures = plan.measures()
     populations = len(plan.populations)
@@ -104,6 +113,8 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterato
             yield {"expected": summed(rounded(rows.members * scored.fitted.expected)[None])}
         if plan.is_survival:
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
+        if features:
+            yield from profile_sums(plan, features, block, rows, scored.outcome)
         if plan.shares:
             yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
         for other, sums in other_sums(measures[populations:], whole, block.others, block.at_risk):
@@ -138,7 +149,7 @@ def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
 
 def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats]:
     is_clustered = bool(plan.rows_in_cluster)
-    parts = {}
+    parts = profile_parts(plan, sums)
     for measure in plan.measures():
         for kind, centre in (("means", measure.what.mean), ("rates", measure.what.rate)):
             name = f"{kind} {measure.name}"
