@@ -19,9 +19,10 @@ from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.messages.score.baseline_terms import column_terms, sampled_rows
 from fedeffect.messages.score.moments import NOISE, Effect
 
-FALSE_ALARM = 0.001
+FALSE_ALARM = 0.01
 """A bound on the chance that any two sound sites of one size are taken for copies."""
 _ROW_ERROR = SMALLEST_CELL / 2  # about the most noise in an arm's count of rows, under the default policy
+_SAME_SIZE = 8 * _ROW_ERROR
 _MOST_COVARIATES = 16  # by judgement: more add time, and no evidence that is needed
 
 
@@ -31,7 +32,8 @@ def copies(figures: Floats, sampling: Floats, noise: Floats, rows: Floats) -> li
     Each has a row for each site, and those two are variances. Sizes must match, but that is no
     evidence, since extracts may be capped.
     """
-    pairs = len(rows) * (len(rows) - 1) / 2
+    ordered = np.sort(rows)
+    pairs = int((np.searchsorted(ordered, ordered + _SAME_SIZE, "right") - np.arange(len(rows)) - 1).sum())
     needed = log(max(pairs, 1) / FALSE_ALARM)
     noise = np.maximum(noise, 1e-4 * sampling + 1e-100)
     most = total(log(1 + sampling / noise)) / 2
@@ -41,7 +43,7 @@ def copies(figures: Floats, sampling: Floats, noise: Floats, rows: Floats) -> li
     for site in np.flatnonzero(most > needed).tolist():
         if not is_free[site]:
             continue
-        alike = np.flatnonzero(is_free & (np.abs(rows - rows[site]) <= 8 * _ROW_ERROR))
+        alike = np.flatnonzero(is_free & (np.abs(rows - rows[site]) <= _SAME_SIZE))
         evidence = most[site] - total(np.square(figures[alike] - figures[site]) * weights[site])
         if len(group := alike[evidence > needed]) > 1:
             is_free[group] = False
@@ -64,7 +66,7 @@ def counting_once(encoding: Encoding, sites: Mapping[str, SiteSums]) -> dict[str
 
 
 def _figures(encoding: Encoding, site: SiteSums) -> Floats:
-    """The treated rows, and each arm's events and covariates' means; their variances; and their noise's."""
+    """The treated rows, and each arm's events and covariates' moments; their variances; their noise's."""
     assert site.baseline is not None
     rows = floats(site.arm_rows)
     found = [(rows[1], rows[0] * rows[1] / site.rows, _ROW_ERROR * _ROW_ERROR)]
@@ -77,7 +79,12 @@ def _figures(encoding: Encoding, site: SiteSums) -> Floats:
             mean = site.baseline.means[0, arm, at]
             square = site.baseline.means[0, arm, at + 1] if isinstance(terms.column, Number) else mean
             noise = site.baseline.noise[0, arm] * units[at] * units[at]
-            found.append((mean, max(square - mean * mean, 0.0) / count, noise))
+            variance = max(square - mean * mean, 0.0)
+            found.append((mean, variance / count, noise))
+            if isinstance(terms.column, Number) and terms.column.continuous:
+                # A normal column's variance varies this much. A skewed one's varies more, and tells more.
+                noise = site.baseline.noise[0, arm] * units[at + 1] * units[at + 1]
+                found.append((variance, 2 * variance * variance / count, noise))
     return floats(found).T
 
 
