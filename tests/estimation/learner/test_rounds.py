@@ -214,3 +214,18 @@ def test_only_large_sites_are_asked_to_search_alone():
     request = pipeline.begin(studies.problem(), {"large": 50_000, "small": 3000}).request
     assert request.asks("large")
     assert not request.asks("small")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_band_that_is_never_treated_gets_next_to_no_chance(seed):
+    """The outside case contraindication_at_small_sites."""
+    sites = studies.network([100] * 20, seed, rule=0.0)
+    barred = {name: np.abs(cohort.whole.codes[2] + 100) < 120 for name, cohort in sites.items()}
+    for name, cohort in sites.items():
+        treated = cohort.whole.treated & ~barred[name]
+        sites[name] = cohort.changed(
+            treated=treated, labels=np.array([treated, cohort.whole.labels[1]], float)
+        )
+    models = learned(sites)
+    chances = [fit_site(models, each).predict(each.whole).propensity[barred[n]] for n, each in sites.items()]
+    assert np.median(np.concatenate(chances)) < 0.05

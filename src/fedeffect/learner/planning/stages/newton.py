@@ -43,7 +43,7 @@ class Quadratic:
         sides = np.column_stack([curvature, groups.sum("gradient")[m] * used])
         half = linalg.solve_lower(positive_factor(curvature, noise), sides)
         worth = linalg.matmul(half[:, :-1].T, half)
-        precisions = _precisions(models)
+        precisions = _precisions(models, m)
         return cls(models.coefficients[m] * used, worth[:, -1], worth[:, :-1], precisions, models.logistic[m])
 
     @property
@@ -97,7 +97,7 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
             for group in groups.totals
         ]
         gradients = groups.each("gradient")[:, m] * used
-        groups = groups.doubting(agreement(groups, gradients, curvatures, ridges + _precisions(models)))
+        groups = groups.doubting(agreement(groups, gradients, curvatures, ridges + _precisions(models, m)))
     return groups
 
 
@@ -169,10 +169,13 @@ def _used(models: SharedModels, m: int) -> NDArray[np.bool_]:
     return used
 
 
-def _precisions(models: SharedModels) -> Floats:
-    """A number's line has a prior deviation of 0.35, an indicator 0.7, and any other term 1."""
+def _precisions(models: SharedModels, m: int) -> Floats:
+    """A number's line has a prior deviation of 0.35, an indicator 0.7, and any other term 1.
+
+    The prior has Cauchy's tails, so that a rule which bars an arm can take its chance close to zero.
+    """
     precisions = np.ones(len(models.terms))
     precisions[ARM] = 0.25
     precisions[FIRST_LINE : len(models.fixed)] = 2.0
     precisions[FIRST_LINE : FIRST_LINE + models.columns.numbers] = 8.0
-    return precisions
+    return precisions / (1 + precisions * np.square(models.coefficients[m]) / 2)

@@ -172,14 +172,12 @@ def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
 
 
 def _plan_after_fit(state: State, gain: float) -> tuple[Stage, ...]:
-    """The search ends when a survey's offers gain little. The last fit is then only needed for more rows."""
+    """The search ends when a survey's offers gain little. A last fit has no offers, so less noise."""
     has_surveyed = state.plan.count("survey") < _SEARCH.count("survey")
     enough = newton.KEEP + _PROGRESS * math.sqrt(state.request.models.rows)
     if gain >= enough or not (state.is_fitted and has_surveyed and "fit" in state.plan):
         return state.plan
-    if state.request.rows < SITE_ROWS:
-        return "fit", *_BALANCING
-    return _BALANCING
+    return "fit", *_BALANCING
 
 
 def _with_proposals(state: State, spoken: Mapping[str, Message]) -> tuple[State, SharedModels]:

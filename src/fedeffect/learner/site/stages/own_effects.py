@@ -153,7 +153,7 @@ def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: 
         fit = OwnFit(columns, effects, precisions, worth * residuals, weights, factor)
         gradient = columns.sums(fit.residuals[None])[0] - precisions * effects
         step = linalg.solve_factored(factor, gradient)
-        if linalg.dot(gradient, step) < 0.01:
+        if linalg.dot(gradient, step) < 1e-3:
             break
     return fit
 

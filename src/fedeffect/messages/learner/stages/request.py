@@ -1,7 +1,8 @@
 """A round's request, and the sums that answer it, each with the noise that hides a patient.
 
-Noise is counted in patients: the multiple of what one usual patient adds to an entry. See
-journal/noise-in-fitting.md.
+Every entry has noise of at least what one usual patient adds to it. The gradient and the imbalance become
+coefficients, which sites and auditors read, so they have enough to hide a patient in all their entries at
+once. journal/noise-in-fitting.md has the costs, and what this does not hide.
 """
 
 import math
@@ -16,7 +17,7 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.random import Stream
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
 from fedeffect.messages.learner.stages.survey import Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
@@ -27,13 +28,9 @@ Stage = Literal["propose", "train", "fit", "survey", "imbalance", "multiply"]
 PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 """The room for a large site's proposed terms."""
 
+_BALANCE = 0.5
 SITE_ROWS = 400_000
 """The most rows that a site fits on, which bounds its memory. Every row is scored."""
-
-_GRADIENT = 1.0
-_CURVATURE = 1.0
-_SURVEY = 1.0
-_BALANCE = 0.5
 
 
 @dataclass(frozen=True, eq=False)
@@ -120,21 +117,27 @@ def _pairs(count: int) -> int:
 
 
 def _residuals(models: SharedModels) -> Floats:
-    """(models, 1): an event, or a standard deviation of the residuals, over the dispersion."""
-    return 1 / np.sqrt(models.dispersions)[:, None]
+    """(models, 1): an event, or a standard deviation of the residuals, over the dispersion.
+
+    For the treatment, it is the residual of a usual patient in the smaller arm.
+    """
+    residuals = 1 / np.sqrt(models.dispersions)
+    residuals[TREATMENT] = max(models.treated_share, 1 - models.treated_share)
+    return residuals[:, None]
 
 
-def _graded(mean_squares: Floats, share: float) -> Floats:
-    """In patients, for a vector of sums. Common terms get more, since each patient is in many of them."""
-    return np.maximum(share * np.sqrt(len(mean_squares) * mean_squares), 1.0)
+def _graded(mean_squares: Floats, entries: int) -> Floats:
+    """The multiple of a patient's residual that hides her in so many sums at once. Rare terms get less."""
+    return np.maximum(np.sqrt(entries * mean_squares), 1.0)
 
 
 def _fit(models: SharedModels) -> list[Part]:
     count, terms = models.coefficients.shape
     information = models.information[:, None]
+    kept = len(models.fixed) + int(np.count_nonzero(models.coefficients[OUTCOME, len(models.fixed) :]))
     return [
-        _part("gradient", (count, terms), _residuals(models) * _graded(models.mean_squares, _GRADIENT)),
-        _part("curvature", (count, _pairs(terms)), _CURVATURE * information),
+        _part("gradient", (count, terms), _residuals(models) * _graded(models.mean_squares, kept)),
+        _part("curvature", (count, _pairs(terms)), information),
         _part("means", (count, terms), COUNT_NOISE * information),
         _part("squares", (terms,), COUNT_NOISE * information[OUTCOME]),
         _part("level", (count,), COUNT_NOISE * _residuals(models)[:, 0]),
@@ -158,17 +161,17 @@ def _survey(survey: Survey) -> list[Part]:
     information = survey.models.information[GUIDES, None]
     cells = sum(each.cells * len(each.parents) for each in survey.histograms)
     return [
-        _part("cell residuals", (2, cells), _SURVEY * residuals),
-        _part("cell information", (2, cells), _SURVEY * information),
-        _part("waves", (2, 2 * len(survey.frequencies)), _SURVEY * residuals),
+        _part("cell residuals", (2, cells), residuals),
+        _part("cell information", (2, cells), information),
+        _part("waves", (2, 2 * len(survey.frequencies)), residuals),
     ]
 
 
 def _balanced(models: SharedModels) -> Floats:
     """The noise on a sum of each term and Fourier feature, times a usual row's information."""
-    mean_squares = np.append(models.mean_squares, np.full(models.features, 0.5))
-    noise = [_graded(part, _BALANCE) for part in np.split(mean_squares, [len(models.terms)])]
-    return np.concatenate(noise) * models.information[OUTCOME]
+    terms = _graded(models.mean_squares, len(models.terms))
+    features = _graded(np.full(models.features, 0.5), models.features)
+    return np.append(terms, features) * models.information[OUTCOME] * _BALANCE
 
 
 def _imbalance(models: SharedModels) -> list[Part]:
@@ -177,7 +180,7 @@ def _imbalance(models: SharedModels) -> list[Part]:
     information = models.information[OUTCOME]
     return [
         _part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),
-        _part("curvature", (_pairs(terms),), _CURVATURE * information),
+        _part("curvature", (_pairs(terms),), information),
         _part("means", (len(models.fixed),), COUNT_NOISE * information),
         _part("products", (_pairs(numbers),), COUNT_NOISE * information),
     ]
