@@ -12,7 +12,9 @@ from fedeffect.learner.planning.stages.stepwise import Stepwise
 from fedeffect.learner.site.stages.answers import answer
 from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.local.learning import learn
+from fedeffect.messages.learner.stages import fourier
 from fedeffect.messages.learner.stages.request import square
+from fedeffect.messages.learner.terms import DesignColumns
 from tests.estimation.learner import studies
 
 
@@ -149,3 +151,13 @@ def test_stepwise_gains_are_those_of_solving_each_subset():
     for term in range(5):
         other = kept ^ (np.arange(7) == term + 2)
         assert search.chi_squares[term] == pytest.approx(abs(fit(kept) - fit(other)))
+
+
+def test_sines_compiled_together_are_those_of_their_terms():
+    columns = DesignColumns(studies.COVARIATES)
+    inputs, codes = np.array([0, 2, 3]), codes_of(studies.site(200, 0))
+    frequencies = np.array([[1.0, -2.0, 0.5], [0.0, -3.0, 0.0]])
+    sines = fourier.Sines(frequencies, np.array([0, 1]), np.array([5, 40]), np.array([True, False]))
+    first, second = (fourier.atom_of(inputs, *each) for each in zip(frequencies, [5, 40], strict=True))
+    terms = columns.compile([(first, columns.arm), (second,)]).features(codes)
+    np.testing.assert_allclose(sines.compile(columns, inputs).features(codes), terms, atol=2)

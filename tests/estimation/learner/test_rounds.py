@@ -179,8 +179,12 @@ def test_another_model_rides_on_the_terms_and_reads_only_its_known_labels():
             labels=np.vstack([rows.labels, label]), known=np.vstack([rows.known, known])
         )
     problem = msgspec.structs.replace(studies.problem(), models=(*studies.GUIDES, Model("proxy", "identity")))
-    fitted = fit_site(learned(sites, problem), sites["site 00"]).predict(sites["site 00"].whole)
-    assert np.sqrt(np.mean(np.square(fitted.means["proxy"] - truth["site 00"]))) < 0.25
+    models, rows = learned(sites, problem), sites["site 00"].whole
+    terms = models.basis.fmap.features(np.vstack([rows.codes, rows.treated]).astype(np.int16)).T / 127
+    best = terms @ np.linalg.lstsq(terms, truth["site 00"])[0]
+    found = fit_site(models, sites["site 00"]).predict(rows).means["proxy"]
+    assert np.corrcoef(best, truth["site 00"])[0, 1] > 0.9
+    assert np.sqrt(np.mean(np.square(found - best))) < 0.1
 
 
 def test_a_study_with_no_covariates_weights_by_each_sites_share():
@@ -191,16 +195,18 @@ def test_a_study_with_no_covariates_weights_by_each_sites_share():
 
 
 def test_intervals_cover_and_are_not_needlessly_wide():
-    errors, reaches = [], []
+    errors, oracle_errors, reaches = [], [], []
     for seed in range(60):
         sites = studies.network([600] * 3, seed)
         found = studies.estimate(learned(sites, studies.problem(features=32)), sites)
         further = further_move(found.evidence, np.zeros(1)) / found.error
         errors.append((found.truth - found.value) / found.error)
+        oracle_errors.append((found.truth - found.oracle) / found.error)
         reaches.append(np.sqrt(ncx2.ppf(0.95, 1, np.maximum([-further, further], 1e-6) ** 2)))
     below, above = np.transpose(reaches)
     assert np.mean((-below < errors) & (errors < above)) >= 0.9
-    assert 0.75 < np.sqrt(np.mean(np.square(errors))) < 1.25
+    assert np.mean(np.abs(errors) < 1) == pytest.approx(0.68, abs=0.15)
+    assert np.linalg.norm(errors) / np.linalg.norm(oracle_errors) == pytest.approx(1, abs=0.12)
     assert np.mean(below + above) < 1.4 * 2 * 1.96
 
 

@@ -130,7 +130,7 @@ class Solver:
         columns = models.columns
         codes = np.zeros((len(models.problem.covariates) + 1, _INVENTED), np.int16)
         scores = stream.normal((columns.numbers, _INVENTED))
-        leading = models.leading[models.leading < columns.numbers]
+        leading = models.leading_numbers
         means = self.means[FIRST_LINE + leading]
         factor = positive_factor(self.products - np.outer(means, means), np.full(len(leading), 1e-3))
         scores[leading] = means[:, None] + linalg.matmul(factor, scores[leading])

@@ -17,7 +17,6 @@ from fedeffect.messages.learner.terms import REACH, Atom, Term, column, is_cut, 
 
 _OFFER = 7.0  # the least chi-squared, added over both guides
 _MOST_WAVES = 12
-_PHASES = np.arange(32) / 64  # in turns
 
 Suggestion = tuple[float, Term, Atom]
 """A chi-squared, a parent, and the atom that would join it."""
@@ -107,14 +106,14 @@ def _best_waves(survey: Survey, groups: Groups) -> Iterator[Suggestion]:
     standard = groups.sum("waves") / np.sqrt(information / 2 + groups.noise("waves"))
     sines, later = np.split(standard, 2, axis=1)
     chi_squares = total(sines * sines + later * later, axis=0)
-    angles = 2 * math.pi * _PHASES[:, None]
+    angles = 2 * math.pi * np.arange(fourier.PHASES // 2)[:, None] / fourier.PHASES
     for _ in range(_MOST_WAVES):
         best = int(chi_squares.argmax())
         if chi_squares[best] < _OFFER:
             return
         by_phase = total(np.square(cos(angles) * sines[:, best] + sin(angles) * later[:, best]))
-        atom = fourier.delayed(survey.sines[best], float(_PHASES[by_phase.argmax()]))
-        yield float(chi_squares[best]), (), atom
         chosen = survey.frequencies[best]
+        atom = fourier.atom_of(survey.models.leading, chosen, int(by_phase.argmax()))
+        yield float(chi_squares[best]), (), atom
         apart = [total(np.square(survey.frequencies - sign * chosen)) for sign in (1, -1)]
         chi_squares = chi_squares * (1 - exp(-np.minimum(*apart)))

@@ -139,7 +139,7 @@ def _imbalance(balancing: Balancing) -> Sums:
     joint = _joint_gram(balancing.sample, models, balancing.predictions.own_observed, balancing.costs)
     curvature, _ = _profiled(joint, balancing.precisions)
     shared = models.shared[OUTCOME]
-    numbers = FIRST_LINE + models.leading[models.leading < models.columns.numbers]
+    numbers = FIRST_LINE + models.leading_numbers
     return {
         "imbalance": balancing.imbalance() * _balanced(models),
         "curvature": triangle(curvature * np.outer(shared, shared)),

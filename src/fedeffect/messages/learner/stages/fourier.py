@@ -1,35 +1,66 @@
-"""Random Fourier features, as terms. journal/pooled-learner.md has the trials behind the shares."""
+"""Random Fourier features: sines of weighted sums of columns. journal/pooled-learner.md has the trials."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedeffect.exact.features import NUMBER, WEIGHT_UNIT, Shape
+from fedeffect.exact import feature_map as exact
+from fedeffect.exact.features import FULL_SCALE, NUMBER, WEIGHT_UNIT, Shape
 from fedeffect.exact.maths import Floats, log, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 from fedeffect.messages.learner.linear import Index
-from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
-from fedeffect.messages.learner.terms import Atom, DesignColumns, Term, column, product
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.messages.learner.terms import Atom, DesignColumns, Map, column
 
 USUAL_FEATURES = 1024
+PHASES = 64  # to a turn
 
-_PERIOD = 4 * CODE_UNIT  # of a sinusoid along a direction, in codes
+_PERIOD = 4 * CODE_UNIT  # of a sine along a direction, in codes
 
 
-class ColumnsWithPredictors(DesignColumns):
-    """The two guides' predictors are further columns, after the arm's."""
+@dataclass(frozen=True)
+class Sines:
+    """Many sines at once. Compiling them as terms would take a small site longer than all its sums."""
 
-    def __init__(self, covariates: Sequence[Covariate]) -> None:
-        super().__init__(covariates)
-        self.predictors = [self.treatment + 1, self.treatment + 2]
-        self.covariate = np.append(self.covariate, len(covariates) + np.array([1, 2], np.int32))
-        self.level = np.append(self.level, np.full(2, NUMBER, np.int32))
+    frequencies: Floats
+    """(directions, inputs), in radians for each standard deviation, or for an indicator's step."""
+    directions: Index  # of each sine
+    phases: Index  # by which each is delayed
+    is_signed: NDArray[np.bool_]  # whether it changes sign with the arm
+
+    def compile(self, columns: DesignColumns, inputs: Index) -> Map:
+        """Any frequencies beyond the inputs' are of further rows of codes, which follow the arm's."""
+        further = self.frequencies.shape[1] - len(inputs)
+        arm = columns.covariate[columns.treatment]
+        weights = np.pad(_weights(self.frequencies), ((0, 0), (0, self.frequencies.shape[1] % 2)))
+        padding = weights.shape[1] + 1 - self.frequencies.shape[1]  # the arm, twice if the inputs are odd
+        covariate = np.concatenate([columns.covariate[inputs], arm + 1 + np.arange(further), [arm] * padding])
+        level = np.concatenate([columns.level[inputs], np.full(further, NUMBER), [1] * padding])
+        delays = [exact.atom(Shape.SINUSOID, _PERIOD * at // PHASES, _PERIOD, False) for at in range(PHASES)]
+        count = len(self.phases)
+        factors = np.full((count, exact.MOST_FACTORS), -1, np.int32)
+        factors[:, 0] = np.arange(count)
+        factors[self.is_signed, 1] = count
+        outer = exact.FeatureMap(
+            covariate=covariate.astype(np.int32),
+            level=level.astype(np.int32),
+            weights=weights,
+            atoms=np.vstack([np.array(delays)[self.phases], exact.atom(*columns.arm[1:], True)]).astype(
+                np.int16
+            ),
+            source=np.append(len(covariate) + self.directions, len(covariate) - 1).astype(np.int32),
+            factors=factors,
+            gain=np.full(count, FULL_SCALE, np.int16),
+        )
+        return Map(outer, None, np.zeros((0, 1), np.int16))
 
 
 def with_predictors(codes: Shorts, centred: Floats) -> Shorts:
-    """The codes that those columns read. `centred` has the two predictors, less their means."""
+    """The codes that the balanced features read. `centred` has the guides' predictors, less their means."""
     extra = np.rint(centred * CODE_UNIT).clip(-CODE_LIMIT, CODE_LIMIT)
     return np.vstack([codes, extra.astype(np.int16)])
 
@@ -44,47 +75,49 @@ def frequencies(relevance: Floats, count: int, stream: Stream) -> Floats:
     return 1.6 * stream.normal(shape) * np.sqrt(variances / total(variances)[:, None])
 
 
-def sine(inputs: Sequence[int], frequency: Floats, turns: float = 0.0) -> Atom:
-    """The sine of `frequency` times these columns, delayed by so many turns."""
-    weights = np.rint(frequency * (_PERIOD * WEIGHT_UNIT / (2 * math.pi * CODE_UNIT))).astype(int).tolist()
-    source = tuple((index, weight) for index, weight in zip(inputs, weights, strict=True) if weight)
+def transform(drawn: Floats) -> Sines:
+    """A sine at each frequency, and then each a quarter of a turn later."""
+    count = len(drawn)
+    phases = np.repeat([0, PHASES // 4], count)
+    return Sines(drawn, np.tile(np.arange(count), 2), phases, np.zeros(2 * count, bool))
+
+
+def balanced(drawn: Floats, numbers: int, stream: Stream) -> Sines:
+    """A sine for each frequency drawn, over its columns and the two predictors.
+
+    One in six is replaced by a quicker one in a single predictor, or in one of the leading `numbers`. One in
+    seven changes sign with the arm.
+    """
+    count, inputs = drawn.shape
+    places = np.arange(count)
+    replaced = places[::6]
+    singles = np.resize([inputs, inputs + 1, *range(numbers)], len(replaced))
+    every = np.pad(drawn, ((0, 0), (0, 2)))
+    every[replaced] = 0.0
+    every[replaced, singles] = 4 * stream.normal(len(replaced))
+    return Sines(every, places, stream.integers(PHASES, count), places % 7 == 0)
+
+
+def atom_of(inputs: Index, frequency: Floats, phase: int) -> Atom:
+    """One such sine, as part of a term."""
+    pairs = zip(inputs.tolist(), _weights(frequency).tolist(), strict=True)
+    source = tuple((index, weight) for index, weight in pairs if weight)
     period = _PERIOD
     if len(source) < 2:  # a lone column has no weight, so the period carries its frequency
-        index, weight = source[0] if source else (inputs[0], 1)
+        index, weight = source[0] if source else (int(inputs[0]), 1)
         source = column(index)
         period = _PERIOD * WEIGHT_UNIT // max(abs(weight), WEIGHT_UNIT // 8) * (1 if weight > 0 else -1)
-    return Atom(source, Shape.SINUSOID, round(turns * period), period)
-
-
-def delayed(atom: Atom, turns: float) -> Atom:
-    return atom._replace(start=atom.start + round(turns * atom.width))
+    return Atom(source, Shape.SINUSOID, period * phase // PHASES, period)
 
 
 def frequency_of(atom: Atom, places: Mapping[int, int]) -> Floats:
-    """The inverse of `sine`. `places` gives each column's place among the inputs."""
+    """The inverse of `atom_of`. `places` gives each column's place among the inputs."""
     frequency = np.zeros(len(places))
     for index, weight in atom.source:
         frequency[places[index]] = 2 * math.pi * CODE_UNIT * weight / (WEIGHT_UNIT * atom.width)
     return frequency
 
 
-def balanced_terms(
-    columns: ColumnsWithPredictors, leading: Index, drawn: Floats, stream: Stream
-) -> list[Term]:
-    """A term for each frequency drawn.
-
-    One in six is replaced by a quicker one in a single number or predictor, and one in seven changes sign
-    with the arm.
-    """
-    inputs = leading.tolist()
-    singles = [*columns.predictors, *(index for index in inputs if index < columns.numbers)]
-    quick = 4 * stream.normal((len(drawn), 1))
-    turns = stream.uniform(len(drawn)).tolist()
-    terms: list[Term] = []
-    for place, frequency in enumerate(drawn):
-        if place % 6:
-            atom = sine(inputs, frequency, turns[place])
-        else:
-            atom = sine([singles[place // 6 % len(singles)]], quick[place], turns[place])
-        terms.append(product(atom, columns.arm) if place % 7 == 0 else (atom,))
-    return terms
+def _weights(frequency: Floats) -> Shorts:
+    weights = frequency * (_PERIOD * WEIGHT_UNIT / (2 * math.pi * CODE_UNIT))
+    return np.rint(weights).clip(-4096, 4096).astype(np.int16)

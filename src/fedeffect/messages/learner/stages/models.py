@@ -155,6 +155,10 @@ class SharedModels:
         ranked = np.argsort(-self.relevance, kind="stable")[:LEADING]
         return np.sort(ranked[self.relevance[ranked] > 0])
 
+    @property
+    def leading_numbers(self) -> Index:
+        return self.leading[self.leading < self.columns.numbers]
+
     @cached_property
     def varied(self) -> Index:
         """The places of the terms in which a site has an effect of its own."""
@@ -190,6 +194,8 @@ class SharedModels:
     def fourier_basis(self) -> Basis:
         """It reads the codes, the arm, and then a code for each guide's predictor."""
         stream = Stream(self.problem.seed, "balance")
-        columns = fourier.ColumnsWithPredictors(self.problem.covariates)
-        frequencies = self.frequencies(self.features, stream)
-        return Basis.of(columns, fourier.balanced_terms(columns, self.leading, frequencies, stream))
+        drawn = self.frequencies(self.features, stream)
+        return self.basis_of(fourier.balanced(drawn, len(self.leading_numbers), stream))
+
+    def basis_of(self, sines: fourier.Sines) -> Basis:
+        return Basis(sines.compile(self.columns, self.leading), np.ones(len(sines.phases)))

@@ -14,11 +14,10 @@ from numpy.typing import ArrayLike
 
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
-from fedeffect.exact.random import Stream
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
-from fedeffect.messages.learner.stages.survey import Survey, survey_of
+from fedeffect.messages.learner.stages.survey import FREQUENCIES, Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property
@@ -59,7 +58,7 @@ class Request:
 
     @cached_property
     def survey(self) -> Survey:
-        return survey_of(self.models, Stream(self.models.problem.seed, "survey", self.number))
+        return survey_of(self.models, self.number)
 
     @cached_property
     def layout(self) -> Layout:
@@ -163,7 +162,7 @@ def _survey(survey: Survey) -> list[Part]:
     return [
         _part("cell residuals", (2, cells), residuals),
         _part("cell information", (2, cells), information),
-        _part("waves", (2, 2 * len(survey.frequencies)), residuals),
+        _part("waves", (2, 2 * FREQUENCIES), residuals),
     ]
 
 
@@ -176,7 +175,7 @@ def _balanced(models: SharedModels) -> Floats:
 
 def _imbalance(models: SharedModels) -> list[Part]:
     terms = len(models.terms)
-    numbers = int(np.count_nonzero(models.leading < models.columns.numbers))
+    numbers = len(models.leading_numbers)
     information = models.information[OUTCOME]
     return [
         _part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),

@@ -19,7 +19,8 @@ from fedeffect.messages.learner.stages.models import Basis, SharedModels
 from fedeffect.messages.learner.terms import MOST_ATOMS, Atom, Term, column, opposite
 from fedeffect.support.caching import cached_property
 
-_MOST_CELLS, _MOST_PARENTS, _FREQUENCIES = 6000, 60, 1024
+FREQUENCIES = 1024
+_MOST_CELLS, _MOST_PARENTS = 6000, 60
 _NEAR = np.array([-90, -50, -28, -14, -5, 0, 5, 14, 28, 50, 90])
 """Further edges around a cut, in codes, so that it can move."""
 
@@ -46,24 +47,29 @@ def step(index: int, edge: int) -> Atom:
 @dataclass(frozen=True)
 class Survey:
     models: SharedModels
+    number: int  # of the round
     parents: list[Term]
     histograms: list[Histograms]
-    frequencies: Floats
 
     @cached_property
     def parent_basis(self) -> Basis:
         return Basis.of(self.models.columns, self.parents)
 
     @cached_property
-    def sines(self) -> list[Atom]:
-        inputs = self.models.leading.tolist()
-        return [fourier.sine(inputs, frequency) for frequency in self.frequencies]
+    def frequencies(self) -> Floats:
+        """They are random. Once some have been kept, two in three lie near those."""
+        stream = Stream(self.models.problem.seed, "frequencies", self.number)
+        drawn = self.models.frequencies(FREQUENCIES, stream)
+        found = self.models.found_frequencies
+        if len(found):
+            near = 2 * len(drawn) // 3
+            distances = 0.05 + 0.45 * stream.uniform((near, 1))
+            drawn[:near] = found[stream.integers(len(found), near)] + distances * drawn[:near]
+        return drawn
 
     @cached_property
     def wave_basis(self) -> Basis:
-        """The sines, and then each a quarter of a turn later."""
-        later = [fourier.delayed(atom, 0.25) for atom in self.sines]
-        return Basis.of(self.models.columns, [(atom,) for atom in self.sines + later])
+        return self.models.basis_of(fourier.transform(self.frequencies))
 
     @cached_property
     def cells(self) -> tuple[Basis, Index]:
@@ -78,7 +84,8 @@ class Survey:
         return Basis.of(self.models.columns, list(places)), np.array(cells, np.intp).T
 
 
-def survey_of(models: SharedModels, stream: Stream) -> Survey:
+def survey_of(models: SharedModels, number: int) -> Survey:
+    stream = Stream(models.problem.seed, "survey", number)
     priorities, families = _parents(models, stream)
     ranked = sorted(priorities, key=lambda parent: -priorities[parent])[:_MOST_PARENTS]
     usual = {
@@ -90,8 +97,9 @@ def survey_of(models: SharedModels, stream: Stream) -> Survey:
     for parent in ranked:
         if cells > _MOST_CELLS:
             break
+        taken = {atom.source[0][0] for atom in parent}
         for index, histograms in usual.items():
-            if any(atom.source == column(index) for atom in parent):
+            if index in taken:
                 continue
             if had := tuple(families[parent, index]):
                 histograms = Histograms(index, _edges(models, index, 7 if parent else 40, had, stream), had)
@@ -100,7 +108,7 @@ def survey_of(models: SharedModels, stream: Stream) -> Survey:
             cells += histograms.cells
         parents.append(parent)
     wanted = [each for each in [*usual.values(), *special] if each.parents]
-    return Survey(models, parents, wanted, _frequencies(models, stream))
+    return Survey(models, number, parents, wanted)
 
 
 def _parents(
@@ -136,14 +144,3 @@ def _edges(models: SharedModels, index: int, count: int, had: tuple[Atom, ...], 
     grid = np.rint(reach * (2 * (np.arange(count) + stream.uniform()) / count - 1))
     near = [atom.start - (atom.width == -1) + _NEAR for atom in had if atom.shape == Shape.RAMP]
     return np.unique(np.concatenate([grid, *near]).clip(-CODE_LIMIT, CODE_LIMIT - 1).astype(np.intp))
-
-
-def _frequencies(models: SharedModels, stream: Stream) -> Floats:
-    """Random frequencies. Once some have been kept, two in three lie near those."""
-    drawn = models.frequencies(_FREQUENCIES, stream)
-    found = models.found_frequencies
-    if len(found):
-        near = 2 * len(drawn) // 3
-        distances = 0.05 + 0.45 * stream.uniform((near, 1))
-        drawn[:near] = found[stream.integers(len(found), near)] + distances * drawn[:near]
-    return drawn
