@@ -32,6 +32,20 @@ A plain implementation with sets of days, sharing no code with the compiler, agr
 crowded patients, for new users, on treatment and an entry event. Eunomia gives OHDSI's 1,800 and 830 patients, 355 and 124 bleeds, and
 crude hazard ratio of 1.34612.
 
+Whole studies of Eunomia, with noise, against OHDSI's adjusted 1.13 (0.92 to 1.40):
+
+| Sites | History | Hazard ratio |
+|---|---|---|
+| One | The default windows, of a year and a month | 1.32 (1.06 to 1.66) |
+| One | With a window for all time | 1.15 (0.91 to 1.44) |
+| Four PostgreSQL schemas | The same | 1.23 |
+
+We expected the defaults to do. They miss the confounder, a peptic ulcer recorded years before. We guess that over four sites the lasso shrinks its weight, but did not look. With the
+ulcer named in `covariates`, the four sites come within 0.1 of 1.13, and that is what the test holds.
+
+On 48 made-up networks of three sites with a known effect of 0.079, the mean error was 0.002 (standard error 0.003) and 46 intervals covered. So it was with a negative control added,
+and, at 0.004, with one site's laboratory in other units.
+
 Where the rules were open, we chose:
 
 | Question | Choice | Why |
@@ -86,6 +100,12 @@ Bias is the root mean square of 100 log risk ratios, over three worlds. Unadjust
 
 Collisions cost next to nothing here, and far less than we guessed, probably since a concept is also seen through its ancestors, and mostly meets a rarer one. The penalty was not tuned, and its own
 bias may hide a small loss. Entries are stored in the order of the hash, so a request may choose any number of bits and rows come out sorted. Reading flags takes 32 ns each.
+
+## A prior main outcome
+
+At first it was a rule of the cohort, so it also left the patient out of every other outcome. It still is for attrition, Table 1 and a site's rows. But where a study has other
+outcomes, sites drop that rule for the rows that they model, and mask those patients in the main outcome's sums. The rule's flag then joins the covariates. Otherwise a drug
+that is given to those who have bled would be weighted wrongly in both populations. Without noise, each outcome has exactly the patients and events of a study of its own.
 
 ## Measurements
 

@@ -108,4 +108,4 @@ def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_
         result = network.json("submit", tmp_path / "study.toml", "--wait")
     assert (totals["treated"], totals["control"], totals["events"]) == pytest.approx((1800, 830, 479), abs=40)
     assert [site["status"] for site in result["sites"]] == ["included"] * 4
-    assert result["estimands"]["risk_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)  # crude: 1.32
+    assert result["estimands"]["hazard_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)  # crude: 1.35

@@ -68,9 +68,10 @@ def test_the_frames_hold_them(published):
     assert result.frame.subgroups().loc["diabetic", "hazard_ratio"] == diabetic.hazard_ratio.estimate
 
 
-def test_a_dry_run_gives_the_smallest_detectable_effect(published):
+def test_a_dry_run_gives_the_smallest_detectable_effect_and_names_an_idle_set(published):
     network, result, study = published
     shown = " ".join(network.command("dry-run", study).stdout.split())
+    assert "a record in these concept sets: scan." in shown
     least = float(re.search(r"detect a hazard ratio above ([\d.]+)", shown)[1])
     arms = result.estimate.arms
     share = arms.treated.rows / result.estimate.rows

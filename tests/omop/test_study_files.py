@@ -92,6 +92,16 @@ def test_variants_of_the_cohort_share_a_design_and_keep_their_modifiers():
     assert design_of(adults) == design_of(main) != design_of(short)
 
 
+def test_a_variant_changes_one_key_of_the_design_and_warns_only_of_sets_that_none_uses():
+    variants = {"washout": {"new_users": {"prior_observation_days": 730}}, "sound": {"restrict": "NOT ulcer"}}
+    members = parse_series(study(concepts={"idle": [9]}, variants=variants))
+    assert (members[1].study.new_users.target, members[1].changes) == (
+        "target",
+        ("new_users.prior_observation_days: 730",),
+    )
+    assert [unused_sets(member.study) for member in members] == [["idle"]] * 3
+
+
 def test_a_concept_set_is_read_from_the_json_that_atlas_exports(tmp_path):
     items = [
         {"concept": {"CONCEPT_ID": 20, "CONCEPT_NAME": "Disease"}, "includeDescendants": True},

@@ -71,6 +71,7 @@ def _unpublished(result: Shown) -> Iterator[RenderableType]:
         yield f"\nThe cohort has {plural(sum(counted), 'row')} at {sites}."
         if totals:
             yield tables.cohort_in_words(totals)
+            yield from (text(f"! {warning}", "bold") for warning in totals.warnings or ())
         return
     yield (
         f"Study {status.study} is {status.state}."

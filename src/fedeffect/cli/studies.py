@@ -17,7 +17,6 @@ from fedeffect.client import Client, Unreachable
 from fedeffect.console import wording
 from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
-from fedeffect.wire import routes
 from fedeffect.wire.api import State
 
 MOST_PENDING = 10  # the oldest pending studies that `status` lists
@@ -192,7 +191,7 @@ def columns(home: Path, as_json: bool) -> None:
 def concepts(words: tuple[str, ...], home: Path, as_json: bool) -> None:
     """Find OMOP concepts by name, among those that are common at some hospital."""
     with Client(home) as client:
-        found = client.call(routes.CONCEPTS, query={"search": " ".join(words)}).concepts
+        found = client.concepts(" ".join(words))
     if as_json:
         return options.print_json(found)
     rows = ([str(c.id), c.name, c.domain, count(c.patients), count(c.sites)] for c in found)

@@ -163,6 +163,10 @@ class Client:
     def columns(self) -> tuple[network_api.OfferedColumn, ...]:
         return self.call(routes.COLUMNS).columns
 
+    def concepts(self, words: str = "") -> tuple[network_api.Concept, ...]:
+        """The commonest OMOP concepts whose id, name and domain hold all these words."""
+        return self.call(routes.CONCEPTS, query={"search": words}).concepts
+
     def sites(self) -> tuple[network_api.SiteHealth, ...]:
         return self.call(routes.SITES).sites
 

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
@@ -11,6 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, structs
 from fedeffect.study.grammar import as_term
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.nesting import check_fit_cohort, wider
+from fedeffect.study.omop.checks import without_others_sets
 from fedeffect.study.omop.lowering import with_implied_keys
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
 from fedeffect.study.roles import reads, uses, without_unused
@@ -26,6 +27,7 @@ Document = Mapping[str, Any]
 
 _OUTCOME_KEYS = (
     "outcome",
+    "concepts",
     "secondary_outcomes",
     "outcome_type",
     "outcome_bounds",
@@ -33,7 +35,7 @@ _OUTCOME_KEYS = (
     "derived",
     "negative_controls",
 )
-_MERGED = ("follow_up", "coverage", "derived")
+_MERGED = ("follow_up", "coverage", "derived", "concepts", "lookbacks", "new_users", "entry")
 _MOST_NAMED = 8
 _VARIANTS_PER_NOISE = 10
 """Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
@@ -114,7 +116,8 @@ def parse_series(document: Document) -> list[SeriesMember]:
                 f"[{section}.{name}] defines a column that none of its studies reads. "
                 + unknown("derived column", unused, used)
             )
-    return list(members.values())
+    studies = without_others_sets([member.study for member in members.values()])
+    return [replace(member, study=study) for member, study in zip(members.values(), studies, strict=True)]
 
 
 def _defining(study: Study, outcome: Document) -> set[tuple[str, str]]:

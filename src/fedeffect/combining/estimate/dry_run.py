@@ -4,6 +4,9 @@ import math
 from collections.abc import Mapping
 from typing import Any
 
+from msgspec import UNSET
+
+from fedeffect.combining.estimate import omop
 from fedeffect.combining.estimate.attrition import by_criterion, steps
 from fedeffect.combining.estimate.estimands import shown_events
 from fedeffect.combining.estimate.types import Totals
@@ -31,4 +34,5 @@ def count(question: Question, summaries: Mapping[str, Message]) -> tuple[dict[st
         events=shown_events(events, rows, noise),
         attrition=lost,
         criteria=by_criterion(question, lost, [*map(excluded_rows, sent)]),
+        warnings=tuple(omop.describe(question, summaries)[1]) if question.is_omop else UNSET,
     )

@@ -122,6 +122,7 @@ class Totals(msgspec.Struct, frozen=True, kw_only=True):
     events: int | None
     attrition: tuple[Attrition, ...]
     criteria: tuple[Criterion, ...]
+    warnings: tuple[str, ...] | UnsetType = UNSET  # about a study's concept sets, and sites' OMOP tables
 
 
 class ArmFigure(msgspec.Struct, frozen=True):

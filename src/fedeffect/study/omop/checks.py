@@ -1,7 +1,10 @@
 """Checks the columns that a lowered study reads. Its design decides them, so no site need be asked."""
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from fedeffect.study.check import Offer, check_columns
-from fedeffect.study.model import Question, StudyError
+from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.roles import uses
@@ -35,3 +38,19 @@ def unused_sets(question: Question) -> list[str]:
     read = {column for _, column in uses(question)}
     idle = (name for name in design.concepts if read.isdisjoint(design.columns_of(name)))
     return [name for name in idle if name not in (*design.arms, *design.outcomes)]
+
+
+def without_others_sets(series: list[Study]) -> list[Study]:
+    """Each study without the concept sets that only others use, so that it does not warn of them."""
+    designed = [study for study in series if study.is_omop]
+    used = {name for study in designed for name in {*(study.concepts or ())} - {*unused_sets(study)}}
+
+    def trimmed(study: Study) -> Study:
+        dropped = used.intersection(unused_sets(study))
+        concepts = {name: each for name, each in (study.concepts or {}).items() if name not in dropped}
+        lookbacks = {
+            name: each for name, each in (study.lookbacks or {}).items() if each.concepts in concepts
+        }
+        return replace(study, concepts=concepts, lookbacks=lookbacks or UNSET)
+
+    return [trimmed(study) if study.is_omop else study for study in series]

@@ -1,0 +1,37 @@
+"""A study of OMOP tables, while nodes are killed and paused and the tables are replaced."""
+
+import shutil
+import signal
+
+import pytest
+import tomli_w
+
+from tests.end_to_end.network import Network, eventually, fedeffect
+from tests.omop import hospitals
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+def test_it_publishes_what_an_undisturbed_network_does(tmp_path):
+    sites, study = tmp_path / "sites", tmp_path / "study.toml"
+    for seed, name in enumerate(("county", "st_marys", "valley")):
+        hospitals.hospital(seed, 800)[0].write(sites / name)
+    study.write_text(tomli_w.dumps(hospitals.STUDY))
+    with Network(sites, tmp_path / "calm") as calm:
+        expected = calm.json("submit", study, "--wait")
+
+    with Network(sites, tmp_path / "home", "--replicas", 3) as network:
+        network.signal("valley", signal.SIGSTOP)
+        pending = network.json("submit", study, "--key", "once")
+        eventually(lambda: network.json("show", pending["study"])["waiting_for"] == ["valley"])
+        network.kill("county")
+        network.kill("coordinator-1")
+        for name in ("county", "st_marys"):
+            shutil.rmtree(sites / name)
+            hospitals.hospital(9, 1600)[0].write(sites / name)
+        network.restart("county")
+        network.signal("valley", signal.SIGCONT)
+        result = network.json("submit", study, "--key", "once", "--wait")
+        assert result["digest"] == expected["digest"]
+        network.command("export", result["study"], "--out", tmp_path / "bundle")
+        assert result["digest"] in fedeffect("audit", tmp_path / "bundle").stdout
+        assert network.json("submit", study, "--wait")["rows"] > 1.5 * result["rows"]
