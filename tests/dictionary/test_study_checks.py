@@ -60,6 +60,9 @@ def test_a_study_that_contradicts_the_dictionary_is_refused(line, study, cause):
         ({"cohort": "days <= 90"}, True),
         ({"cohort": "stayed", "derived": {"stayed": "days > 30"}}, True),
         ({"subgroups": {"long": "days > 30"}}, True),
+        ({"cohort": "died = 0"}, True),
+        ({"cohort": "NOT drg", "follow_up": SURVIVAL["follow_up"] | {"competing": "drg"}}, True),
+        ({"cohort": "died IS NOT NULL AND died <> 9"}, False),
         ({"cohort": "days >= 1"}, False),
         ({"cohort": "days IS NOT NULL AND days < 9999"}, False),
         ({"cohort": "age >= 60"}, False),
@@ -67,5 +70,5 @@ def test_a_study_that_contradicts_the_dictionary_is_refused(line, study, cause):
 )
 def test_patients_may_not_be_chosen_by_their_follow_up(study, is_refused):
     """The outside case cohort_reads_follow_up."""
-    with pytest.raises(StudyError, match="'days', the time to the outcome") if is_refused else nullcontext():
+    with pytest.raises(StudyError, match="what happened to them later") if is_refused else nullcontext():
         check(**SURVIVAL | study)

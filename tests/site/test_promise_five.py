@@ -36,7 +36,7 @@ VALUE_IN_A_FAULT = LEAKS.format(leak="raise KeyError(lab.max())")
 VALUE_IN_A_REASON = LEAKS.format(leak="raise e.NotEstimable(f'The lab is {lab.max()}.')")
 NO_SHAPE_CHECK = "import fedeffect.site.release.gate as g; g.Gate._wrong_shape = lambda *_: None"
 NO_REASON_CHECK = (
-    "import fedeffect.site.release.gate as g; g._safe_reason = lambda refusal, _: refusal.reason"
+    "import fedeffect.site.release.gate as g; g._safe_reason = lambda refusal, *_: refusal.reason"
 )
 
 

@@ -6,7 +6,6 @@ import pytest
 from fedeffect.study.check import Offer, check_columns, check_sites
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study, read_study
-from fedeffect.study.spelling import misspells
 
 STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["Age", "payer"]}
 CATALOG = {
@@ -84,17 +83,20 @@ def test_a_misspelt_required_site_is_named():
 
 
 @pytest.mark.parametrize(
-    ("listed", "is_a_slip"), [("'north', 'esat'", True), ("'stage 3', 'stage 4'", False)]
+    ("listed", "is_asked"),
+    [
+        ("'north', 'esat'", True),
+        ("'north', '18 - 39'", True),
+        ("'north', 'stage iv'", True),
+        ("'i21.4', 'i21.0', '410'", False),
+        ("'east', 'north', 'i21.4', '18-39', 'west'", False),
+    ],
 )
-def test_swapped_letters_in_a_list_are_a_slip_and_another_stage_is_not(listed, is_a_slip):
-    catalog = CATALOG | {"payer": [Offer("text", ("east", "north", "stage 1", "stage 3"), complete=True)]}
+def test_an_unknown_word_in_a_list_is_asked_about_if_the_list_lacks_a_level(listed, is_asked):
+    catalog = CATALOG | {"payer": [Offer("text", ("18-39", "east", "i21.4", "north"), complete=True)]}
     study = parse_study(STUDY | {"cohort": f"payer IN ({listed})"})
-    with pytest.raises(StudyError, match="esat") if is_a_slip else nullcontext():
+    with pytest.raises(StudyError, match="Unknown 'payer' value") if is_asked else nullcontext():
         check_columns(study.question(), catalog)
-
-
-def test_a_lost_space_is_a_slip_and_other_signs_are_not():
-    assert misspells("stageiii", "stage iii") and not misspells("er-/pr+", "er+/pr-")
 
 
 def test_a_member_of_a_list_that_is_like_no_known_value_is_refused():

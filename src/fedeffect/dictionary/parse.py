@@ -17,7 +17,7 @@ _TYPES_WITH = {
     "unit": ("number",),
     "range": ("number",),
     "levels": ("category", "code"),
-    "systems": ("code",),
+    "systems": ("code", "category"),
 }
 
 

@@ -1,5 +1,6 @@
 """Checks a study against the columns and sites that a network offers, before any site does work."""
 
+import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from msgspec import UNSET, Struct
@@ -9,8 +10,8 @@ from fedeffect.study.computing import derived_kinds
 from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import FollowUp, Question, Study, StudyError
-from fedeffect.study.roles import conditions, every_test, formulas, measures, operands, uses
-from fedeffect.study.spelling import misspells, some_of, unknown
+from fedeffect.study.roles import condition_of, conditions, every_test, formulas, measures, operands, uses
+from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
 
 
@@ -38,6 +39,8 @@ class UnknownValue(StudyError):
         self.levels = set(levels)
 
 
+_CODE = re.compile(r"[a-z]?\d\d[\w.]*")
+_BLANKS = frozenset(map(fold, USUAL_BLANKS))
 _HIDDEN = "A site offers only the columns that its policy allows."
 _READ_AS_BLANK = "That value is read as a blank: test for it with IS NULL, or have sites change `missing`."
 
@@ -61,26 +64,34 @@ def check_columns(question: Question, catalog: Catalog) -> None:
 
 
 def _check_baseline(question: Question, plan: FollowUp) -> None:
-    """Refuses a cohort or a subgroup that is chosen by how long its patients were followed.
-
-    A threshold at the very start, as in `days >= 1`, only asks for some time at risk. Keeping the times below
-    one that lies past the horizon only drops a code for unknown.
-    """
-    times = {plan.time, *(plan.times or {}).values()}
-    start = plan.landmark or 0.0
-    start += min(1.0, (plan.horizon - start) / 20)
+    """Refuses a cohort or a subgroup that is chosen by how its patients' follow-up went."""
+    endings = [condition_of(question, text) for text in (question.outcome, plan.competing) if text]
     for role, condition in conditions(question):
         for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():
-            if test.column not in times or test.operator[0] not in "<>":
-                continue
-            threshold = as_number(str(test.constants[0]))
-            keeps_longer = (test.operator[0] == ">") == sign
-            if threshold > start and (keeps_longer or threshold <= plan.horizon):
+            if _selects_by_time(test, sign, plan) or any(_selects_by_ending(test, each) for each in endings):
                 raise StudyError(
-                    f"The {role} depends on {test.column!r}, the time to the outcome, so it chooses patients "
-                    "by what happened to them later. To compare those who were still followed at some time, "
-                    "set `follow_up.landmark`."
+                    f"The {role} depends on {test.column!r}, so it chooses patients by what happened to them "
+                    "later. To compare those who were still followed at some time, set `follow_up.landmark`."
                 )
+
+
+def _selects_by_time(test: Test, sign: bool, plan: FollowUp) -> bool:
+    """A threshold at the very start, as in `days >= 1`, only asks for some time at risk. Keeping the times
+    below one that lies past the horizon only drops a code for unknown."""
+    if test.column not in (plan.time, *(plan.times or {}).values()) or test.operator[0] not in "<>":
+        return False
+    start = plan.landmark or 0.0
+    threshold = as_number(str(test.constants[0]))
+    keeps_longer = (test.operator[0] == ">") == sign
+    is_at_start = threshold <= start + min(1.0, (plan.horizon - start) / 20)
+    return not is_at_start and (keeps_longer or threshold <= plan.horizon)
+
+
+def _selects_by_ending(test: Test, ending: Condition) -> bool:
+    """Leaving out a blank, or a code for unknown, does not."""
+    if ending.columns() != (test.column,) or test.operator not in ("=", "flag"):
+        return False
+    return {*test.constants} <= {0.0, 1.0, *(each for own in ending.tests() for each in own.constants)}
 
 
 def _advice(question: Question, column: str) -> str:
@@ -148,15 +159,6 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
-def _may_be_a_slip(value: str, unlisted: Collection[str]) -> bool:
-    """Whether a list's member may stand for a level that the list lacks. A list of codes often has some that
-    nobody has, so a code must also look like that level."""
-    if value in map(fold, USUAL_BLANKS):
-        return True
-    is_a_code = any(map(str.isdigit, value))
-    return any(not is_a_code or misspells(value, level) for level in unlisted)
-
-
 def _check_test(test: Test, offers: Collection[Offer]) -> None:
     kinds = _kinds(offers)
     if len(kinds) != 1:
@@ -174,8 +176,11 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     unknown_values = [written for written, value in sought if value not in levels]
     if len(unknown_values) < len(test.constants):
         unlisted = levels.difference(test.sought(tuple(sorted(levels))))
-        unknown_values = [each for each in unknown_values if _may_be_a_slip(each, unlisted)]
+        # A list of codes often has some that nobody has. A word may be a slip for a level that it lacks.
+        unknown_values = [
+            each for each in unknown_values if each in _BLANKS or (unlisted and not _CODE.fullmatch(each))
+        ]
     if unknown_values:
-        if unknown_values[0] in map(fold, USUAL_BLANKS):
+        if unknown_values[0] in _BLANKS:
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
         raise UnknownValue(test.column, unknown_values, levels)

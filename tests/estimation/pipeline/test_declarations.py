@@ -3,10 +3,14 @@
 import numpy as np
 import pytest
 
-from fedeffect.messages.request import header_of
+from fedeffect.cohort.flat.selection import truth
+from fedeffect.cohort.table.study_table import StudyTable
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.request import Header, header_of
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.declaring import declaring, lines_in, questions, settled
 from tests.estimation.pipeline.test_coding import SURVIVAL, coded, diagnosed, network, renamed
-from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, rows_of, run, wards
+from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, rows_of, run, study, wards
 
 
 def exactly(sites, *lines, late=(), **study):
@@ -30,6 +34,45 @@ def test_a_declared_code_is_read_as_a_blank(column, code, late):
         return exactly(sites, *lines, late=late).estimate
 
     assert estimate(code, f"columns.{column}.missing = [{code}]") == pytest.approx(estimate(np.nan), abs=0.02)
+
+
+def test_one_sites_declared_code_does_not_hide_anothers():
+    sites = network(2)
+    for own, code in zip(sites.values(), (999, 9999), strict=True):
+        own["days"] = coded("days", code)(own)
+    found = questions(sites, "columns.days.missing = [999]")
+    assert list(found) == ["site_1"] and lines_in(found["site_1"])[0] == "columns.days.missing = [9999]"
+    assert not questions(sites, "columns.days.missing = [999, 9999]")
+
+
+def test_a_word_cannot_be_zero_so_its_blanks_are_still_asked_about():
+    sites = network(2)
+    for own in sites.values():
+        own["status"] = np.where(own["died"], "dead", None)
+    assert questions(sites, 'columns.status.blank = "zero"', **BINARY | {"outcome": "status = 'dead'"})
+
+
+def test_what_a_large_site_keeps_from_one_edition_does_not_serve_another(tmp_path):
+    table = MemoryTable.of({"x": np.arange(60_000) % 10.0, "treated": np.arange(60_000) % 2.0})
+    question = study(covariates=[], outcome="x", cohort="x > 5").question()
+
+    def eligible(*lines):
+        header = Header("profile", question, dictionary=declaring(*lines)["dictionary"])
+        read = StudyTable(table, header, "site", Workspace(tmp_path, table_cache=tmp_path))
+        return int(truth(question.cohort, read, 0, 60_000).holds.sum())
+
+    assert [eligible(), eligible("columns.x.missing = [9]"), eligible()] == [24_000, 18_000, 24_000]
+
+
+def test_a_profile_names_a_declared_code_by_its_number():
+    sites = network(2)
+    for own in sites.values():
+        own["ward"] = np.array([101.0, 205.0, 37.0])[np.arange(1500) % 3]
+        own["days"] += 3 * own["treated"] * (own["ward"] == 205)
+    declared = declaring('columns.ward.type = "code"')
+    finished = run(sites, declared, covariates=[*COVARIATES, "ward"], modifiers=["ward"])
+    usual, other = finished.predict(MemoryTable.of({"ward": np.array([101.0, 205.0])}))
+    assert other.estimate - usual.estimate == pytest.approx(3, abs=0.8)
 
 
 def test_minus_one_for_never_is_asked_about_until_the_study_reads_it_rightly():

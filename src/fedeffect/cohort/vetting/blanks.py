@@ -64,8 +64,9 @@ def _allowed_share(inquiry: Inquiry, column: str) -> float:
     """The share of the cohort that its blanks may leave unknown. It is a matter of the whole column, which no
     study can aim at a patient."""
     meaning = inquiry.entry(column).blank
-    if meaning:
-        return 0.0 if meaning == "none" else 1.0
+    if meaning:  # where blanks are read as zero, those that remain were codes for unknown
+        is_unknown = meaning == "unknown" or (meaning == "zero" and inquiry.table.kinds[column] == "number")
+        return float(is_unknown)
     values = inquiry.leading(column)
     if isinstance(values, Labels):
         if NOTHING.intersection(values.levels):  # it has a word of its own for no

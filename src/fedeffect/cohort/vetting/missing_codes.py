@@ -16,7 +16,7 @@ from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, as_numbers
 from fedeffect.dictionary.lines import add, line
-from fedeffect.dictionary.model import Dictionary
+from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.dictionary.usual_codes import NAMEABLE_CODES, USUAL_CODES
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.description import FEW_VALUES
@@ -52,7 +52,7 @@ def check(inquiry: Inquiry, positive: Collection[str]) -> None:
             codes = [*_suspects(inquiry, column, column in positive), *_third_answers(inquiry, column)]
             _ask(inquiry, column, codes, "operand")
     for column in _summed(question, inquiry.table):  # a few codes move a mean, so every row is looked at
-        if inquiry.entry(column).missing is None:
+        if not _is_settled(inquiry.entry(column)):
             codes = [
                 *_whole_column_codes(inquiry.table, column),
                 *_suspects(inquiry, column, column in positive),
@@ -107,26 +107,36 @@ def _ask(
         for code in codes:
             coded[code] += batch.patients((values == code) & rows)
     if inquiry.is_enough(sum(coded.values()), "codes", use, column, codes, least=share * patients):
-        raise _doubt(column, partial(_is_common, inquiry, column, use, coded))
+        raise _doubt(column, entry, partial(_is_common, inquiry, column, use, coded))
 
 
 def _is_common(inquiry: Inquiry, column: str, use: str, coded: dict[float, int], code: float) -> bool:
     return inquiry.is_enough(coded.get(as_number(str(code)), 0), "code", use, column, code)
 
 
-def _doubt(column: str, is_common: Callable[[float], bool]) -> NotEstimable:
+def _doubt(column: str, entry: Entry, is_common: Callable[[float], bool]) -> NotEstimable:
     """It names a code only from the public list, and only if enough patients have it."""
     codes = sorted(filter(is_common, NAMEABLE_CODES))
-    remedy = add(line(column, "missing", codes)) if codes else "list it under `missing` in the site's mapping"
+    listed = line(column, "missing", codes)
+    if not codes:
+        remedy = "list it under `missing` in the site's mapping"
+    else:
+        remedy = f"merge `{listed}` with the dictionary's line" if entry.missing else add(listed)
+    otherwise = line(column, "checked", True) if entry.missing else line(column, "missing", [])
     return NotEstimable(
         f"Column {column!r} seems to hold a code for 'unknown' or 'never', which would be read as a value. "
-        f"If it does, {remedy}. If every value is a true one, {add(line(column, 'missing', []))}."
+        f"If it does, {remedy}. If every value is a true one, {add(otherwise)}."
     )
+
+
+def _is_settled(entry: Entry) -> bool:
+    """A list of some codes does not settle it, since another site may have another."""
+    return entry.missing == () or entry.checked
 
 
 def _values(inquiry: Inquiry, column: str) -> Floats:
     """Its leading numbers in order, or none if it is not in question."""
-    if inquiry.entry(column).missing is not None or column in formulas(inquiry.question):
+    if _is_settled(inquiry.entry(column)) or column in formulas(inquiry.question):
         return np.zeros(0)
     values = as_numbers(inquiry.leading(column))
     return np.zeros(0) if values is None else in_order(values)
@@ -198,10 +208,12 @@ def with_stray_codes(dictionary: Dictionary, question: Question, table: Table, m
     entries = dict(dictionary.columns)
     for column in _summed(question, table):
         entry = dictionary.entry(column)
-        if entry.missing is None:
-            codes = memo.recall(("codes", column, repr(entry)), partial(_whole_column_codes, table, column))
-            if missing := tuple(code for code in codes if code != -1):
-                entries[column] = replace(entry, missing=missing)
+        if _is_settled(entry):
+            continue
+        codes = memo.recall(("codes", column, repr(entry)), partial(_whole_column_codes, table, column))
+        low, high = entry.range or (0, 0)
+        if stray := [code for code in codes if code != -1 and not low <= code <= high]:
+            entries[column] = replace(entry, missing=(*(entry.missing or ()), *stray))
     return replace(dictionary, columns=entries)
 
 

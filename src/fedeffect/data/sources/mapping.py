@@ -150,7 +150,7 @@ class MappedSource:
             if own[position] in repeated:
                 self.problems[name] = "is one of two columns with the same name. Rename the other"
         positions.pop(IDENTIFIER, None)
-        self.identifying = set(filter(identifier_names.is_sure, positions))
+        self.identifying = {name for name in positions if identifier_names.is_sure(name) or name == declared}
         positions = {name: at for name, at in positions.items() if name not in self.identifying}
         if not positions:
             raise TableError("The table has no columns to study.")

@@ -53,7 +53,7 @@ def _suggestions(column: str, offers: Collection[Offer], described: Sequence[Des
     if kinds in ({"date"}, {"time"}):
         yield line(column, "type", min(kinds))
     elif kinds == {"text"} and levels:
-        yield line(column, "type", "category")
+        yield "# " + line(column, "type", "category")
         yield "# " + line(column, "levels", levels)
     elif "text" in kinds:
         yield "# " + line(column, "type", "code")

@@ -39,7 +39,7 @@ def check(header: Header, table: Table, policy: Policy, limits: Limits, memo: Me
             "The dictionary's identifier is an ordinary column here. The hospital must copy its line "
             "`identifier` to [source] in site.toml."
         )
-    if dictionary.identifier or dictionary.row == "patient":
+    if dictionary.row == "patient":
         return
     used = frozenset(column for _, column in uses(header.question))
     others = table.kinds.keys() - used
