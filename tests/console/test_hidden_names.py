@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from fedeffect.combining.estimate import types as t
 from fedeffect.console import pages
+from fedeffect.console.pseudonyms import Pseudonyms
+from fedeffect.dictionary.lines import site_line
 from fedeffect.study.model import SiteChoice
 from fedeffect.wire import study_api
 from fedeffect.wire.shown import Shown
@@ -31,6 +33,12 @@ def member(name="main", state="published", changes=(), **more):
 def test_a_site_that_the_study_does_not_list_is_hidden_too():
     html = report(estimate(), title="The largest, without Mercy General", others=["mercy_general", "county"])
     assert "mercy" not in html.lower() and "without other site 1" in html
+
+
+@pytest.mark.parametrize("name", ["7", "a", "St Mary's", "county"])
+def test_the_site_in_a_line_for_the_dictionary_is_hidden(name):
+    hidden = Pseudonyms([], [name], [], []).apply(f"If so, add `{site_line('bnp', name)}`.", "reason")
+    assert re.fullmatch(r'If so, add `columns\.bnp\.at\."?other site 1"? = "checked"`\.', hidden)
 
 
 def test_subgroups_that_differ_only_in_a_name_all_keep_their_results():

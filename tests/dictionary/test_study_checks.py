@@ -52,6 +52,11 @@ def test_a_study_that_contradicts_the_dictionary_is_refused(line, study, cause):
         check(line, **study)
 
 
+def test_the_time_to_the_outcome_is_no_covariate():
+    with pytest.raises(StudyError, match="'days' is the time to the outcome"):
+        check(**SURVIVAL, covariates=["age", "days"])
+
+
 @pytest.mark.parametrize(
     ("study", "is_refused"),
     [

@@ -56,7 +56,7 @@ def test_a_site_that_is_asked_is_named_in_its_line(study, tmp_path):
     rows = table("north")
     pyarrow.parquet.write_table(rows.set_column(4, "readmitted", [[0] * len(rows)]), sites / "ward 9.parquet")
     found = fedeffect_json("run", study, "--sites", sites)["sites"]
-    assert lines_in(found[-1]["reason"]) == ['columns.readmitted.at."ward 9" = "checked"']
+    assert lines_in(found[-1]["reason"]) == ["""columns.readmitted.at.'ward 9' = "checked\""""]
 
 
 def test_a_draft_that_is_published_unedited_loses_no_site(sites, study):

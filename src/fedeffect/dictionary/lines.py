@@ -22,7 +22,13 @@ def line(column: str, key: str, value: object) -> str:
 
 
 def site_line(column: str, site: str, note: str = "checked") -> str:
-    return f"{dotted('columns', column, 'at', site)} = {_written(note)}"
+    return f"{dotted('columns', column)}.{site_key(site)} = {_written(note)}"
+
+
+def site_key(site: str) -> str:
+    """The name is in single quotes, as in any sentence, so that a report which hides names can find it."""
+    is_literal = site.isprintable() and "'" not in site
+    return f"at.'{site}'" if is_literal else dotted("at", site)
 
 
 def top_line(key: str, value: str) -> str:

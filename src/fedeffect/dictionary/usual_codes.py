@@ -2,7 +2,7 @@
 
 import re
 
-from fedeffect.dictionary.lines import dotted
+from fedeffect.dictionary.lines import site_key
 
 _MISSING = re.compile(r"\.missing = \[((?:-?\d+(?:\.\d+)?, )*-?\d+(?:\.\d+)?)\]")
 _NINES = [10**digits - 1 for digits in range(2, 10)]
@@ -23,4 +23,4 @@ def without_public_parts(reason: str, site: str) -> str:
     def without_codes(listed: re.Match[str]) -> str:
         return "" if set(map(float, listed[1].split(", "))) <= set(NAMEABLE_CODES) else listed[0]
 
-    return _MISSING.sub(without_codes, reason.replace(f".{dotted('at', site)} = ", ""))
+    return _MISSING.sub(without_codes, reason.replace(f".{site_key(site)} = ", ""))

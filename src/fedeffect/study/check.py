@@ -65,6 +65,10 @@ def check_columns(question: Question, catalog: Catalog) -> None:
 
 def _check_baseline(question: Question, plan: FollowUp) -> None:
     """Refuses a cohort or a subgroup that is chosen by how its patients' follow-up went."""
+    if plan.time in question.covariates:
+        raise StudyError(
+            f"The covariate {plan.time!r} is the time to the outcome, so it would hide the effect."
+        )
     endings = [condition_of(question, text) for text in (question.outcome, plan.competing) if text]
     for role, condition in conditions(question):
         for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():

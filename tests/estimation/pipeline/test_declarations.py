@@ -45,6 +45,14 @@ def test_one_sites_declared_code_does_not_hide_anothers():
     assert not questions(sites, "columns.days.missing = [999, 9999]")
 
 
+@pytest.mark.parametrize("kind", [BINARY, SURVIVAL], ids=["binary", "survival"])
+def test_a_site_may_lack_a_secondary_outcome_unless_its_blanks_would_be_read_as_no(kind):
+    sites = network(2)
+    del sites["site_1"]["rare"]
+    assert not questions(sites, **kind, secondary_outcomes=["rare"])
+    assert list(questions(sites, **kind, secondary_outcomes=["rare IS NOT NULL AND rare"])) == ["site_1"]
+
+
 def test_a_word_cannot_be_zero_so_its_blanks_are_still_asked_about():
     sites = network(2)
     for own in sites.values():
