@@ -46,11 +46,14 @@ def test_one_sites_declared_code_does_not_hide_anothers():
 
 
 @pytest.mark.parametrize("kind", [BINARY, SURVIVAL], ids=["binary", "survival"])
-def test_a_site_may_lack_a_secondary_outcome_unless_its_blanks_would_be_read_as_no(kind):
+@pytest.mark.parametrize("outcome", ["rare", "rare IS NOT NULL AND rare"])
+def test_a_site_that_lacks_a_secondary_outcome_is_asked_nothing_and_left_out_of_that(outcome, kind):
     sites = network(2)
     del sites["site_1"]["rare"]
-    assert not questions(sites, **kind, secondary_outcomes=["rare"])
-    assert list(questions(sites, **kind, secondary_outcomes=["rare IS NOT NULL AND rare"])) == ["site_1"]
+    finished = run(sites, **kind, secondary_outcomes=[outcome])
+    assert not finished.non_contributors
+    omitted = [each.sites for each in finished.estimate.omissions if each.part.startswith("secondary")]
+    assert omitted == [("site_1",)]
 
 
 def test_a_word_cannot_be_zero_so_its_blanks_are_still_asked_about():

@@ -9,7 +9,7 @@ from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
-from fedeffect.study.roles import selection_of, uses
+from fedeffect.study.roles import selection_of
 from fedeffect.study.table import Table, spans
 
 
@@ -19,9 +19,7 @@ def count_cohort_rows(header: Header, site: str, table: Table, limits: Limits, w
     Raises as vetting does if a column that selects the cohort is at fault, since the count is then false.
     """
     question = selection_of(header.question)
-    columns = {column for _, column in uses(question)}
-    conventions = tuple(each for each in header.conventions if each.column in columns)
-    header = replace(header, question=question, conventions=conventions)
+    header = replace(header, question=question)
     table = StudyTable(table, header, site, workspace)
     vet(header, table, limits, workspace.memo)
     rows = 0

@@ -56,7 +56,7 @@ def doubt(inquiry: Inquiry, column: str, finding: str, if_unknown: str = "") -> 
 
 def _check_filled(inquiry: Inquiry, columns: Sequence[str]) -> None:
     for column in columns:
-        if inquiry.table.rows and inquiry.table.kinds[column] == "blank" and not inquiry.is_spared(column):
+        if inquiry.table.rows and inquiry.table.kinds[column] == "blank":
             raise NotEstimable(f"Column {column!r} is blank throughout. Check the site's mapping.")
 
 
@@ -119,7 +119,7 @@ def _check_unknown(inquiry: Inquiry, role: Role, condition: Condition) -> None:
             marked &= ~is_blank(batch.columns[column])
         unknown.update({column: batch.patients(marked & is_blank(batch.columns[column])) for column in read})
     about = spelt(condition), times
-    if not inquiry.is_enough(known, "known", about):
+    if role != "negative_control" and not inquiry.is_enough(known, "known", about):
         _check_filled(inquiry, read)
     for column in read:
         if inquiry.is_enough(unknown[column], "unknown", column, about, least=shares[column] * patients):

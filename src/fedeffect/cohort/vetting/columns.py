@@ -43,18 +43,20 @@ def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
 
 
 def _vet(header: Header, inquiry: Inquiry) -> Vetted:
+    used = {column for _, column in uses(header.question)}
+    conventions = [each for each in header.conventions if each.column in used]
     declarations.check(inquiry)
     code_systems.check(inquiry)
-    miscoded = unlike.miscoded(inquiry, header.conventions)
+    miscoded = unlike.miscoded(inquiry, conventions)
     _check_derived_tests(inquiry)
     blanks.check(inquiry)
-    unrecorded = unlike.unrecorded(inquiry, header.conventions)
+    unrecorded = unlike.unrecorded(inquiry, conventions)
     lost_text.check(inquiry)
     digit_dates.check(inquiry)
-    missing_codes.check(inquiry, {each.column for each in header.conventions if isinstance(each, Positive)})
+    missing_codes.check(inquiry, {each.column for each in conventions if isinstance(each, Positive)})
     if header.question.follow_up:
         follow_up.check(inquiry, header.question.follow_up)
-    checked = frozenset(column for _, column in uses(header.question) if inquiry.is_checked_here(column))
+    checked = frozenset(filter(inquiry.is_checked_here, used))
     return Vetted(miscoded, unrecorded, checked, header.dictionary)
 
 

@@ -38,8 +38,7 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
     question = inquiry.question
     for outcome in (question.outcome, *(question.secondary_outcomes or ())):
         own = structs.replace(plan, time=(plan.times or {}).get(outcome, plan.time))
-        if not all(map(inquiry.is_spared, condition_of(question, outcome).columns())):
-            _check_outcome(replace(inquiry, question=structs.replace(question, outcome=outcome)), own)
+        _check_outcome(replace(inquiry, question=structs.replace(question, outcome=outcome)), own)
 
 
 def _check_outcome(inquiry: Inquiry, plan: FollowUp) -> None:

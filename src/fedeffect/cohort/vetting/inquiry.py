@@ -8,7 +8,6 @@ import numpy as np
 
 from fedeffect.cohort.flat.selection import truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
-from fedeffect.cohort.table.absent_columns import OPTIONAL
 from fedeffect.dictionary.lines import add, line, site_line
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.disclosure.decisions import is_enough, patients_among
@@ -18,10 +17,7 @@ from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Mask
-from fedeffect.study.derived import sources
 from fedeffect.study.model import Question
-from fedeffect.study.other_outcomes import modelled
-from fedeffect.study.roles import condition_of, formulas, reads
 from fedeffect.study.table import Labels, Table, Values, read_columns, spans
 
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
@@ -58,21 +54,6 @@ class Inquiry:
 
     def is_checked_here(self, column: str) -> bool:
         return self.entry(column).is_checked_at(site_mark(self.site))
-
-    def is_spared(self, column: str) -> bool:
-        """Whether the site lacks it, and can stay in the rest of the study.
-
-        A secondary outcome must then be unknown for everyone, which one with IS NOT NULL is not.
-        """
-        question = self.question
-        roles = {role for role, name in reads(modelled(question)) if name == column}
-        if self.table.kinds[column] != "blank" or not roles <= {*OPTIONAL}:
-            return False
-        return not any(
-            truth(outcome, self.table, 0, CHECKED_PATIENTS).known.any()
-            for outcome in question.secondary_outcomes or ()
-            if column in sources(condition_of(question, outcome).columns(), formulas(question))
-        )
 
     def leading(self, column: str) -> Values:
         """Its first rows, which are a uniform sample whatever the cohort."""

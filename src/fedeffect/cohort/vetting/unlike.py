@@ -90,7 +90,7 @@ def unrecorded(inquiry: Inquiry, conventions: Sequence[Convention]) -> frozenset
         if not isinstance(recorded, Recorded) or inquiry.is_checked_here(recorded.column):
             continue
         expected = recorded.least_share * inquiry.table.rows
-        if recorded.is_needed and expected >= SURELY_EXPECTED and not inquiry.is_spared(recorded.column):
+        if recorded.is_needed and expected >= SURELY_EXPECTED:
             _check_needed(inquiry, recorded)
         if expected >= LEAST_EXPECTED and inquiry.table.kinds[recorded.column] == "blank":
             empty.add(recorded.column)
