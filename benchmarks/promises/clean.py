@@ -9,6 +9,8 @@ from functools import cache
 from pathlib import Path
 from tempfile import NamedTemporaryFile, TemporaryDirectory
 
+from msgspec.structs import replace
+
 from benchmarks.promises.record import Audited, sha256
 from fedeffect import synth
 from fedeffect.cohort.workspace import Workspace
@@ -17,6 +19,7 @@ from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import NotEstimable
+from fedeffect.messages.sealed import is_sealed
 from fedeffect.site import answers
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -36,7 +39,10 @@ def audit_bytes(bundle: bytes, tables: Path) -> Audited:
             found = audit(Path(file.name))
         except AuditError as error:
             return Audited(file=sha256(bundle), error=str(error))
-    due = {site: _summary(found.request, site, _table(tables, site)) for site in found.summaries}
+    due = {
+        site: _summary(found.request, site, _table(tables, site), seals=is_sealed(summary))
+        for site, summary in found.summaries.items()
+    }
     return Audited(
         file=sha256(bundle), study=found.study, version=found.version, digest=found.digest, due=due
     )
@@ -48,8 +54,8 @@ def _table(folder: Path, site: str) -> Snapshot:
     return Snapshots(snapshots, Source(path=str(folder.absolute() / f"{site}.parquet"))).current()
 
 
-def _summary(request: Message, site: str, table: Snapshot) -> str:
-    limits = open_policy().release.limits(table.version, b"")
+def _summary(request: Message, site: str, table: Snapshot, seals: bool) -> str:
+    limits = replace(open_policy().release, seal=seals).limits(table.version, b"")
     with TemporaryDirectory() as scratch:
         try:
             draft = answers.answer(request, site, table, limits, Workspace(Path(scratch)))

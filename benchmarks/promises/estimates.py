@@ -70,7 +70,7 @@ class Version:
 
     @property
     def is_whole(self) -> bool:
-        return not self.seen.missed_planning and not self.sites("absent")
+        return not (self.seen.missed_planning or self.seen.unsealed or self.sites("absent"))
 
     def steps_sent(self, record: Record, site: str) -> set[str]:
         return {line.note for line in record.sent[site, self.seen.study]}

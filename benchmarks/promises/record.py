@@ -116,6 +116,7 @@ class Seen(Part, frozen=True):
     reason: str | None = None
     waiting_for: tuple[str, ...] = ()
     missed_planning: tuple[str, ...] = ()
+    unsealed: tuple[str, ...] = ()
     version: int | None = None
     digest: str | None = None
     content: str | None = None

@@ -52,6 +52,7 @@ def test_any_majority_opens_the_same_study_even_after_losing_its_keys(tmp_path):
         policy.write_text(policy.read_text().replace("seal = true", ""))
         mixed = network.json("submit", study, "--wait")
         assert {site["status"] for site in mixed["sites"]} == {"included"}
+        assert (result["unsealed"], mixed["unsealed"]) == ([], [first])
         network.command("export", mixed["study"], "--out", tmp_path / "mixed.zip")
     fedeffect("audit", tmp_path / "mixed.zip")
     summaries = read_bundle(tmp_path / "mixed.zip").summaries

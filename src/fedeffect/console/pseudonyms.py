@@ -15,7 +15,7 @@ from fedeffect.wire.study_api import Series
 
 T = TypeVar("T")
 
-_NAME_SETS = {"omitted", "required", "waiting_for", "missed_planning", "only", "exclude"}
+_NAME_SETS = {"omitted", "required", "waiting_for", "missed_planning", "unsealed", "only", "exclude"}
 _NAME_FIELDS = {"site", "sites", "extract_dates", "omop", *_NAME_SETS}
 _SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
 _CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}

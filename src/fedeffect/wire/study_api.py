@@ -48,7 +48,7 @@ class Status(Wire, frozen=True):
     `versions` counts the versions so far, and `closed` says that there will be no more. A finished
     dry run is `published`, with `counts` and `totals` in place of an estimate. `submitted` is in Unix
     seconds. `missed_planning` names the sites that did not answer a round that shaped the models; all others
-    that were asked did.
+    that were asked did. `unsealed` names those that put their own noise on sums which they could have sealed.
     """
 
     study: str
@@ -65,6 +65,7 @@ class Status(Wire, frozen=True):
     counts: tuple[SiteCount, ...] | None = None
     totals: Any = None
     missed_planning: tuple[str, ...] = ()
+    unsealed: tuple[str, ...] = ()
     series: str | None = None
 
 

@@ -140,12 +140,19 @@ class Opener:
             kept = () if aim == "completes" else fixed
             batches = partition(kept, sealed.labels, sealed.groups, claims=aim != "reserves")
             new = [batch for batch in batches if batch not in fixed]
-            if new and any(participants[site].answer is None for batch in fixed for site in batch.sites):
+            missing = {site for batch in fixed for site in batch.sites if participants[site].answer is None}
+            if new and missing - self._asked_again(active):
                 _await_hearsay(active)  # a batch that is broken up costs more noise
             value = msgspec.json.encode(new)
             if not new or await self._ledger.create(next_key, value) == value:
                 repeated = repeats([*fixed, *new])
                 return {batch: repeated[batch] for batch in batches}
+
+    def _asked_again(self, active: ActiveStudy) -> set[str]:
+        assert active.key is not None
+        return {
+            site for site, entry in self._answer_store.entries(active.key).items() if entry.answer is None
+        }
 
     async def _published_shares(
         self, active: ActiveStudy, batches: Mapping[Batch, int]

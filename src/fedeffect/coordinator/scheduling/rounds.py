@@ -171,6 +171,12 @@ def missed(round: Round, participants: Participants) -> set[str]:
     return {site for site, a in answers if a is None or (a.refusal and a.refusal.status == "declined")}
 
 
+def unsealed(earlier: Collection[str], participants: Participants) -> tuple[str, ...]:
+    """The sites that protected their own sums in an earlier round, or in the one that has closed."""
+    latest = (site for site, each in participants.items() if each.answer and each.answer.unsealed)
+    return tuple(sorted({*earlier, *latest}))
+
+
 def summaries(participants: Participants) -> dict[str, str]:
     """The one summary of each site that sent one, in name order."""
     answers = ((site, participants[site].answer) for site in sorted(participants))

@@ -109,6 +109,7 @@ class Stages:
             age_s=_age_s(active),
             round=replace(first.round, number=active.number + 1),
             missed_planning=first.missed_planning,
+            unsealed=active.stage.unsealed,
             replanned=True,
             resumed=True,
         )
@@ -136,6 +137,7 @@ class Stages:
                 if round.asked is None:  # the planner learns who missed a round from who was asked
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
                 missed.update(active.stage.missed_planning)
+                unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 wider = None
                 if round.step == "profile" or active.stage.first_plan:
                     participants = rounds.with_unfit(round, participants)
@@ -144,11 +146,12 @@ class Stages:
                 if wider and wider.round:
                     files[WIDER_SCORE] = wider.round.request
                     missed.update(wider.missed_planning)
+                    unsealed = rounds.unsealed(wider.unsealed, participants)
                 opening = await self._opener.open(active, round, participants)
                 plan = self._compute.next(round, files, opening)
-                await self._open(
-                    active, *await asyncio.gather(self._put_participant_list(participants), plan), missed
-                )
+                listed, planned = await asyncio.gather(self._put_participant_list(participants), plan)
+                stage = await self._opening(active, listed, planned, missed)
+                await self.write(active.id, active.number, replace(stage, unsealed=unsealed))
 
     async def _first(
         self, active: ActiveStudy, participants: Participants, unheard: Collection[str] = ()
@@ -261,12 +264,8 @@ class Stages:
             log.info("stage", extra={"study": study, "number": after + 1, **facts})
         return won
 
-    async def _open(
-        self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
-    ) -> None:
-        await self.write(
-            active.id, active.number, await self._opening(active, participant_list, plan, missed)
-        )
+    async def _open(self, active: ActiveStudy, participant_list: str, plan: EncodedStep) -> None:
+        await self.write(active.id, active.number, await self._opening(active, participant_list, plan))
 
     async def _opening(
         self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
@@ -282,6 +281,7 @@ class Stages:
             age_s=_age_s(active),
             round=round,
             missed_planning=tuple(sorted(missed)),
+            unsealed=active.stage.unsealed,
             replanned=active.stage.replanned,
             first_plan=active.stage.first_plan if active.stage.format == PROTOCOL else None,
         )
@@ -352,6 +352,7 @@ class Stages:
             participant_list=participant_list,
             age_s=_age_s(active),
             result=result,
+            unsealed=rounds.unsealed(active.stage.unsealed, participants),
             closed=closed,
         )
 

@@ -209,9 +209,9 @@ class SiteService:
         except BadSummary as error:
             log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
-        return await self._settle(
-            site, round, replace(source, summary=summary, cohort_rows=cohort_rows), computed_s, parcel
-        )
+        unsealed = active.stage.round.sealed and parcel is None
+        answer = replace(source, summary=summary, cohort_rows=cohort_rows, unsealed=unsealed)
+        return await self._settle(site, round, answer, computed_s, parcel)
 
     def _work(self, site: str, poll: site_api.Poll) -> site_api.Work:
         ledger_cache = self._ledger_cache

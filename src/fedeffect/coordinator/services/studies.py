@@ -177,6 +177,7 @@ class StudyService:
             versions=stage.version,
             closed=stage.closed,
             missed_planning=stage.missed_planning,
+            unsealed=stage.unsealed,
             series=submitted.series,
         )
 

@@ -117,6 +117,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     cohort_rows: int | None = None
     pin: str | None = None
     extract: Extract | None = None
+    unsealed: bool = False
+    """The round has a sealed layout, and the site protected its own sums."""
 
     def says_the_same(self, other: "Answer") -> bool:
         return (self.summary, self.refusal) == (other.summary, other.refusal)
@@ -199,6 +201,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     missed_planning: tuple[str, ...] = ()
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
+    unsealed: tuple[str, ...] = ()
+    """The sites that have sent an `unsealed` answer to any round."""
     replanned: bool = False
     """It has gone back from Score to Profile, which a study does once at most."""
     first_plan: FirstPlan | None = None
