@@ -140,6 +140,8 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
     if result.status.series:
         yield f"It is one of {result.status.series}."
     yield from who_shaped(result.status.missed_planning)
+    if unsealed := result.status.unsealed:
+        yield f"These sites did not seal their sums, so each added its own noise: {some_of(unsealed, 20)}."
     yield (
         f"Study {result.id}, version {publication.version}; {plural(estimate.features, 'feature')}; "
         f"{plural(publication.replicas, 'coordinator')}.\nDigest {publication.digest}"
