@@ -26,7 +26,7 @@ ERRORS: dict[str, Errors] = {
     "3% have a cost": lambda random, rows: (random.random(rows) < 0.03) * random.gamma(4, 25 / 3, rows),
 }
 """Each has a mean of 1, and multiplies a patient's expected outcome."""
-NETWORKS = {"40 x 200": [200] * 40, "10 x 1,000": [1000] * 10, "4 x 20,000": [20_000] * 4}
+NETWORKS = {"20 x 200": [200] * 20, "10 x 1,000": [1000] * 10}
 TREATED_MEAN, CONTROL_MEAN = 1.2, 1.0
 
 

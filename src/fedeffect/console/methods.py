@@ -56,6 +56,13 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
     if study.derived:
         defined = (f"{name} as {formula}" for name, formula in study.derived.items())
         yield f"Each hospital derived {some_of(defined, 20, '; ')}."
+    if bounds := estimate.outcome_bounds:
+        yield (
+            f"Outcomes outside {bounds.low:g} to {bounds.high:g} were set to the nearer bound, which changed "
+            f"those of at most {plural(bounds.cut_at_most, 'patient')}."
+        )
+    if study.cluster:
+        yield f"Standard errors allow for clustering by {study.cluster} within each hospital."
     yield "No record left its hospital: each released only summaries of a fixed size."
     if study.follow_up:
         yield "Censored records were kept, and weighted by their probability of remaining under observation."

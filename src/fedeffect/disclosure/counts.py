@@ -42,7 +42,7 @@ def least_sure(variance: float, deviations: ArrayLike) -> Floats:
     if variance == 0:
         return np.ones_like(floats(deviations))
     error = math.sqrt(variance)
-    return np.maximum(floats(deviations) * error, SMALLEST_CELL + 2 * error)
+    return np.maximum(floats(deviations) * error, max(SMALLEST_CELL + 2 * error, 2 * SMALLEST_CELL - 2))
 
 
 def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, NDArray[Any]]:

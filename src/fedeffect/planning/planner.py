@@ -27,6 +27,7 @@ from fedeffect.planning.cohort.dated import dated_covariates
 from fedeffect.planning.cohort.declared import as_read, for_requests
 from fedeffect.planning.cohort.measurements import with_common_measurements
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.planning.cohort.secondary_bounds import agree_secondary
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.planning.step import Step
@@ -133,6 +134,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
     may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
     encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
+    encoding = replace(encoding, others=agree_secondary(header, profiles))
     header = replace(
         header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
     )

@@ -92,7 +92,7 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
                     direction.check(request, site, cohort, table, limits)
                 models = site_models(request, cohort, table, limits, workspace, is_unplanned)
                 draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
-                draft = with_cut(draft, header.question, header.encoding.outcome, table, workspace)
+                draft = with_cut(draft, header.question, header.encoding, table, workspace)
                 return with_excluded(draft, header.question, table, limits)
             if header.step == "bridge":
                 return bridge_round.answer(request, cohort, limits)

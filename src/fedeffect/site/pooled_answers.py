@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.encoded import EncodedCohort, encoded_cohort
 from fedeffect.cohort.flat.encoder import FEW
 from fedeffect.cohort.flat.exclusions import excluded_rows
+from fedeffect.cohort.flat.extremes import cut_counts
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.model_rows import Cohort, ModelRows
@@ -116,7 +117,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     models = cohort.workspace.memo.recall(
         ("site fit", key), lambda: fit_site(SharedModels.of(request), cohort)
     )
-    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits))
+    cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
+    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits), cut)
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     vectors = score_vectors(plans, asked.encoding, cohort, models, losses, asked.features)
     if own_plan:

@@ -257,10 +257,6 @@ def _check_adjustment(study: Study) -> None:
 
 def _check_other_outcomes(study: Study) -> None:
     secondary = study.secondary_outcomes or ()
-    if secondary and study.outcome_type == "continuous":
-        raise StudyError(
-            "`secondary_outcomes` are events. Give further continuous outcomes under [outcomes]."
-        )
     for text in secondary:
         if text == study.outcome:
             raise StudyError(f"{text!r} is the `outcome`, so it cannot be in `secondary_outcomes` too.")

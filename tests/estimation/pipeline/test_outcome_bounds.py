@@ -111,7 +111,7 @@ def test_the_interval_allows_for_values_that_default_bounds_surely_cut(cost):
     """The late site's cohort has costs that no other site's has."""
     sites = wards(2000, 2000, 2000)
     late = sites["site_2"]
-    dear = np.flatnonzero((late["treated"] == 1) & (late["diabetes"] == 0))[:80]
+    dear = np.flatnonzero((late["treated"] == 1) & (late["diabetes"] == 0) & (late["age"] > 60))[:80]
     late["days"][dear] = cost + np.arange(80) / 10
     asked = {"cohort": "diabetes = 0 AND age > 60"}
     whole = run(sites, EXACT, outcome_bounds=[-1e4, 1e4], **asked).estimate.face_value.estimate

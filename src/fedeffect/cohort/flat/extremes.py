@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
@@ -13,38 +14,51 @@ from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort import distances
-from fedeffect.messages.cohort.encoding import Outcome
+from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.study.model import Question
+from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.table import Table, spans, to_precision
 
 
 def distances_from(
-    median: float, question: Question, table: Table, workspace: Workspace
+    median: float, column: str, question: Question, table: Table, workspace: Workspace
 ) -> NDArray[np.int64]:
     counts = np.zeros(distances.SHAPE, np.int64)
-    for lowest, highest in _patients_ends(question, table, workspace):
+    for lowest, highest in _patients_ends(column, question, table, workspace):
         furthest = np.where(highest - median >= median - lowest, highest, lowest)
         counts += distances.histogram(furthest - median)
     return counts
 
 
-def with_cut(draft: Draft, question: Question, outcome: Outcome, table: Table, workspace: Workspace) -> Draft:
-    """Adds the patients whom the bounds cut."""
+def cut_counts(question: Question, encoding: Encoding, table: Table, workspace: Workspace) -> Floats:
+    """The patients whom the bounds cut, with a row for each continuous outcome."""
+    columns = continuous_outcomes(question)
+    cut = np.zeros((len(columns), distances.CUT_COUNTS))
+    for row, column, outcome in zip(cut, columns, (encoding.outcome, *encoding.others), strict=False):
+        low, high = to_precision(outcome.bounds).tolist()
+        width = outcome.bounds[1] - outcome.bounds[0]
+        for lowest, highest in _patients_ends(column, question, table, workspace):
+            row += distances.cut_counts(np.maximum(low - lowest, highest - high) / width)
+    return cut
+
+
+def with_cut(
+    draft: Draft, question: Question, encoding: Encoding, table: Table, workspace: Workspace
+) -> Draft:
     if question.outcome_type != "continuous":
         return draft
-    low, high = to_precision(outcome.bounds).tolist()
-    width = outcome.bounds[1] - outcome.bounds[0]
-    cut = np.zeros(distances.CUT_COUNTS)
-    for lowest, highest in _patients_ends(question, table, workspace):
-        cut += distances.cut_counts(np.maximum(low - lowest, highest - high) / width)
+    (cut,) = cut_counts(question, encoding, table, workspace)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, "cut": cut}))
 
 
-def _patients_ends(question: Question, table: Table, workspace: Workspace) -> Iterator[tuple[Floats, Floats]]:
-    """Each patient's lowest and highest outcome in the cohort, or NaN, for one block of rows at a time."""
+def _patients_ends(
+    column: str, question: Question, table: Table, workspace: Workspace
+) -> Iterator[tuple[Floats, Floats]]:
+    """Each patient's lowest and highest value in the cohort, or NaN, for one block of rows at a time."""
+    measured = structs.replace(question, outcome=column)
 
     def ends(start: int, stop: int) -> tuple[Floats, Floats]:
-        selection = select(question, table, start, stop)
+        selection = select(measured, table, start, stop)
         values = np.where(selection.kept, selection.outcome, np.nan).astype(np.float64)
         firsts = np.flatnonzero(first_rows(table.keys(start, stop)))
         if len(firsts) == len(values):

@@ -8,13 +8,13 @@ from msgspec import structs
 
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.flat.encoded import EncodedCohort
-from fedeffect.cohort.flat.selection import follow_up_of, numbers, truth
+from fedeffect.cohort.flat.selection import as_outcome, follow_up_of, truth
 from fedeffect.cohort.listed_events import with_events
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome, Places
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.cohort.encoding import Encoding, Outcome
-from fedeffect.study.model import LARGEST_OUTCOME, Question
+from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import Other, other_outcomes
 from fedeffect.study.table import BLOCK_ROWS, Table
@@ -73,9 +73,8 @@ class WithOtherOutcomes:
         span = int(rows[0]), int(rows[-1]) + 1
         rows = rows - span[0]
         if other.kind == "continuous":
-            return _standardised(numbers(self.table, other.text, *span)[rows], self.encoding.others[place])[
-                None
-            ]
+            values = as_outcome(self.table.read(other.text, *span)[rows], other.text)
+            return _standardised(values, self.encoding.others[place])[None]
         event = truth(other.text, self.table, *span)
         values = np.where(event.known[rows], event.holds[rows], np.nan)
         if other.time is None:
@@ -91,8 +90,7 @@ class WithOtherOutcomes:
 
 
 def _standardised(values: np.ndarray, scaling: Outcome) -> np.ndarray:
-    values = np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan)
-    return (np.clip(values, *scaling.bounds) - scaling.centre) / scaling.scale
+    return (np.clip(values.astype(np.float64), *scaling.bounds) - scaling.centre) / scaling.scale
 
 
 def _listed(read: np.ndarray, at_risk: FollowUp | None) -> OtherOutcome:

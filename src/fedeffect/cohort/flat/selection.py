@@ -24,7 +24,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, Question
-from fedeffect.study.table import Labels, Table, read_columns, to_precision
+from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision
 
 _SHOWS_AN_EMPTY_ARM = 100
 """Patients. A smaller site may well have nobody in an arm by chance."""
@@ -143,10 +143,19 @@ def _evaluate(text: str, table: Table, start: int, stop: int) -> Truth:
 
 
 def numbers(table: Table, column: str, start: int, stop: int) -> Floats:
-    values = table.read(column, start, stop)
+    return _as_numbers(table.read(column, start, stop), column)
+
+
+def _as_numbers(values: Values, column: str) -> Floats:
     if isinstance(values, Labels):
         raise NotEstimable(f"Column {column!r} holds text here, but the study needs numbers. Recode it.")
     return values
+
+
+def as_outcome(values: Values, column: str) -> Floats:
+    """A continuous outcome's values, of which the absurdly large are blank."""
+    found = _as_numbers(values, column)
+    return np.where(np.abs(found) < LARGEST_OUTCOME, found, np.nan)
 
 
 def first_rows(keys: Keys) -> Mask:
@@ -161,8 +170,8 @@ def select(question: Question, table: Table, start: int, stop: int) -> Selection
     eligible = truth(question.cohort, table, start, stop).holds if question.cohort else np.ones_like(treated)
     passed = (eligible, eligible & assigned, eligible & assigned)
     if question.outcome_type == "continuous":
-        values = numbers(table, question.outcome, start, stop)
-        return Selection(passed, treated, np.where(np.abs(values) < LARGEST_OUTCOME, values, np.nan))
+        values = table.read(question.outcome, start, stop)
+        return Selection(passed, treated, as_outcome(values, question.outcome))
     event = truth(question.outcome, table, start, stop)
     outcome = event.holds.astype(np.float64)
     if not event.known.all():

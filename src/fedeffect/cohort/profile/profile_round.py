@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.extremes import distances_from
 from fedeffect.cohort.flat.membership import CohortMembership
+from fedeffect.cohort.flat.selection import as_outcome
 from fedeffect.cohort.profile.describing import describe
 from fedeffect.cohort.profile.sample import PatientSample
 from fedeffect.cohort.workspace import Workspace
@@ -16,7 +17,7 @@ from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.description import Kind
-from fedeffect.messages.cohort.profile_summary import Levels, describes_outcome, shapes
+from fedeffect.messages.cohort.profile_summary import Levels, described_outcomes, shapes
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
 from fedeffect.study.table import Table
@@ -28,7 +29,8 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     census.check(limits)
     arrays = layout.zeros(shapes(header))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
-    if header.counts_only and not describes_outcome(header):
+    outcomes = described_outcomes(header)
+    if header.counts_only and not outcomes:
         arrays["sampled"][:] = limits.min_cell
         _pack([], arrays["levels"])
         return Draft(Message({}, arrays), census.cells(limits))
@@ -36,21 +38,23 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     conditions = question.cohort, question.treatment, question.outcome
     kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
     arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)
-    outcome = sample.outcome[kept] if question.outcome_type == "continuous" else sample.outcome[:0]
     levels: Levels = []
     cells, entries = [], 0
     described = () if header.counts_only else question.described
-    for index, name in enumerate([*described, None]):
+    for index, name in enumerate([*described, *outcomes]):
         workspace.checkpoint()
-        values, about = outcome if name is None else sample.read(name)[kept], (counted_by(question), name)
-        column, groups = describe(values, limits, about=[*about, question.derived or {}])
+        values, is_outcome = sample.read(name)[kept], index >= len(described)
+        if is_outcome:
+            values = as_outcome(values, name)
+        column, groups = describe(values, limits, about=[counted_by(question), name, question.derived or {}])
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
         arrays["quantiles"][index] = column.cuts or 0
         arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)
         if column.kind == Kind.TEXT:
             levels += [(index, level, count) for level, count in column.levels.items()]
-        if name is None and describes_outcome(header):
-            arrays["distances"][:] = distances_from(column.centre, question, table, workspace)
+        if is_outcome:
+            far = distances_from(column.centre, name, question, table, workspace)
+            arrays["distances"][index - len(described)] = far
         cells += groups
         entries = max(entries, len(groups))
     _pack(levels, arrays["levels"])

@@ -11,7 +11,7 @@ from fedeffect.combining.estimate.absence import whole_network
 from fedeffect.combining.estimate.attrition import attrition, by_criterion
 from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.correction import corrected
-from fedeffect.combining.estimate.cut_outcomes import outcome_bounds
+from fedeffect.combining.estimate.cut_outcomes import Cut
 from fedeffect.combining.estimate.diagnostics import network_diagnostics
 from fedeffect.combining.estimate.estimands import arms, estimands, everyone, survival
 from fedeffect.combining.estimate.fine_profiles import refined
@@ -96,6 +96,7 @@ def _from_sites(
     whole, assumption = whole_network(network, headline, profiles, non_contributors)
     left_out = omissions(network)
     by_subgroup, others = subgroups(network), estimands(network, headline)
+    cut = Cut.at_sites(network.request, network.sums)
     estimate = Estimate(
         method=METHOD,
         round=sha256(request.encode()),
@@ -127,7 +128,7 @@ def _from_sites(
         transfer=published(network.names, weights),
         omissions=left_out,
         site_choice=network.request.question.sites,
-        outcome_bounds=outcome_bounds(network.request, network.sums),
+        outcome_bounds=cut.bounds() if cut else None,
     )
     return _described(estimate, network)
 

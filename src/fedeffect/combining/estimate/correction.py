@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.combining.estimate.bias_allowance import bias_allowance
-from fedeffect.combining.estimate.cut_outcomes import cut_allowance
+from fedeffect.combining.estimate.cut_outcomes import Cut
 from fedeffect.combining.estimate.lacking_measures import risk_variance
 from fedeffect.combining.sums.types import BasisSums, SiteSums
 from fedeffect.exact.maths import Floats
@@ -23,7 +23,8 @@ judgement how far their effect may be from the others', in the outcome's standar
 
 def corrected(request: ScoreRequest, sites: Mapping[str, SiteSums]) -> dict[str, SiteSums]:
     allowance = bias_allowance(request, list(sites.values()))
-    allowance += cut_allowance(request, list(sites.values()))
+    if cut := Cut.at_sites(request, list(sites.values())):
+        allowance += cut.allowance(min(sum(site.arm_rows[arm] for site in sites.values()) for arm in (0, 1)))
     return {name: _corrected(request, site, allowance) for name, site in sites.items()}
 
 

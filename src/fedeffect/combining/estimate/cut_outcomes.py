@@ -6,6 +6,7 @@ are meant to cut next to none. If they surely cut more, every interval allows fo
 
 import math
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -15,59 +16,61 @@ from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.cohort.distances import FAR_EDGES, FAR_STEP
+from fedeffect.messages.cohort.encoding import Outcome
 from fedeffect.messages.request import ScoreRequest
 
 _TO_SHOW, _TO_ALLOW, _TO_ALLOW_FAR = 2.0, 3.0, 4.5
 """Standard deviations of a count's noise. The more that a false alarm costs, the more it takes."""
 
 
-def cut_allowance(request: ScoreRequest, sites: Sequence[SiteSums]) -> float:
-    """How far cutting could move a mean, were the values all in the smaller arm, at their bins' ends."""
-    outcome = request.encoding.outcome
-    if outcome.bounds_from != "profile":
-        return 0.0
-    excess = _sure_counts(sites, _TO_ALLOW)[0]
-    excess += dot(_sure_counts(sites, _TO_ALLOW_FAR)[1:], FAR_EDGES * FAR_STEP)
-    low, high = outcome.bounds
-    smaller = min(sum(site.arm_rows[arm] for site in sites) for arm in (0, 1))
-    return float(excess) * (high - low) / smaller
+@dataclass(frozen=True)
+class Cut:
+    """The network's noisy `distances.cut_counts` for one outcome, and the variance of the noise in each."""
 
+    outcome: Outcome
+    counts: Floats
+    variance: float
 
-def outcome_bounds(request: ScoreRequest, sites: Sequence[SiteSums]) -> OutcomeBounds | None:
-    if request.question.outcome_type != "continuous":
-        return None
-    outcome = request.encoding.outcome
-    counts, variance = _pooled(sites)
-    most = max(int(counts[0]), 0) + math.ceil(Z_95 * math.sqrt(variance))
-    shown = int(_sure_counts(sites, _TO_SHOW)[0])
-    return OutcomeBounds(*outcome.bounds, outcome.bounds_from, shown or None, most)
+    @classmethod
+    def at_sites(cls, request: ScoreRequest, sites: Sequence[SiteSums]) -> "Cut | None":
+        """None unless the outcome is continuous."""
+        counts = [site.cut for site in sites if site.cut is not None]
+        variance = math.fsum(site.cut_noise for site in sites)
+        return cls(request.encoding.outcome, total(counts, 0), variance) if counts else None
 
+    def allowance(self, rows: float) -> float:
+        """How far cutting could move the mean of so many rows, were all the values at their bins' ends."""
+        if self.outcome.bounds_from != "profile":
+            return 0.0
+        widths = self._sure(_TO_ALLOW)[0] + dot(self._far(), FAR_EDGES * FAR_STEP)
+        low, high = self.outcome.bounds
+        return float(widths) * (high - low) / rows
 
-def cut_warnings(request: ScoreRequest, sites: Sequence[SiteSums]) -> Iterator[str]:
-    if request.question.outcome_type != "continuous":
-        return
-    outcome = request.encoding.outcome
-    patients = max(_sure_counts(sites, _TO_ALLOW)[0], total(_sure_counts(sites, _TO_ALLOW_FAR)[1:]))
-    if patients:
-        low, high = outcome.bounds
+    def bounds(self) -> OutcomeBounds:
+        most = max(round(self.counts[0]), 0) + math.ceil(Z_95 * math.sqrt(self.variance))
+        shown = round(self._sure(_TO_SHOW)[0])
+        return OutcomeBounds(*self.outcome.bounds, self.outcome.bounds_from, shown or None, most)
+
+    def warnings(self, name: str, *, is_main: bool = True) -> Iterator[str]:
+        patients = max(self._sure(_TO_ALLOW)[0], total(self._far()))
+        if not patients:
+            return
+        low, high = self.outcome.bounds
         meaning = "Every figure is for the outcome so limited."
-        if outcome.bounds_from == "profile":
+        if self.outcome.bounds_from == "profile":
+            where = "add" if is_main else "make it a study's `outcome`, and add"
             meaning = (
-                "The intervals allow for that. To narrow them, add `outcome_bounds = [lowest, highest]`."
+                f"The intervals allow for that. To narrow them, {where} `outcome_bounds = [lowest, highest]`."
             )
         yield (
-            f"For about {patients:,.0f} patients, {request.question.outcome!r} lies outside {low:g} to "
-            f"{high:g} and counts as the nearer bound. {meaning}"
+            f"For about {patients:,.0f} patients, {name!r} lies outside {low:g} to {high:g} and counts as "
+            f"the nearer bound. {meaning}"
         )
 
+    def _far(self) -> Floats:
+        """The far bins' counts. They need less evidence once some patients were surely cut."""
+        return self._sure(_TO_ALLOW if self._sure(_TO_ALLOW)[0] else _TO_ALLOW_FAR)[1:]
 
-def _pooled(sites: Sequence[SiteSums]) -> tuple[Floats, float]:
-    """The network's counts, and the variance of the noise in each."""
-    counts = total([site.cut for site in sites if site.cut is not None], 0)
-    return counts, math.fsum(site.cut_noise for site in sites)
-
-
-def _sure_counts(sites: Sequence[SiteSums], deviations: float) -> Floats:
-    """The network's counts, with 0 for each that noise could have made."""
-    counts, variance = _pooled(sites)
-    return np.where(counts >= least_sure(variance, deviations), counts, 0.0)
+    def _sure(self, deviations: float) -> Floats:
+        """The counts, with 0 for each that noise could have made."""
+        return np.where(self.counts >= least_sure(self.variance, deviations), self.counts, 0.0)

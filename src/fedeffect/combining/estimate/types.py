@@ -65,6 +65,19 @@ class Subgroup(msgspec.Struct, frozen=True):
     hazard_ratio: Interval | UnsetType | None = UNSET
 
 
+class OutcomeBounds(msgspec.Struct, frozen=True):
+    """A continuous outcome beyond these counts as the nearer one.
+
+    `cut` is the patients with such a value, or `None` if they are too few to tell from none.
+    """
+
+    low: float
+    high: float
+    source: BoundsSource
+    cut: int | None
+    cut_at_most: int
+
+
 class SecondaryOutcome(msgspec.Struct, frozen=True):
     """A `simultaneous` range holds at 95% together with those of all the study's other outcomes."""
 
@@ -74,6 +87,7 @@ class SecondaryOutcome(msgspec.Struct, frozen=True):
     arms: Arms | None
     simultaneous: Range | None
     simultaneous_hazard_ratio: Range | None
+    outcome_bounds: OutcomeBounds | None = None
 
 
 class Contrast(msgspec.Struct, frozen=True):
@@ -362,19 +376,6 @@ class Survival(msgspec.Struct, frozen=True):
     restricted_mean: Interval | None
     curve: tuple[SurvivalPoint, ...]
     time_lost: Interval | None = None
-
-
-class OutcomeBounds(msgspec.Struct, frozen=True):
-    """A continuous outcome beyond these counts as the nearer one.
-
-    `cut` is the patients with such a value, or `None` if they are too few to tell from none.
-    """
-
-    low: float
-    high: float
-    source: BoundsSource
-    cut: int | None
-    cut_at_most: int
 
 
 class Estimate(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,7 +8,7 @@ from msgspec import UNSET
 
 from fedeffect.combining.estimate.attrition import unassigned
 from fedeffect.combining.estimate.contributors import Contributors
-from fedeffect.combining.estimate.cut_outcomes import cut_warnings
+from fedeffect.combining.estimate.cut_outcomes import Cut
 from fedeffect.combining.estimate.diagnostics import can_show_bias, pooled_controls
 from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site, Subgroup
@@ -41,12 +41,13 @@ def warnings(
     spanned: Interval | None,
 ) -> tuple[str, ...]:
     """The warnings. `spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
+    cut = Cut.at_sites(network.request, network.sums)
     return (
         *chosen(network.request.question),
         *missing(network.everyone.rows, sites),
         *_unassigned(network),
         *_same_patients(network),
-        *cut_warnings(network.request, network.sums),
+        *(cut.warnings(network.request.question.outcome) if cut else ()),
         *_disagreement(network, sites),
         *_apart(network),
         *_mirrored(network),

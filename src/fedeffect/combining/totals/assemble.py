@@ -64,6 +64,7 @@ def combine(
     borrowing = network.agreement.borrowing
     profiles = Profiles.of(network)
     statistic, degrees, p_value = profiles.variation() if profiles else (None, 0, None)
+    cut = everyone.cut(0)
     return Estimate(
         method=METHOD,
         round=sha256(request.encode()),
@@ -103,6 +104,7 @@ def combine(
         transfer=sites.transfer(network),
         omissions=omissions,
         site_choice=question.sites,
+        outcome_bounds=cut.bounds() if cut else None,
     )
 
 

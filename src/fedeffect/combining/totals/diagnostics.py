@@ -115,12 +115,14 @@ def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
 def _effective_size(reading: Reading) -> Diagnostic:
     effective = effective_rows(reading)
     control, treated = (round(each) for each in reading.rows.tolist())
+    in_cluster = reading.totals.plan.rows_in_cluster
+    units = " clusters" if in_cluster else ""
     return verdict(
         "effective_sample_size",
         round(effective.min()),
-        bool((effective / reading.rows >= limits.LEAST_EFFECTIVE_SHARE).all()),
-        f"After weighting, {treated:,} treated rows count for about {round(effective[1]):,}, and {control:,} "
-        f"untreated rows for about {round(effective[0]):,}.",
+        bool((effective * max(in_cluster, 1.0) / reading.rows >= limits.LEAST_EFFECTIVE_SHARE).all()),
+        f"After weighting, {treated:,} treated rows count for about {round(effective[1]):,}{units}, and "
+        f"{control:,} untreated rows for about {round(effective[0]):,}.",
         f"A few heavily weighted patients carry the estimate. {_remedy(reading)}",
     )
 

@@ -154,6 +154,7 @@ def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
     found = {}
     for name in names:
         measure = measures[name]
+        cut = network.everyone.cut(measure.outcome)
         found[name] = SecondaryOutcome(
             effect=network.difference(measure),
             risk_ratio=risk_ratio(network, measure),
@@ -161,6 +162,7 @@ def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
             arms=arms(network, measure),
             simultaneous=_range(network.difference(measure, together)),
             simultaneous_hazard_ratio=_range(hazard_ratio(network, measure, together)),
+            outcome_bounds=cut.bounds() if cut else None,
         )
     return found
 

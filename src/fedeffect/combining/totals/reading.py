@@ -5,9 +5,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect.combining.estimate.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
-from fedeffect.combining.totals.stating import AS_IT_IS, UNBIASED, Contrast
+from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import further_move
@@ -35,12 +36,22 @@ class Reading:
         arms = self.totals.means(measure)
         if arms is None:
             return None
+        cut = self.cut(measure.outcome)
+        for_cut = cut.allowance(float(self.rows.min())) / cut.outcome.scale if cut else 0.0
         if measure.outcome:
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
-            return Contrast(arms, UNBIASED, scaling, measure.is_risk)
-        either_way = self._extrapolated(measure)
+            return Contrast(arms, (for_cut, for_cut), scaling, measure.is_risk)
+        either_way = self._extrapolated(measure) + for_cut
         allowances = either_way + max(-self.bias, 0.0), either_way + max(self.bias, 0.0)
         return Contrast(arms, allowances, self.encoding.outcome, measure.is_risk)
+
+    def cut(self, outcome: int) -> Cut | None:
+        """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""
+        counted = self.totals.part("cut")
+        if counted is None or outcome >= len(counted.values):
+            return None
+        scaling = (self.encoding.outcome, *self.encoding.others)[outcome]
+        return Cut(scaling, counted.values[outcome], float(counted.variances[outcome, 0]))
 
     def course(self, measure: Measure) -> Course | None:
         return self.totals.course(measure) if measure.has_hazards else None

@@ -7,6 +7,7 @@ from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, S
 from fedeffect.combining.estimate.warnings import names_of
 from fedeffect.combining.totals.network import Network
 from fedeffect.exact.maths import total
+from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 8
@@ -24,6 +25,7 @@ def warnings(
     yield from shared.chosen(network.request.question)
     yield from shared.missing(round(float(total(network.everyone.rows))), sites)
     yield from _unassigned(network)
+    yield from _cut(network)
     yield from _disagreement(network, sites)
     yield from _lacking(network)
     yield from (check.sentence for check in checks if check.verdict == "fail")
@@ -42,6 +44,12 @@ def _unassigned(network: Network) -> Iterator[str]:
     share = lost.values[1] / (max(lost.values[1], 0.0) + total(network.everyone.rows))
     if share > _MUCH and lost.values[1] * lost.values[1] > 9 * lost.variances[1]:
         yield f"The treatment is blank for {share:.0%} of the cohort. No figure speaks for such patients."
+
+
+def _cut(network: Network) -> Iterator[str]:
+    for place, name in enumerate(continuous_outcomes(network.request.question)):
+        if cut := network.everyone.cut(place):
+            yield from cut.warnings(name, is_main=place == 0)
 
 
 def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:

@@ -22,6 +22,7 @@ from fedeffect.messages.cohort.description import (
 from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.messages.request import Header
+from fedeffect.study.outcomes import continuous_outcomes
 
 Levels = list[tuple[Count, Level, Count]]
 
@@ -31,25 +32,33 @@ class Profile:
     rows: int
     unknown: int  # rows with no outcome; a masked count is taken as 1
     covariates: tuple[Description, ...]
-    outcome: Description  # blank unless the outcome is continuous
-    distances: Floats  # a continuous outcome's, as `distances.histogram` counts them, with noise
+    outcomes: tuple[Description, ...]  # the continuous ones, or else one that is blank
+    distances: Floats  # for each of those, as `distances.histogram` counts them, with noise
     distance_noise: float  # its variance in each count
 
+    @property
+    def outcome(self) -> Description:
+        return self.outcomes[0]
 
-def describes_outcome(header: Header) -> bool:
-    """A continuous outcome is described even if no covariate is, since its bounds must suit the cohort."""
-    return header.question.outcome_type == "continuous" and not header.dry_run
+
+def described_outcomes(header: Header) -> tuple[str, ...]:
+    """Continuous outcomes are described even if no covariate is, since their bounds must suit the cohort."""
+    return () if header.dry_run else continuous_outcomes(header.question)
 
 
 def shapes(header: Header) -> layout.Shapes:
-    """The Profile summary's arrays, in which the last column is the outcome.
+    """The Profile summary's arrays, in which the last columns are the outcomes.
 
     `levels` is padded JSON: a list of (column, level, count), commonest first.
     """
-    columns = len(header.question.described) * (not header.counts_only) + 1
-    tails: layout.Shapes = {"distances": ("int32", distances.SHAPE), "distance_noise": ("float64", (1,))}
+    outcomes = len(described_outcomes(header))
+    columns = len(header.question.described) * (not header.counts_only) + max(outcomes, 1)
+    tails: layout.Shapes = {
+        "distances": ("int32", (outcomes, *distances.SHAPE)),
+        "distance_noise": ("float64", (1,)),
+    }
     return {
-        **(tails if describes_outcome(header) else {}),
+        **(tails if outcomes else {}),
         "rows": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
         "sampled": ("int64", (1,)),
@@ -95,11 +104,12 @@ def read_profile(summary: Message) -> Profile:
         )
     for index, level, count in _unpack(summary):
         columns[index].levels[level] = count
+    far = floats(arrays.get("distances", np.zeros((1, *distances.SHAPE))))
     return Profile(
         rows=int(arrays["rows"].sum()),
         unknown=abs(int(arrays["attrition"][-1])),
-        covariates=tuple(columns[:-1]),
-        outcome=columns[-1],
-        distances=floats(arrays.get("distances", np.zeros(distances.SHAPE))),
+        covariates=tuple(columns[: -len(far)]),
+        outcomes=tuple(columns[-len(far) :]),
+        distances=far,
         distance_noise=float(arrays.get("distance_noise", [0.0])[0]),
     )

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.criteria import STEPS
+from fedeffect.messages.cohort.distances import CUT_COUNTS
 from fedeffect.messages.score.balance_terms import BINS
 from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, Measure, ScorePlan
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
@@ -89,6 +90,9 @@ def score_layout(plan: ScorePlan) -> Layout:
     headline = float(measures[0].noise.max())
     parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
     parts.append(part("freedom", [COUNT_NOISE]))
+    continuous = sum(outcome.kind == "continuous" for outcome in plan.outcomes)
+    if continuous and not plan.is_own:
+        parts.append(part("cut", np.full((continuous, CUT_COUNTS), _CHECK_NOISE)))
     parts += _checks(plan)
     parts += _profiles(plan)
     if plan.shares:

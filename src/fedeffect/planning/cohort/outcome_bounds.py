@@ -27,6 +27,7 @@ _LEAST_DEVIATIONS = 4.0
 _CLEARLY_FURTHER = 1.5
 """The counts must go this many times as far as the quantiles' bound to replace it. Light tails never do."""
 _LIGHT_TAIL = 0.2  # a normal law's bins shrink by more than this, from two standard deviations on
+_STEPS_TO_ANCHOR = 4  # so that chance fills one of all the bins in about one study of 200
 _ROOMIEST_RANGE = 2.0
 """A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
 _UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
@@ -41,10 +42,10 @@ class _Tails:
     rows: int
 
     @classmethod
-    def of(cls, profiles: Sequence[Profile]) -> "_Tails":
+    def of(cls, profiles: Sequence[Profile], place: int) -> "_Tails":
         """A site that is too small to give its median counts from zero, so it is used only if all are."""
-        sites = [each for each in profiles if each.outcome.numeric] or profiles
-        counts = sum((each.distances for each in sites), np.zeros(distances.SHAPE))
+        sites = [each for each in profiles if each.outcomes[place].numeric] or profiles
+        counts = sum((each.distances[place] for each in sites), np.zeros(distances.SHAPE))
         variance = math.fsum(each.distance_noise for each in sites)
         return cls(counts, variance, sum(each.rows for each in sites))
 
@@ -82,7 +83,9 @@ class _Tails:
 
         A far bin that is filled by chance would ruin the interval, so evidence must rise with distance.
         """
-        steps = np.arange(len(counts)) if is_anchored else np.full(len(counts), len(counts))
+        steps = np.arange(len(counts))
+        if not is_anchored:  # the quantiles give no scale, so distance is from the fullest bin
+            steps = np.abs(steps - counts.argmax()) + _STEPS_TO_ANCHOR
         deviations = np.sqrt(11 + 5 * log(1.0 + steps))
         alone = counts >= least_sure(self.variance, deviations)
         paired = counts[:-1] + counts[1:] >= least_sure(2 * self.variance, deviations[:-1])
@@ -92,13 +95,30 @@ class _Tails:
 
 
 def agree_outcome(
-    question: Question, column: Number, declared: Bounds | None, profiles: Sequence[Profile]
+    question: Question, column: Number, declared: Bounds | None, profiles: Sequence[Profile], place: int = 0
 ) -> Outcome:
-    """`column` is the outcome as the sites describe it, and `declared` its range in the dictionary."""
-    seen, scale = _seen(column, _Tails.of(profiles))
+    """`column` is the outcome as the sites describe it, and `declared` its range in the dictionary.
+
+    `place` is 0 for the main outcome, and more for a secondary one.
+    """
+    seen, scale = _seen(column, _Tails.of(profiles, place))
     if seen is None and not profiles:  # the sites' own refusals, or their absence, say what is wrong
         seen = Outcome().bounds
-    (low, high), source = _chosen(question, declared, seen)
+    if declared and declared[0] == declared[1]:
+        declared = None
+    if place == 0 and question.outcome_bounds:
+        chosen: tuple[Bounds, BoundsSource] | None = question.outcome_bounds, "study"
+    else:
+        chosen = _chosen(declared, seen)
+    if chosen is None:
+        remedy = (
+            "Add" if place == 0 else "Give it a `range` in the dictionary. Or make it the `outcome`, and add"
+        )
+        raise StudyError(
+            f"Too few patients differ in the outcome {column.name!r} to tell how far it can go. {remedy} "
+            "`outcome_bounds = [lowest, highest]` to the study, with the range of its true values."
+        )
+    (low, high), source = chosen
     centre = min(max(column.mean, low), high)
     scale = min(scale, (high - low) / 2) or _UNSEEN_SCALE * (high - low)
     return Outcome(centre, max(scale, 1e-12), bounds=(low, high), bounds_from=source)
@@ -123,16 +143,9 @@ def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:
     return _rounded(median - below, median + above), math.sqrt(variance)
 
 
-def _chosen(question: Question, declared: Bounds | None, seen: Bounds | None) -> tuple[Bounds, BoundsSource]:
-    if question.outcome_bounds:
-        return question.outcome_bounds, "study"
-    if declared is None or declared[0] == declared[1]:
-        if seen is None:
-            raise StudyError(
-                f"Too few patients differ in the outcome {question.outcome!r} to tell how far it can go. Add "
-                "`outcome_bounds = [lowest, highest]` to the study, with the range of its true values."
-            )
-        return seen, "profile"
+def _chosen(declared: Bounds | None, seen: Bounds | None) -> tuple[Bounds, BoundsSource] | None:
+    if declared is None:
+        return None if seen is None else (seen, "profile")
     if seen is None or declared[1] - declared[0] <= _ROOMIEST_RANGE * (seen[1] - seen[0]):
         return declared, "dictionary"
     low, high = max(declared[0], seen[0]), min(declared[1], seen[1])

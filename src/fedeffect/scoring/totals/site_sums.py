@@ -30,10 +30,11 @@ _LEAST_RECORDED = 0.05
 
 @dataclass(frozen=True)
 class Losses:
-    """The rows of a site's table that are not in its cohort."""
+    """The rows of a site's table that are not in its cohort, and the values that bounds cut."""
 
     by_step: Floats
     by_criterion: Floats  # (criteria, 2): those that fail it, and those that a blank leaves out
+    cut: Floats | float = 0.0  # for each continuous outcome, as `distances.cut_counts` gives them
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ def score_vectors(
             "freedom": floats([models.freedom]),
             "lost": losses.by_step,
             "excluded": losses.by_criterion,
+            "cut": floats(losses.cut),
         }
         vectors.append(sealed.score_layout(plan).pack(_patients(plan, summed_up), parts))
     return vectors
@@ -86,6 +88,8 @@ def score_vectors(
 
 def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     means = fitted.means["outcome"]
+    if plan.outcomes[0].kind == "continuous":  # no mean lies beyond the bounds, however a model extrapolates
+        means = np.clip(means, -plan.outcomes[0].reach, plan.outcomes[0].reach)
     residual = block.outcome - np.where(block.treated, means[1], means[0])
     chance: Floats | float = plan.outcomes[0].recorded
     if "observed" in fitted.means:

@@ -1,0 +1,84 @@
+# Bounds on a continuous outcome
+
+This replaces the fence of [noise](noise.md#an-extreme-cost) and the rules about formulas that could be aimed.
+
+## The problem
+
+Release 0.4.0 scaled a continuous outcome's noise by each site's own residuals. So a patient could set the size of the noise, and 586 lines
+tried to tell which formulas could aim at one. They erred both ways. One patient raised a standard error 140,000 times through a formula. Two
+extreme values at a site made it 190 to 500 times as large. An ordinary quotient got an interval 1,000 times too wide. And a divisor of three terms had its
+far values cut in silence, which gave -0.05 for -2.93 (the outside case `divisor_of_three_terms_cut`).
+
+Now the bounds are public, and in the request. What follows is how they are found where nobody declares them, and what they cost.
+
+## Default bounds
+
+**Quantiles alone are not enough.** A site's outermost quantile has at least 11 patients beyond it. In the divisor's case each site has 7 far
+patients, and they are the whole effect. With a rare cost at sites of 200, every quantile is zero.
+
+**So sites also count far values,** in bins that double with the distance from the site's median. The bins are the same for any outcome, so
+counts add up over sites, and no further round is needed. The noise is 2 patients a bin at each site, a share of 0.25. By arithmetic, with 2.8 patients the divisor's
+case would be missed in about one draw of 15. Only coordinators see these counts.
+
+Three things went wrong on the way.
+
+| First version | What happened | Now |
+|---|---|---|
+| The bound went past the last filled bin by as much as the next bin's noisy count suggested | Noise in an empty bin took a normal outcome's bound from 5 to 13 standard deviations, and `predict` lost a ripple in 160,000 rows | Only a tail whose bins shrink by under five times is extended, and by no more than twice |
+| Two neighbouring bins that were filled together both counted | A real bin and a chance count beside it doubled the bound | Only the fuller counts |
+| Counts replaced the quantiles' bound whenever they went further | A light tail's bounds depended on which sites had answered | They must go 1.5 times as far |
+
+I also thought of bins about zero, which need no median. An outcome of 120 with a spread of 3 would then have had a bound of 256.
+
+**A dictionary's range** is of possible values, and may be a thousand times as wide as the usual ones. Publishing it must not ruin intervals, so it gives
+the bounds only if it is at most twice as wide as the profile's.
+
+**An outcome that too few patients have** gets no bounds, and the study fails with the line to add. To publish zero with a tiny interval would be a wrong answer.
+
+## What is cut
+
+A site counts the patients whom the bounds cut. I first failed the study where many lay far out. Then one site's damaged count could stop an
+estimate, and a late site could end a published study. So far values are counted in bins of eightfold steps, and the interval allows for each bin's end.
+A first allowance took the mean excess as a third of the bounds' width. It gave 0.39 where the cut values held 1.26, so it is now the whole width.
+
+A far bin at first needed 4.5 standard deviations in any case. With 45 patients at three sites, the total was then sure and their bin was not, and the
+interval missed by far. Once the total is sure, a bin now needs 3.
+
+Values that too few patients share are cut and cannot be seen. No method can both count and hide them. The result says how many there can be at most.
+
+**Predictions are limited too.** With outcomes cut and a linear model extrapolating past the bound, a skewed confounder left 0.68 standard errors of
+bias at 40 sites. Limiting the predictions alone brought that under the test's 0.5.
+
+## How much noise
+
+The plain rule is to hide a patient at the bound, at every site. Here are median widths of the headline, and in brackets of a modifier's curve, with the noise scaled to the bound's
+distance over K. They are from 4 to 8 networks each, and from before the three mendings above.
+
+| Sites, rows, outcome | 0.4.0 | K = 1 | K = 2 | K = 3 | K = 4 | Half the distance, less one deviation |
+|---|---|---|---|---|---|---|
+| 20, 100, normal | 0.45 (1.4) | 1.14 (4.8) | 0.68 (2.8) | 0.52 (2.0) | 0.46 (1.6) | 0.45 (1.3) |
+| 6, 500, normal | 0.33 (0.84) | 0.65 (2.2) | 0.40 (1.4) | 0.34 (1.4) | 0.33 (1.2) | 0.33 (1.0) |
+| 4, 5,000, normal | 0.121 (0.35) | 0.129 (0.74) | 0.124 (0.52) | 0.122 (0.44) | 0.122 (0.39) | 0.122 (0.48) |
+| 10, 1,000, log-normal 1 | 0.27 (0.97) | 0.40 (3.1) | 0.23 (1.2) | 0.22 (0.88) | 0.24 (0.75) | 0.22 (1.0) |
+| 10, 1,000, log-normal 1.5 | 1.48 (7.0) | 2.07 (16.7) | 1.14 (8.3) | 0.93 (6.3) | 0.86 (5.5) | 1.15 (6.8) |
+
+K = 1 doubles the width at small sites. A larger K for all would hide a chosen patient less well than 0.4.0 did behind its fixed fence. So one
+coarse distinction is left. A study that computes its outcome, sets its bounds or reads its column twice gets K = 1. A plain column gets the last
+column's rule. Sealed totals take K = 1 once for the whole network, so the distinction goes when they serve every study.
+
+Two costs remain in studies by site, each with a test that is expected to fail. A formula whose covariates nearly fix it, such as a later body mass index, has 2.5 times
+a stored column's standard error at sites of 1,000. And a stored outcome with an R² of 0.998 has twice the pooled one at a site of 400, since
+the noise no longer follows the residuals.
+
+For a shaped outcome the models see values up to 8 standard deviations, and their noise takes the residual variance as at least the outcome's. That replaces the blur
+on their labels. The evidence of bias reads those labels, and at first had noise for the whole bound. That made one interval in four over twice as wide.
+
+## Ten patients
+
+`1e6 * (n < 10) * hiv` showed what ten patients share by 8 standard deviations. It is now refused, whatever they share. With its own bounds, or as a
+condition, it still shows: ten patients move a sum ten times as far as one. Hiding them would take 3.5 times the noise and so 12 times its variance, for every study.
+To refuse a site at which 1 to 10 patients differ would itself tell.
+
+## Results
+
+RESULTS
