@@ -22,7 +22,7 @@ def estimate(sites, **study):
 @pytest.mark.parametrize(
     ("mix", "study", "count"),
     [
-        *(("maternity", study, count) for study in ("adults", "under 40") for count in (3, 4)),
+        *(("maternity", study, count) for study in ("adults", "under 40") for count in (2, 4)),
         *(("women's", "women", count) for count in (2, 4)),
         *(("newly joined", "survival", count) for count in (2, 4)),
     ],
@@ -33,9 +33,18 @@ def test_it_stays_in(mix, study, count):
     assert not any("other units" in warning for warning in found.warnings)
 
 
-def test_a_lone_general_hospital_beside_a_maternity_hospital_stays_in_once_that_is_declared():
-    study = BINARY | {"covariates": ["age"]} | STUDIES["under 40"]
-    assert settled(among_general(MIXES["maternity"], 2), **study).effect
+def test_a_maternity_hospital_among_hospitals_with_few_young_patients_raises_no_question():
+    sites = among_general(MIXES["maternity"])
+    for name in list(sites)[1:]:
+        sites[name]["age"] = np.rint(65 + 0.8 * (sites[name]["age"] - 65))
+    assert not refused(estimate(sites, cohort="age < 60"))
+
+
+def test_kilograms_among_pounds_are_refused():
+    sites, random = among_general(Mix()), np.random.default_rng(0)
+    for at, site in enumerate(sites.values()):
+        site["weight"] = random.normal(80, 18, 3000).round() * (2.2046 if at else 1)
+    assert list(refused(estimate(sites, cohort="weight < 150"))) == ["site_0"]
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,7 @@ from fedeffect.study.table import Labels, Values
 MOST_MERGED = 0.03
 """The share of a site's patients whose common levels may go unnamed, and so share a code."""
 
+_ADULT_YEARS, _LEAST_SPREAD_YEARS = (18, 90), 3  # of hospitals' median ages, and of any one's ages
 LARGE_FACTOR = 5.0  # weeks are 7 days, and one site's stays may well be 4 times as long as another's
 
 _TAIL_START = 4  # standard deviations, where a scale of CODE_UNIT to each ends
@@ -44,8 +45,9 @@ class Typical(Struct, frozen=True):
     def in_other_units(self, centre: float, spread: float) -> bool:
         """Whether a site's median and spread are further out than a different mix of patients can explain.
 
-        Other units multiply both alike, which a children's hospital's ages do not. A maternity hospital's
-        ages and a rich district's incomes may, but the usual site has such patients too.
+        Other units multiply both alike, which a children's hospital's ages do not. A rich district's
+        incomes may, but the usual site has such patients too. A maternity hospital's ages are just as
+        kilograms are among pounds, so only their size tells.
         """
         (near, near_spread), (far, far_spread) = sorted(
             [(abs(centre), spread), (abs(self.centre), self.spread)]
@@ -62,8 +64,9 @@ class Typical(Struct, frozen=True):
             return False
         factor = far / near
         is_multiple = max(factor / 1.7, math.sqrt(factor)) < far_spread / near_spread < 1.7 * factor
-        is_stranger = distance > 3 * narrow and not self.low <= centre <= self.high
-        return is_multiple and (is_stranger or factor >= LARGE_FACTOR)
+        is_apart = distance > 3 * narrow and (distance > 2 * wide or not self.low <= centre <= self.high)
+        may_be_ages = _ADULT_YEARS[0] < near < far < _ADULT_YEARS[1] and narrow > _LEAST_SPREAD_YEARS
+        return is_multiple and (factor >= LARGE_FACTOR or (is_apart and not may_be_ages))
 
     def conversion(self, centre: float, spread: float) -> tuple[float, float]:
         """The gain and shift that take a site's median and spread to these."""
