@@ -56,6 +56,13 @@ def test_a_site_that_lacks_a_secondary_outcome_is_asked_nothing_and_left_out_of_
     assert omitted == [("site_1",)]
 
 
+def test_a_site_whose_only_second_diagnosis_is_another_has_no_such_patients():
+    sites = network(2)
+    for own, second in zip(sites.values(), ("cirrhosis", "sepsis"), strict=True):
+        own["second"] = np.where(own["diabetes"], second, None)
+    assert "no eligible patients" in questions(sites, cohort="second = 'sepsis'")["site_0"]
+
+
 def test_a_word_cannot_be_zero_so_its_blanks_are_still_asked_about():
     sites = network(2)
     for own in sites.values():

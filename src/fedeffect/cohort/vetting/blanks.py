@@ -93,6 +93,8 @@ def _check_criteria(inquiry: Inquiry, cohort: Condition) -> None:
         blank = is_blank(columns[column])
         if column in formulas(inquiry.question) or blank.all() or _allowed_share(inquiry, column) > 0:
             continue
+        if sign and isinstance(columns[column], Labels) and NOTHING.isdisjoint(map(str, test.constants)):
+            continue  # it asks for another word, which no blank stands for
         wants_others = not (test.evaluate(columns).holds[~blank] == sign).any()
         if wants_others and inquiry.is_enough(inquiry.leading_patients(unknown & blank), "criterion", column):
             finding = (
