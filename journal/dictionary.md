@@ -68,7 +68,7 @@ is not taken for an exclusion.
 | An identifier of unknown name | Asked if rows that share it agree in a third of the study's columns, and at least two | `identifier_of_unknown_name` |
 | Start and stop rows | Asked if patients have several rows and hardly ever two events | `start_stop_rows` |
 | A cohort chosen by follow-up | Refused at submission | `cohort_reads_follow_up` |
-| A misspelt word in a list | Any unknown word is asked about. The rules on what is a slip are gone | |
+| A misspelt word in a list | Asked if it has 55% of its letters in common with a level that the list lacks, and always once `levels` are declared. The other rules on what is a slip are gone | |
 | A table with no header | Refused unless two names could not be values. Any declared name settles it | |
 | The eleventh patient registers a value | A die of 0 to 5 raises the threshold | |
 
@@ -102,6 +102,8 @@ These sound tables of the project's own tests passed in 0.4.0, and now need one:
   Only dates up to 1900-01-01 are asked about.
 - **Refusing any header with as many names like values as unlike them.** It refused `age,asthma,gout` and
   `sex,age,treated,died,smoker`, both as people save them.
+- **Asking about every unknown word in a list.** It stopped `IN ('hospice', 'morgue')`, where one word is too rare to
+  register. So a synonym, such as `uninsured` for `self-pay`, can still pass until `levels` are declared.
 - **Letting any `missing` list settle a column.** One site's 999 then hid another's 9999. Only an empty list does.
 - **Skipping the search for repeats once an identifier is declared.** A misspelt one turned the check off.
 - **Deleting most of the checks.** They are only about a tenth shorter, and the dictionary adds more than that. A line can

@@ -20,15 +20,20 @@ def check(*lines, **study):
     check_study(parse_study(STUDY | study).question(), CATALOG, declaring(*lines)["dictionary"])
 
 
-@pytest.mark.parametrize("cohort", ["payer IN ('private', 'veterans')", "payer = 'veterans'"])
+@pytest.mark.parametrize("cohort", ["payer IN ('private', 'medicaid')", "payer = 'medicaid'"])
 def test_a_value_that_no_site_has_registered_is_asked_about_and_its_line_settles_it(cohort):
     """It may be a slip, or have come with a reload of a database."""
-    with pytest.raises(StudyError, match="'veterans'") as refusal:
+    with pytest.raises(StudyError, match="'medicaid'") as refusal:
         check(cohort=cohort)
     check(*lines_in(str(refusal.value)), cohort=cohort)
 
 
 def test_declared_levels_are_all_that_a_study_may_name():
+    check(cohort="payer IN ('private', 'veterans')")
+    with pytest.raises(StudyError, match="'veterans'"):
+        check('columns.payer.levels = ["medicare", "private"]', cohort="payer IN ('private', 'veterans')")
+    with pytest.raises(StudyError, match="'7'"):
+        check("columns.drg.levels = [1, 2]", cohort="drg IN (1, 7)")
     with pytest.raises(StudyError, match=r"'self-pay'.* change its line"):
         check('columns.payer.levels = ["medicare", "private"]', cohort="payer = 'self-pay'")
 

@@ -87,12 +87,12 @@ def test_a_misspelt_required_site_is_named():
     [
         ("'north', 'esat'", True),
         ("'north', '18 - 39'", True),
-        ("'north', 'stage iv'", True),
+        ("'north', 'stage iv'", False),
         ("'i21.4', 'i21.0', '410'", False),
         ("'east', 'north', 'i21.4', '18-39', 'west'", False),
     ],
 )
-def test_an_unknown_word_in_a_list_is_asked_about_if_the_list_lacks_a_level(listed, is_asked):
+def test_a_word_in_a_list_is_asked_about_if_it_is_like_a_level_that_the_list_lacks(listed, is_asked):
     catalog = CATALOG | {"payer": [Offer("text", ("18-39", "east", "i21.4", "north"), complete=True)]}
     study = parse_study(STUDY | {"cohort": f"payer IN ({listed})"})
     with pytest.raises(StudyError, match="Unknown 'payer' value") if is_asked else nullcontext():

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from fedeffect.dictionary.lines import add, line
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary, Entry
 from fedeffect.study.check import Catalog, Offer, UnknownValue, check_columns
+from fedeffect.study.codes import among, as_text
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import every_test, uses
 
@@ -28,6 +29,7 @@ def check_study(question: Question, catalog: Catalog, dictionary: Dictionary) ->
     }
     try:
         check_columns(question, {**catalog, **declared})
+        _check_levels(question, dictionary)
     except UnknownValue as error:
         levels = line(error.column, "levels", sorted(error.levels | error.unknown))
         if dictionary.entry(error.column).levels:
@@ -43,6 +45,16 @@ def _as_declared(offers: Collection[Offer], entry: Entry) -> Collection[Offer]:
     if entry.type == "code" or (entry.is_coded and all(offer.kind != "text" for offer in offers)):
         return [Offer("text")]
     return offers
+
+
+def _check_levels(question: Question, dictionary: Dictionary) -> None:
+    """Declared levels are all that there are, so no member of a list is merely rare."""
+    for _, test in every_test(question):
+        levels = dictionary.entry(test.column).named_levels
+        if levels and test.operator in ("=", "in"):
+            named = [each if isinstance(each, str) else as_text(each) for each in test.constants]
+            if unknown := [each for each in among(named, tuple(sorted(levels))) if each not in levels]:
+                raise UnknownValue(test.column, unknown, levels)
 
 
 def _check_roles(question: Question, dictionary: Dictionary) -> None:

@@ -1,5 +1,6 @@
 """Checks a study against the columns and sites that a network offers, before any site does work."""
 
+import difflib
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
@@ -40,6 +41,7 @@ class UnknownValue(StudyError):
 
 
 _CODE = re.compile(r"[a-z]?\d\d[\w.]*")
+_ALIKE = 0.55  # the share of letters in common, as 'mdcr' has with 'medicare'; a judgement
 _BLANKS = frozenset(map(fold, USUAL_BLANKS))
 _HIDDEN = "A site offers only the columns that its policy allows."
 _READ_AS_BLANK = "That value is read as a blank: test for it with IS NULL, or have sites change `missing`."
@@ -163,6 +165,14 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
+def _may_be_a_slip(value: str, unlisted: Collection[str]) -> bool:
+    """A list may hold a value that is too rare to register, or a code that nobody has. A word that is
+    anything like a level which the list lacks may stand for that level."""
+    if value in _BLANKS:
+        return True
+    return not _CODE.fullmatch(value) and bool(difflib.get_close_matches(value[:100], unlisted, 1, _ALIKE))
+
+
 def _check_test(test: Test, offers: Collection[Offer]) -> None:
     kinds = _kinds(offers)
     if len(kinds) != 1:
@@ -180,10 +190,7 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     unknown_values = [written for written, value in sought if value not in levels]
     if len(unknown_values) < len(test.constants):
         unlisted = levels.difference(test.sought(tuple(sorted(levels))))
-        # A list of codes often has some that nobody has. A word may be a slip for a level that it lacks.
-        unknown_values = [
-            each for each in unknown_values if each in _BLANKS or (unlisted and not _CODE.fullmatch(each))
-        ]
+        unknown_values = [each for each in unknown_values if _may_be_a_slip(each, unlisted)]
     if unknown_values:
         if unknown_values[0] in _BLANKS:
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
