@@ -35,6 +35,9 @@ def test_the_terminal_shows_them(published):
     network, result, _ = published
     shown = " ".join(network.command("show", result.id).stdout.split())
     assert f"Hazard ratio {wording.ratio(result.estimate.estimands.hazard_ratio)}" in shown
+    assert "patients with target than with comparator" in shown and "With comparator" in shown
+    assert "Concept 30 (unit 8840)" in shown
+    assert "flags of history" in shown
     assert "Estimand The effect on the treated (att)" in shown
     assert "of follow-up, among the treated." in shown
     assert wording.ratio(result.estimate.secondary_outcomes["nail"].hazard_ratio) in shown

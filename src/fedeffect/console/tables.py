@@ -59,11 +59,18 @@ def table_one(estimate: "t.Estimate") -> TextTable | None:
     for line in table.lines:
         is_first, covariate = line.covariate != covariate, line.covariate
         stands_alone = line.statistic == "mean" or (line.level == "1" and levels[covariate] == 1)
-        lines += [Line(covariate)] * (is_first and not stands_alone)
-        name = covariate if stands_alone else "Blank" if line.level is None else line.level
+        shown = estimate.labels.covariates.get(covariate, covariate) if estimate.labels else covariate
+        lines += [Line(shown)] * (is_first and not stands_alone)
+        name = shown if stands_alone else "Blank" if line.level is None else line.level
         lines.append(Line(name, [*_characteristic(line)], is_inset=not stands_alone))
-    arms = ["Treated", "Control", "Std. diff."]
-    headings = ["Characteristic", *arms, "Weighted treated", "Weighted control", "Weighted std. diff."]
+    labels = estimate.labels
+    arms = [*((labels.treated, labels.control) if labels else ("Treated", "Control")), "Std. diff."]
+    headings = [
+        "Characteristic",
+        *arms,
+        *(f"Weighted {arm.lower()}" for arm in arms[:2]),
+        "Weighted std. diff.",
+    ]
     return TextTable(
         "Table 1: the arms before and after weighting",
         headings,

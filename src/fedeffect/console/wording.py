@@ -150,7 +150,9 @@ def in_words(estimate: "Estimate") -> str:
     whom = {"att": ", among the treated", "overlap": ", among patients likely to get either treatment"}
     horizon += whom.get(estimate.estimand or "ate", "")
     doubt = " The interval includes no effect." if effect.low <= 0 <= effect.high else ""
-    return f"{size} with treatment{horizon}.{doubt}"
+    labels = estimate.labels
+    compared = f"{labels.treated} than with {labels.control}" if labels else "treatment"
+    return f"{size} with {compared}{horizon}.{doubt}"
 
 
 def plural(amount: int, noun: str) -> str:
@@ -250,8 +252,12 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     if estimate.estimand:
         yield "Estimand", f"The effect {POPULATIONS[estimate.estimand]} ({estimate.estimand})"
-    yield "With treatment", interval(estimate.arms.treated.outcome, places)
-    yield "Without treatment", interval(estimate.arms.control.outcome, places)
+    labels = estimate.labels
+    yield f"With {labels.treated if labels else 'treatment'}", interval(estimate.arms.treated.outcome, places)
+    yield (
+        f"With {labels.control}" if labels else "Without treatment",
+        interval(estimate.arms.control.outcome, places),
+    )
     yield "Patient records", f"{estimate.rows:,} at {contributed:,} of {plural(len(estimate.sites), 'site')}"
     if estimate.estimands.risk_ratio:
         yield "Risk ratio", ratio(estimate.estimands.risk_ratio)
@@ -259,6 +265,9 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         yield "Hazard ratio", ratio(estimate.estimands.hazard_ratio)
     if estimate.survival:
         yield "Time free of any event, difference", interval(estimate.survival.restricted_mean)
+    if history := estimate.history:
+        usual = f"{history.before.usual:.3f} before weighting, {history.after.usual:.3f} after"
+        yield f"Usual std. diff. of {plural(history.flags, 'flag')} of history", usual
     if any(site.status == "discordant" for site in estimate.sites):
         yield "Every site at face value", interval(estimate.face_value, places)
         yield "Discordant sites replaced", interval(estimate.consensus, places)

@@ -1,6 +1,7 @@
 """Adds to a summary what the site may say of the OMOP tables behind it."""
 
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -22,11 +23,14 @@ def common_measurements(table: CohortTable, limits: Limits) -> list[str]:
     patients = table.measurements()
     counts = np.array(list(patients.values()), np.int64)
     ranks = dict(zip(patients, raised(counts, limits, "measurements").tolist(), strict=True))
-    common = [
-        name for name, enough in zip(patients, are_enough(counts, limits, "measured"), strict=True) if enough
-    ]
+    common = _nameable(table, limits)
     chosen = sorted(sorted(common, key=lambda name: -ranks[name])[: provenance.OFFERED_MEASUREMENTS])
     return chosen + provenance.padding(provenance.OFFERED_MEASUREMENTS - len(chosen))
+
+
+def _nameable(table: CohortTable, limits: Limits) -> list[str]:
+    patients = table.measurements()
+    return list(compress(patients, are_enough(list(patients.values()), limits, "measured")))
 
 
 def with_provenance(
@@ -35,7 +39,12 @@ def with_provenance(
     stated = table.provenance
     sets = sorted(question.concepts or ())
     arrays = layout.zeros(provenance.shapes(question, bool(measurements)))
-    arrays["omop_versions"][:] = [_printable(stated.vocabulary), _printable(stated.release)]
+    arrays["omop_versions"][:] = [
+        _printable(each, provenance.VERSION_BYTES) for each in (stated.vocabulary, stated.release)
+    ]
+    names = {column: stated.measurement_names.get(column, "") for column in _nameable(table, limits)}
+    for at, column in enumerate(provenance.measurements_of(question)):
+        arrays["omop_names"][at] = _printable(names.get(column, ""), provenance.NAME_BYTES)
     arrays["omop_set_hashes"][:] = [stated.set_hashes.get(name, 0) for name in sets]
     arrays["omop_recorded_sets"][:] = are_enough([stated.set_patients[name] for name in sets], limits, "sets")
     arrays["omop_unmapped_percent"][:] = _unmapped_percent(table, limits)
@@ -54,6 +63,5 @@ def _unmapped_percent(table: CohortTable, limits: Limits) -> list[int]:
     return (np.minimum(steps * _PERCENT_STEP, 100) * shown).tolist()
 
 
-def _printable(text: str) -> list[int]:
-    room = provenance.VERSION_BYTES
+def _printable(text: str, room: int) -> list[int]:
     return [ord(each if " " <= each <= "~" else "?") for each in text[:room].ljust(room)]

@@ -68,7 +68,8 @@ def combine(
         sources, cautions = omop.describe(question, summaries)
         unadjusted = [] if estimate.history else [omop.adjustment_warning(question)]
         cautions = [*unadjusted, *estimate.warnings, *cautions]
-        estimate = structs.replace(estimate, omop=sources, warnings=tuple(cautions))
+        labels = omop.labels(question, summaries)
+        estimate = structs.replace(estimate, omop=sources, labels=labels, warnings=tuple(cautions))
     return structs.replace(estimate, opening=sha256(opening.encode()) if opening else UNSET)
 
 

@@ -10,6 +10,7 @@ from fedeffect.messages.cohort.provenance import SiteProvenance, read_provenance
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import Domain
 from fedeffect.study.spelling import some_of
 
@@ -27,6 +28,23 @@ class OmopSource(msgspec.Struct, frozen=True, kw_only=True):
     differing_sets: tuple[str, ...]
     """The concept sets that resolve to other concepts than at most sites."""
     unusable_sets: tuple[str, ...]
+
+
+class Labels(msgspec.Struct, frozen=True):
+    """What a reader should call the arms, and the measurements among the covariates."""
+
+    treated: str
+    control: str
+    covariates: dict[str, str]
+
+
+def labels(question: Question, summaries: Mapping[str, Message]) -> Labels:
+    names: dict[str, str] = {}
+    for site in sorted(summaries):
+        names = read_provenance(question, summaries[site]).measurement_names | names
+    design = design_of(question)
+    first, second = design.arms
+    return Labels(second, f"no {second}", names) if design.entry else Labels(first, second, names)
 
 
 def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict[str, OmopSource], list[str]]:

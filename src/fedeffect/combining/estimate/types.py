@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from fedeffect.combining.estimate.omop import OmopSource
+from fedeffect.combining.estimate.omop import Labels, OmopSource
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.messages.cohort.encoding import BoundsSource
@@ -420,6 +420,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     secondary_outcomes: dict[str, SecondaryOutcome] | UnsetType = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
+    labels: Labels | UnsetType = UNSET
     history: HistoryBalance | UnsetType = UNSET
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
     outcome_bounds: OutcomeBounds | UnsetType | None = UNSET

@@ -1,6 +1,6 @@
 """Turns a design and a site's OMOP tables into the files of a `StoredCohort`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
@@ -13,11 +13,15 @@ from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
 from fedeffect.data.omop.patients import find_patients
+from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import sha256
+from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Provenance
 from fedeffect.support import checked
+
+_LONGEST_NAME = 64  # which leaves a summary room for the unit
 
 
 def compile_cohort(
@@ -44,6 +48,7 @@ def compile_cohort(
             release=release,
             set_hashes={name: _hash(ids) for name, ids in resolved.members.items()},
             set_patients=records.set_patients(engine, design),
+            measurement_names=_measurement_names(engine, tables, sparse),
             unmapped=records.unmapped(engine),
         )
     checked.write(folder / "members", resolved.members.values())
@@ -61,6 +66,17 @@ def compile_cohort(
         extract_date=sources.extract_date(source),
     )
     checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
+
+
+def _measurement_names(engine: Engine, tables: Tables, stored: Iterable[str]) -> dict[str, str]:
+    measured = {column: ids for column in stored if (ids := columns.measured(column))}
+    names = vocabulary.names_of(engine, tables, [each for ids in measured.values() for each in ids])
+    found = {}
+    for column, (concept, unit) in measured.items():
+        if names.get(concept):
+            in_unit = f" ({names.get(unit) or f'unit {unit}'})" if unit else ""
+            found[column] = names[concept][:_LONGEST_NAME] + in_unit
+    return found
 
 
 def _hash(ids: NDArray[Any]) -> int:

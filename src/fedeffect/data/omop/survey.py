@@ -99,18 +99,6 @@ def inventory(engine: Engine, tables: Tables, access: Access) -> Inventory:
     return Inventory(sample, [Counted(*row) for row in counted], is_whole)
 
 
-def names_of(engine: Engine, tables: Tables, concepts: list[int]) -> dict[int, str]:
-    """For those that the vocabulary has. A name may be empty."""
-    engine.put("asked", {"concept": concepts})
-    among = Among("concept", "SELECT concept FROM asked")
-    described = tables.read(cdm.CONCEPT, among)
-    found = engine.rows(
-        f"SELECT concept, coalesce(name, '') FROM {described} WHERE concept IN ({among.query})"
-    )
-    engine.run("DROP TABLE asked")
-    return dict(found)
-
-
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     """What may spoil a study, and what the compiler settles by a rule. The sample must have been drawn."""
     missing = {

@@ -112,3 +112,15 @@ def versions(engine: Engine, tables: Tables) -> tuple[str, str]:
         f"SELECT max(model), max(released[:10]), max(vocabulary) FROM {tables.read(cdm.CDM_SOURCE)}"
     )[0]
     return stated or noted or "", ", ".join(filter(None, (model and f"CDM {model}", released)))
+
+
+def names_of(engine: Engine, tables: Tables, concepts: list[int]) -> dict[int, str]:
+    """For those that the vocabulary has. A name may be empty."""
+    engine.put("asked", {"concept": concepts})
+    among = Among("concept", "SELECT concept FROM asked")
+    described = tables.read(cdm.CONCEPT, among)
+    found = engine.rows(
+        f"SELECT concept, coalesce(name, '') FROM {described} WHERE concept IN ({among.query})"
+    )
+    engine.run("DROP TABLE asked")
+    return dict(found)

@@ -16,6 +16,7 @@ from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import HISTORY_DOMAINS, Domain
 
 VERSION_BYTES = 48
+NAME_BYTES = 112
 
 OFFERED_MEASUREMENTS = 24
 """In Profile, a site describes this many of its commonest measurements after the covariates. A judgement."""
@@ -30,6 +31,8 @@ class SiteProvenance:
     recorded_sets: set[str]
     """Those in which enough patients have a record."""
     unmapped_percent: dict[Domain, int]
+    measurement_names: dict[str, str]
+    """For those among the covariates of which enough patients have a value."""
 
 
 def shapes(question: Question, describes: bool) -> layout.Shapes:
@@ -42,12 +45,14 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_set_hashes": ("int64", (sets,)),
         "omop_recorded_sets": ("uint8", (sets,)),
         "omop_unmapped_percent": ("uint8", (len(HISTORY_DOMAINS),)),
+        "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
         "omop_measurements": ("int64", (OFFERED_MEASUREMENTS * describes, 2)),
     }
 
 
 def check(summary: Message) -> None:
     layout.check_range(summary, "omop_versions", ord(" "), ord("~"))
+    layout.check_range(summary, "omop_names", ord(" "), ord("~"))
     layout.check_range(summary, "omop_recorded_sets", 0, 1)
     layout.check_range(summary, "omop_unmapped_percent", 0, 100)
     layout.check_range(summary, "omop_measurements", 0, columns.LARGEST_ID)
@@ -57,13 +62,19 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
     arrays = summary.arrays
     vocabulary, release = (each.tobytes().decode().strip() for each in arrays["omop_versions"])
     sets = sorted(question.concepts or ())
+    names = (each.tobytes().decode().strip() for each in arrays["omop_names"])
     return SiteProvenance(
         vocabulary,
         release,
         dict(zip(sets, arrays["omop_set_hashes"].tolist(), strict=True)),
         {name for name, is_recorded in zip(sets, arrays["omop_recorded_sets"], strict=True) if is_recorded},
         dict(zip(HISTORY_DOMAINS, arrays["omop_unmapped_percent"].tolist(), strict=True)),
+        {column: name for column, name in zip(measurements_of(question), names, strict=True) if name},
     )
+
+
+def measurements_of(question: Question) -> list[str]:
+    return [name for name in question.covariates if columns.measured(name)]
 
 
 def offered(summary: Message) -> list[str]:

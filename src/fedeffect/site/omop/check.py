@@ -15,7 +15,7 @@ def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
     with opened(source, allowance(policy.resources), scratch) as (engine, tables):
         sample = survey.draw_sample(engine, tables)
         vocabulary_version, _ = vocabulary.versions(engine, tables)
-        barred = survey.names_of(engine, tables, list(access.barred))
+        barred = vocabulary.names_of(engine, tables, list(access.barred))
         faults = list(survey.faults(engine, tables, access))
     overview = (
         f"The OMOP tables have {sample.people:,} people. Vocabulary: {vocabulary_version or 'not stated'}."

@@ -1,6 +1,6 @@
 """A study of OMOP tables in words, with the site's own names for its concepts, for whoever approves it."""
 
-from fedeffect.data.omop import survey
+from fedeffect.data.omop import vocabulary
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.source import TableError
 from fedeffect.site.copies import check_folder
@@ -35,4 +35,4 @@ def _names(home: SiteHome, design: Design) -> dict[int, str]:
     ]
     allowed = allowance(home.policy().resources)
     with check_folder(home) as scratch, opened(home.source(), allowed, scratch) as (engine, tables):
-        return survey.names_of(engine, tables, ids)
+        return vocabulary.names_of(engine, tables, ids)

@@ -58,6 +58,8 @@ class Provenance(Struct, frozen=True):
     """Of the concepts to which each set resolves. A set that cannot be used here is absent."""
     set_patients: dict[str, int]
     """The patients with any record in each set."""
+    measurement_names: dict[str, str]
+    """By column, as the vocabulary names the concept and the unit."""
     unmapped: dict[Domain, tuple[int, int]]
     """Over the patients with a record in the covariates' windows: the sum of each one's share of records
     that have no standard concept, and their number."""
