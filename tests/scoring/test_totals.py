@@ -165,7 +165,7 @@ def test_a_subgroup_of_too_few_stays_closed():
 
 def test_intervals_cover_with_noise_in_a_study_of_240_patients():
     hits = []
-    for seed in range(120):
+    for seed in range(600):
         rng = np.random.default_rng(seed)
         rows, hazards = survival(rng, 240, rate=0.5)
         totals = pooled(rows, sites=4)
@@ -176,7 +176,7 @@ def test_intervals_cover_with_noise_in_a_study_of_240_patients():
         error = ratio.estimate - marginal_log_ratio(rows, hazards)
         hits.append(covers(difference(risks) - truth, risks.standard_error(), risks.degrees))
         hits.append(covers(error, ratio.standard_error, ratio.degrees))
-    assert 0.915 <= np.mean(hits) <= 0.985
+    assert 0.925 <= np.mean(hits) <= 0.975
 
 
 def test_a_rare_harm_is_found_at_nearly_the_pooled_width():
