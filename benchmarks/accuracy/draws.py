@@ -30,10 +30,7 @@ _HERE, _PACKAGE = Path(__file__).parent, Path(fedeffect.__file__).parent
 
 # A record is reused only while the code that made it is unchanged, so the peers' outlast the estimator.
 _SOURCES = {
-    Product: (
-        *(_PACKAGE / part for part in ("synth", "estimation", "exact", "study", "local/inprocess.py")),
-        _HERE / "product.py",
-    ),
+    Product: (_PACKAGE, _HERE / "product.py"),
     Peers: (_PACKAGE / "synth", _HERE / "peers.py"),
 }
 

@@ -219,7 +219,7 @@ def test_warnings_call_things_what_the_page_calls_them():
     )
     omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
     stored = (
-        *warnings._missing(network, sites),
+        *warnings.missing(network.everyone.rows, sites),
         *warnings._disagreement(network, sites),
         *warnings._partial(network, omissions),
     )

@@ -66,6 +66,7 @@ def test_a_small_site_counts_in_the_headline_and_only_borrows(survival):
     world, run = survival
     *larger, small = run.estimate.sites
     assert abs(run.estimate.rows - len(world.pooled("age"))) < 20
+    assert run.estimate.rows == sum(site.rows for site in run.estimate.sites)
     assert (small.status, small.own, small.effect) == ("included", None, None)
     assert small.borrowed.low < world.columns[small.site]["_stroke"].mean() < small.borrowed.high
     for site in larger:

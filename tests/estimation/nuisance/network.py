@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.cohort.model_rows import LOTS, ModelRows
+from fedeffect.cohort.model_rows import LOTS, ModelRows, dense_fields
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.learner.planning.rounds import SharedModels, advance, begin
@@ -32,7 +32,9 @@ class Site:
         return len(self.propensity)
 
     def read(self, start, stop):
-        return ModelRows(*(part[..., start:stop] for part in vars(self.all_rows).values()))
+        return ModelRows(
+            **{name: part[..., start:stop] for name, part in dense_fields(self.all_rows).items()}
+        )
 
     def changed(self, **parts):
         return replace(self, all_rows=replace(self.all_rows, **parts))

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedeffect.cohort.model_rows import dense_fields
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message, sha256
 from fedeffect.learner.planning import neural_averaging, rounds
@@ -196,6 +197,6 @@ def test_a_site_with_too_few_rows_for_the_weights_sends_padding(turn, rows, reco
 @pytest.mark.parametrize(("patients", "trains"), [(1250, False), (20_000, True)])
 def test_copies_of_a_few_patients_are_not_rows_enough_for_the_weights(turn, patients, trains):
     site, who = make_site(40_000, 0, layered), np.arange(40_000) // (40_000 // patients)
-    copies = {name: part[..., who] for name, part in vars(site.all_rows).items()}
+    copies = {name: part[..., who] for name, part in dense_fields(site.all_rows).items()}
     site = site.changed(**copies | {"first": np.diff(who, prepend=-1) > 0})
     assert checked_answer(turn.request, "site 0", site).arrays["weights"].any() == trains

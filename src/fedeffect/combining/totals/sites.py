@@ -22,6 +22,7 @@ from fedeffect.exact.message import sha256
 from fedeffect.messages.protocol import NonContributor
 
 UNOPENED = "It answered, but its batch of sites has too few patients in an arm for their total to be opened."
+_FEW_ROWS = 50.0  # a smaller site takes less of the correction to the rows, so that it keeps some
 
 
 def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -> tuple[Site, ...]:
@@ -29,12 +30,12 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
     entries = [
         Site(each.site, each.status, each.reason, expected_rows=each.rows) for each in non_contributors
     ]
-    contributing = set(network.sites)
+    contributing = _reconciled_rows(network)
     places = {site: at for at, site in enumerate(network.agreement.names)}
     like_any = _like_any(network)
     for site in network.summaries:
         encoded = network.summaries[site].encode()
-        rows = network.rows_of(site)
+        rows = contributing.get(site, network.rows_of(site))
         entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
         if site not in contributing:
             entry = structs.replace(
@@ -46,6 +47,17 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
             entry = structs.replace(entry, family=1, borrowed=like_any)
         entries.append(entry)
     return tuple(sorted(entries, key=lambda entry: entry.site))
+
+
+def _reconciled_rows(network: Network) -> dict[str, int]:
+    """Each contributing site's noisy rows, moved so that they add up to the network's, which has less
+    noise."""
+    stated = floats([network.rows_of(site) for site in network.sites])
+    shares = np.minimum(stated, _FEW_ROWS)
+    gap = total(np.rint(network.everyone.rows)) - total(stated)
+    running = np.rint(np.add.accumulate(stated + gap * shares / total(shares)))
+    rows = np.maximum(np.diff(running, prepend=0.0), 1.0)
+    return dict(zip(network.sites, map(int, rows), strict=True))
 
 
 def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
