@@ -62,6 +62,10 @@ has its own, and `tests/site/` runs the real one.
 - **The first mix was too kind.** With homes that kept nothing, 0 of 30 schedules failed, since a running machine always supplied the
   lost entry. An event that puts every machine back together with the network catches that mutant in the first 20.
 
+After these fixes, 800 schedules on fresh seeds passed, with 3,135 restores (992 of them in doubt) and 41,258 accepted answers. Each of the six
+mutants is caught. With 0.4.0 itself, a network was also given two withdrawals, a rejoining and a denial, upgraded with two sites on their
+first disks, and restored from both of its old backups. Every decision held.
+
 ## What it costs
 
 | | Before | After |
