@@ -97,7 +97,9 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
             for group in groups.totals
         ]
         gradients = groups.each("gradient")[:, m] * used
-        groups = groups.doubting(agreement(groups, gradients, curvatures, ridges + _precisions(models, m)))
+        at = models.coefficients[m] * used
+        groups = groups.doubting(agreement(at, gradients, curvatures, ridges + _precisions(models, m)))
+        groups = groups.with_usual_effects(m)
     return groups
 
 

@@ -56,7 +56,7 @@ class State:
     is_fitted: bool = False
     offered: int = 0  # how many of the request's learned terms, at their end, are only on offer
     waiting: tuple[Term, ...] = ()  # offers for the next fit
-    trust: tuple[tuple[str, float], ...] = ()  # of the sites that a fit has left in doubt
+    trust: tuple[tuple[str, float], ...] = ()  # of the sites that their last fit left in doubt
     solver: Solver | None = None
 
     def message(self) -> Message:
@@ -133,14 +133,11 @@ def _final(state: State, models: SharedModels) -> SharedModels:
 
 
 def _groups(state: State, totals: Sequence[Total]) -> Groups:
-    """A group starts with its sites' mean trust.
-
-    Trust is never regained, since a corrupt site's own effects soon absorb what gave it away.
-    """
+    """A fit judges each group afresh. In another round, a group has its sites' mean trust at the last fit."""
     request = state.request
     opened = [each for each in totals if len(each.sums) == len(request.layout.parts)]
     opened.sort(key=lambda each: sorted(each.sites))
-    doubts = dict(state.trust)
+    doubts = {} if request.stage == "fit" else dict(state.trust)
     trust = [math.fsum(doubts.get(site, 1.0) for site in each.sites) / len(each.sites) for each in opened]
     return Groups(opened, floats([_rows_of(state, each) for each in opened]), floats(trust))
 

@@ -4,6 +4,7 @@ A group's statistic is compared with the median group's. It takes three groups t
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +15,9 @@ from fedeffect.messages.sums import ARMS, Total
 
 _DOUBTED, _REJECTED = 3.0, 9.0
 """Trust falls from 1 to 0 between these multiples of the usual statistic."""
+_HARMLESS = 0.05
+"""A large group can be told from the others by differences that do not matter. So this share of what the whole
+model explains there is usual too. Swapped arms give a share of 4, and shuffled outcomes 1."""
 
 
 @dataclass(frozen=True)
@@ -53,13 +57,20 @@ class Groups:
         means = self.each(name).reshape(len(self.rows), -1) / self.rows[:, None]
         distances = total(np.square(means - median(means))) * self.rows
         noise = floats([total(group.variances[name].ravel()) for group in self.totals]) / self.rows
-        usual = float(median(distances / self.expected))
-        return self.doubting(trust_of(distances / (usual * self.expected + noise + 1e-300)))
+        chance = _chance(self.rows)
+        usual = float(median(distances / chance))
+        return self.doubting(trust_of(distances / (usual * chance + noise + 1e-300)))
 
-    @property
-    def expected(self) -> Floats:
-        """How a squared distance from the median grows with a group's size: the median errs too."""
-        return 1 + self.rows / median(self.rows)
+    def with_usual_effects(self, m: int) -> "Groups":
+        """The same groups, less any whose sites' own slopes in this model are far larger than the others'.
+
+        A corrupt site's own effects absorb its disagreement, which then shows in nothing else.
+        """
+        squares = total(self.each("own squares")[:, m, 1:])
+        noise = floats([total(group.variances["own squares"][m, 1:]) for group in self.totals])
+        freedom = np.maximum(total(self.each("own freedom")[:, m, 1:]), 0.0) + 2 * np.sqrt(noise) + 1
+        ratios = squares / freedom
+        return self.doubting(trust_of(ratios / max(float(median(ratios)), 1.0)))
 
     @staticmethod
     def _weighted(arrays: Sequence[Floats], weights: Floats) -> Floats:
@@ -82,25 +93,33 @@ def trust_of(ratios: Floats) -> Floats:
     return ((_REJECTED - ratios) / (_REJECTED - _DOUBTED)).clip(0, 1)
 
 
-def agreement(groups: Groups, gradients: Floats, curvatures: Sequence[Floats], ridges: Floats) -> Floats:
-    """Trust from each group's score statistic at the median of the groups' own Newton steps.
+def agreement(at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridges: Floats) -> Floats:
+    """Trust from each group's score statistic at the median of the groups' own Newton steps from `at`.
 
     `ridges` are what each curvature needs to allow for its noise. One that is still not positive is a lie.
     """
     factors: dict[int, Floats] = {}
-    for at, (curvature, ridge) in enumerate(zip(curvatures, ridges, strict=True)):
-        try:
-            factors[at] = linalg.cholesky(curvature + np.diag(ridge))
-        except linalg.NotPositiveDefinite:
-            continue
+    for group, (curvature, ridge) in enumerate(zip(curvatures, ridges, strict=True)):
+        with suppress(linalg.NotPositiveDefinite):
+            factors[group] = linalg.cholesky(curvature + np.diag(ridge))
     trust = np.zeros(len(gradients))
     if not factors:
         return trust
-    middle = median(np.array([linalg.solve_factored(factors[at], gradients[at]) for at in factors]))
+    step = median(np.array([linalg.solve_factored(factors[group], gradients[group]) for group in factors]))
     statistics = []
-    for at, factor in factors.items():
-        score = gradients[at] - linalg.matvec(curvatures[at], middle)
-        whitened = linalg.solve_lower(factor, score[:, None])[:, 0]
-        statistics.append(linalg.dot(whitened, whitened) / len(score) / groups.expected[at])
-    trust[list(factors)] = trust_of(floats(statistics) / max(float(median(floats(statistics))), 0.5))
+    signals = []
+    for group, factor in factors.items():
+        pulls = linalg.matmul(curvatures[group], np.column_stack([step, at + step]))
+        pulls[:, 0] -= gradients[group]
+        statistic, signal = total(np.square(linalg.solve_lower(factor, pulls)), axis=0)
+        statistics.append(statistic)
+        signals.append(signal)
+    chance = _chance(floats([total(linalg.diagonal(curvatures[group])) for group in factors]).clip(1e-9))
+    usual = max(float(median(floats(statistics) / chance)), len(at) / 2)
+    trust[list(factors)] = trust_of(floats(statistics) / (usual * chance + _HARMLESS * floats(signals)))
     return trust
+
+
+def _chance(sizes: Floats) -> Floats:
+    """How a group's statistic grows with its size, since the median errs too."""
+    return 1 + sizes / median(sizes)

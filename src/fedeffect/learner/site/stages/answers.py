@@ -93,9 +93,11 @@ def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> 
 
 
 def _variation(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
+    """A site that runs against a shared model has no say in how far the others may stray from it."""
     freedom = np.array([fit.freedom for fit in fits])
     residuals = np.array([fit.residuals for fit in fits]) * models.dispersions[:, None]
-    is_tuned = ~np.isin(np.append(models.varied, -1), models.tails)
+    is_tail = np.isin(np.append(models.varied, -1), models.tails)
+    is_tuned = np.array([[fit.heed > 0] for fit in fits]) & ~is_tail
     return {
         "own squares": np.array([fit.effects * fit.effects * fit.precisions for fit in fits]) * is_tuned,
         "own freedom": freedom * is_tuned,
