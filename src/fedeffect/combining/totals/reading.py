@@ -21,7 +21,9 @@ MOST_WITHOUT_CHOICE = 0.05
 """The share of patients who may have next to no chance of an arm, before overlap counts as poor."""
 _EMPTY = 0.002
 """An arm is empty among such patients if it holds under this share of them, beyond the noise."""
-_SURPRISE = 3.0
+_APART = 0.6
+"""Noise can make any thin tail look empty. So the wider tails count only if this share of the widest lies
+within the next, as a barred kind of patient does. A smooth tail has about 0.4 there."""
 _SURE = 2.0  # standard deviations of the noise
 
 
@@ -90,8 +92,7 @@ class Reading:
         nobody = _EMPTY * unlikely + _SURE * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
         is_empty = tails.values[sealed.AGAINST_ODDS] <= nobody
         is_many = unlikely > np.maximum(MOST_WITHOUT_CHOICE * (self.rows[0] + self.rows[1]), nobody)
-        # A wider tail counts only if the arm would surely have had some of it, had it been merely thin.
-        is_many[1:] &= (unlikely * sealed.tail_chances(self.totals.plan) > _SURPRISE * nobody)[1:]
+        is_many[1:] &= unlikely[1] > _APART * unlikely[-1]
         return np.where(is_empty & is_many, unlikely, 0.0).max(axis=0)
 
     def _extrapolated(self, measure: Measure) -> float:

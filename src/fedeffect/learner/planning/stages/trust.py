@@ -16,8 +16,8 @@ from fedeffect.messages.sums import ARMS, Total
 _DOUBTED, _REJECTED = 3.0, 9.0
 """Trust falls from 1 to 0 between these multiples of the usual statistic."""
 _HARMLESS = 0.05
-"""A large group can be told from the others by differences that do not matter. So this share of what the whole
-model explains there is usual too. Swapped arms give a share of 4, and shuffled outcomes 1."""
+"""A large group can be told from the others by differences that do not matter. So this share of what the
+whole model explains there is usual too. Swapped arms give a share of 4, and shuffled outcomes 1."""
 
 
 @dataclass(frozen=True)
