@@ -17,7 +17,7 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate,
 from fedeffect.messages.learner.stages.problem import Problem
 
 MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)
-PROBLEM = Problem((Covariate(),), MODELS, None, 0, (0,), "ate")
+PROBLEM = Problem((Covariate(),), MODELS, None, 0, "ate")
 
 
 class HeldHistory(history.StoredHistory):

@@ -21,7 +21,7 @@ from fedeffect.learner.site.stages.open_parts import open_part
 from fedeffect.learner.site.stages.site_fit import SiteModels, fit_site
 from fedeffect.local.inprocess import standing_of
 from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import Estimand, Problem, problem_of
+from fedeffect.messages.learner.stages.problem import Problem, problem_of
 from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
@@ -30,7 +30,7 @@ from fedeffect.planning import planner
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.groups import groups_of
 from fedeffect.site import answers
-from fedeffect.study.model import Question
+from fedeffect.study.model import Estimand, Question
 from fedeffect.study.table import Table
 
 Reply = Callable[[Request, str, Vector], Vector | None]

@@ -19,7 +19,7 @@ EXACT = Limits(mu=float("inf"))
 
 
 def problem(models=GUIDES, features=128, estimand="ate", covariates=COVARIATES):
-    return Problem(covariates, models, features, 0, tuple(range(len(covariates))), estimand)
+    return Problem(covariates, models, features, 0, estimand)
 
 
 @dataclass(frozen=True)

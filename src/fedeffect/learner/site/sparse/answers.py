@@ -41,7 +41,7 @@ def answer(request: Request, source: CohortHistory) -> Vector:
 
 def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
     problem = request.problem
-    return with_bands(flags, source.cohort.read(*span).codes[list(problem.order)], problem.covariates)
+    return with_bands(flags, source.cohort.read(*span).codes, problem.covariates)
 
 
 def _moments(values: Floats) -> Floats:

@@ -16,7 +16,6 @@ from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.learner.site.neural_turn import take_turn
 from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.small_cells import view
-from fedeffect.learner.site.stages.passes import in_order
 from fedeffect.learner.site.thinning import Thinned
 from fedeffect.messages.learner.plan import search_room, search_rows
 from fedeffect.messages.learner.stages.request import PROPOSAL, Request
@@ -29,7 +28,7 @@ def open_part(request: Request, site: str, cohort: Cohort, limits: Limits) -> Dr
     if site not in request.speakers:
         return None
     problem = request.models.problem
-    thinned = Thinned(in_order(cohort, problem), IN_SHAPES, limits, problem)
+    thinned = Thinned(cohort, IN_SHAPES, limits, problem)
     if request.stage == "train" and request.models.deep:
         return take_turn(problem, request.models.deep, thinned, limits)
     try:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.blocks import block_rows, each_block
-from fedeffect.cohort.model_rows import Cohort, ModelRows, Recoded
+from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE
@@ -32,14 +32,9 @@ _MOST_CODES = 1 << 26  # in memory at once
 _DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
 
 
-def in_order(cohort: Cohort, problem: Problem) -> Cohort:
-    """The cohort, with its covariates in the problem's order."""
-    return Recoded(cohort, lambda rows: rows.codes[list(problem.order)])
-
-
-def codes_of(rows: ModelRows, problem: Problem) -> Shorts:
-    """The covariates in the problem's order, and then the arm."""
-    return np.vstack([rows.codes[list(problem.order)], rows.treated.astype(np.int16)])
+def codes_of(rows: ModelRows) -> Shorts:
+    """The covariates, and then the arm."""
+    return np.vstack([rows.codes, rows.treated.astype(np.int16)])
 
 
 def in_arm(codes: Shorts, arm: int, problem: Problem) -> Shorts:
@@ -69,7 +64,7 @@ class Sample:
 
         def read(start: int, stop: int) -> NDArray[np.int64]:
             rows = cohort.read(start, stop)
-            codes[:, start:stop] = codes_of(rows, problem)
+            codes[:, start:stop] = codes_of(rows)
             labels[:, start:stop] = rows.labels * rows.known
             worth[:, start:stop] = rows.known
             return _patients(rows)
@@ -80,10 +75,10 @@ class Sample:
         return cls(codes, labels, worth, patients, cohort.workspace)
 
     @classmethod
-    def of_block(cls, rows: ModelRows, problem: Problem) -> "Sample":
+    def of_block(cls, rows: ModelRows) -> "Sample":
         """One block, which is worked through on the caller's thread."""
         worth = rows.known.astype(np.float64)
-        return cls(codes_of(rows, problem), rows.labels * worth, worth, _patients(rows), Workspace(Path()))
+        return cls(codes_of(rows), rows.labels * worth, worth, _patients(rows), Workspace(Path()))
 
     @property
     def rows(self) -> int:

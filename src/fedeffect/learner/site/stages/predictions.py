@@ -10,7 +10,8 @@ from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, mea
 from fedeffect.learner.site.stages.passes import Sample, in_arm
 from fedeffect.messages.learner.stages import fourier
 from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT, Estimand
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
+from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 
 _LEAST_CHANCE = 0.02

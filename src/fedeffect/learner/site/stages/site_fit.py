@@ -13,7 +13,7 @@ from fedeffect.learner.search.local import terms_beyond
 from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
 from fedeffect.learner.site.stages.own_effects import OwnDesign, OwnFit, fit_own, mean_of
-from fedeffect.learner.site.stages.passes import Sample, in_order
+from fedeffect.learner.site.stages.passes import Sample, codes_of
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
@@ -40,7 +40,7 @@ class SiteModels:
 
     def predict(self, rows: ModelRows) -> Fitted:
         models = self.design.models
-        sample = Sample.of_block(rows, models.problem)
+        sample = Sample.of_block(rows)
         fine = Predictions.of(sample, self.design, models.coefficients, self.effects)
         coarse = Predictions.of(sample, self.coarse_design, models.coarse, self.coarse_effects)
         weights = np.maximum(corrected(fine, _shared_correction(sample, fine), self.own_balance), 0.0)
@@ -77,9 +77,8 @@ def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> Sit
 def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
     if cohort.rows < _ROWS_TO_SEARCH:
         return ()
-    ordered = in_order(cohort, models.problem)
     try:
-        found = terms_beyond(partial(_guiding, models), models.problem, ordered, must_remove_bias=False)
+        found = terms_beyond(partial(_guiding, models), models.problem, cohort, must_remove_bias=False)
     except NotConverged:
         return ()
     return tuple(term for term in found if term not in models.terms)
@@ -94,8 +93,7 @@ def _strong(found: Sequence[Term], guides: Sequence[OwnFit], rows: int) -> list[
 def _guiding(models: SharedModels, rows: ModelRows) -> Floats:
     """The guides' shared predictors, midway between the arms."""
     common = models.coefficients[GUIDES] * models.allowed(models.terms)[0]
-    codes = np.vstack([rows.codes, rows.treated.astype(np.int16)])
-    return Linear(common * models.basis.scales).of_codes(models.basis.fmap, codes)
+    return Linear(common * models.basis.scales).of_codes(models.basis.fmap, codes_of(rows))
 
 
 def _shared_correction(sample: Sample, predictions: Predictions) -> Floats:

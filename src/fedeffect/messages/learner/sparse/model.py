@@ -50,6 +50,5 @@ class SparseModel:
 
 def with_scores(problem: Problem) -> Problem:
     """The dense learner's problem, when the scores follow the other rows of `ModelRows.codes`."""
-    known = len(problem.covariates)
     covariates = (*problem.covariates, *[Covariate()] * SCORES)
-    return replace(problem, covariates=covariates, order=(*problem.order, *range(known, known + SCORES)))
+    return replace(problem, covariates=covariates)

@@ -27,9 +27,12 @@ Stage = Literal["propose", "train", "fit", "survey", "imbalance", "multiply"]
 PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 """The room for a large site's proposed terms."""
 
-_BALANCE = 0.5
 SITE_ROWS = 400_000
 """The most rows that a site fits on, which bounds its memory. Every row is scored."""
+
+_BALANCE = 0.5
+"""A share of the noise that would hide a patient's weight in one group's imbalance. It hardly follows her
+outcome, and the correction that sites read has the noise of every group."""
 
 
 @dataclass(frozen=True, eq=False)
