@@ -162,6 +162,7 @@ def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
     for name in names:  # the site, which ran throughout, is the only one to carry a mark here
         eventually(lambda name=name: "has lost records" in str(ask(machines, name, "/v1/health")))
     assert ask(machines, "c2", path)[0] == 503
+    eventually(lambda: not any(Path(name, "record/decisions/vouches").read_bytes() for name in names))
 
     machines.follow("fedeffect coordinator backup --home c1 --out backup")
     for name in names:
@@ -170,6 +171,9 @@ def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
         machines.follow(f"fedeffect coordinator restore backup --home {name}")
     for name in names:
         machines.start(name)
+    # The homes went back too, so they may have lost a withdrawal.
+    eventually(lambda: any("site rejoin" in (site.reason or "") for site in machines.operator.sites()))
+    machines.follow("fedeffect site rejoin --home county")
     publish(study)
 
 

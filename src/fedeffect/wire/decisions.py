@@ -5,12 +5,12 @@ and no clock or rule has to say which is later. journal/decision-log.md has the 
 """
 
 from collections.abc import Collection, Iterable
+from hashlib import sha256
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
-from fedeffect.exact.message import sha256
 from fedeffect.wire.api import Count, Name, Wire
 
 # These bound one call, within `MAX_JSON_BYTES`.
@@ -45,7 +45,7 @@ class Decision(Wire, frozen=True, omit_defaults=True):
     @property
     def id(self) -> str:
         said = self.kind, self.name, self.number, self.ends, self.key, self.content
-        return sha256(msgspec.msgpack.encode(said))[:24]
+        return sha256(msgspec.msgpack.encode(said)).hexdigest()[:24]
 
 
 class Log:
@@ -53,7 +53,7 @@ class Log:
 
     def __init__(self, entries: Iterable[Decision] = (), unproved: Collection[str] = ()) -> None:
         self.entries = {entry.id: entry for entry in sorted(entries, key=lambda each: (each.number, each.id))}
-        self.digest = sha256("".join(self.entries).encode())[:24] if self.entries else ""
+        self.digest = sha256("".join(self.entries).encode()).hexdigest()[:24] if self.entries else ""
         self.next_number = 1 + max((entry.number for entry in self.entries.values()), default=0)
         ended = {name for entry in self.entries.values() for name in entry.ends}
         proved = {name for id, entry in self.entries.items() if id not in unproved for name in entry.ends}
