@@ -1,12 +1,12 @@
 """The coordinators that sites seal their sums to, and the envelopes that go with a sealed summary."""
 
 import base64
+from hashlib import sha256
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
-from fedeffect.exact.message import sha256
 from fedeffect.wire.api import Name, Wire
 
 KEY_BYTES = 32
@@ -44,7 +44,7 @@ class Committee(Wire, frozen=True):
 
     @property
     def digest(self) -> str:
-        return sha256(msgspec.json.encode([sorted(self.keys.items()), self.era]))[:16]
+        return sha256(msgspec.json.encode([sorted(self.keys.items()), self.era])).hexdigest()[:16]
 
 
 class Parcel(Wire, frozen=True):
