@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 
 from fedeffect.client.result import Result, framed, notebook_module
-from fedeffect.study.parse import read_document
 from fedeffect.study.spelling import unknown
 from fedeffect.support.disk import write_text
 from fedeffect.wire import api, routes, study_api
@@ -95,6 +94,7 @@ class SeriesCalls:
 
     def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
         """Queue every study. Repeating a `key` queues only the studies that the earlier call did not."""
+        from fedeffect.study.parse import read_document
         from fedeffect.study.series import parse_series
 
         is_file = isinstance(series, str | PathLike)
