@@ -68,4 +68,6 @@ def test_a_code_that_decides_the_treatment_fails_the_check_of_balance(tmp_path):
 def test_a_cohort_too_small_for_any_flag_says_what_it_is_adjusted_for(tmp_path):
     estimate = estimate_of(tmp_path, (70,), confounding=0.0)
     assert not estimate.history
-    assert estimate.warnings[0].startswith("The estimate is adjusted only for age, index_year, sex.")
+    assert estimate.warnings[0].startswith(
+        "The estimate is adjusted only for age, index_year, no_prior_outcome, sex."
+    )
