@@ -1,11 +1,13 @@
-"""Sealed sums on a real network of three coordinators."""
+"""Sealed sums on real networks."""
 
+import shutil
 import signal
 import zipfile
 
 import numpy as np
 
 from fedeffect.combining.bundle import read_bundle
+from fedeffect.disclosure.sealing.totals import unpacked
 from fedeffect.messages.sealed import is_sealed, vector_of
 from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
 
@@ -62,3 +64,45 @@ def test_any_majority_opens_the_same_study_even_after_losing_its_keys(tmp_path):
     assert len(zipfile.ZipFile(bundle).namelist()) == len(summaries) + 4
     for summary in summaries.values():
         assert is_sealed(summary) and np.median(np.abs(vector_of(summary) / 2**63)) > 0.2
+
+
+def test_a_restore_keeps_each_batchs_noise_and_a_late_site_adds_a_batch(tmp_path):
+    sites = tmp_path / "sites"
+    fedeffect("synth", "demo", "--out", sites, "--scale", 0.05)
+    strict, lenient = tmp_path / "strict.toml", tmp_path / "lenient.toml"
+    question = (sites / "study.toml").read_text().partition("[coverage]")[0]
+    strict.write_text(f'estimand = "att"\n{question}')
+    lenient.write_text(f"{strict.read_text()}\n[coverage]\nwait_s = 0\nmin_patient_share = 0.5\n")
+    with Network(sites, tmp_path / "home") as network:
+        (coordinator,) = network.names("coordinator")
+        *early, late = network.names("site")
+        network.kill(late)
+        published = network.json("submit", lenient, "--wait")["study"]
+        pending = network.json("submit", strict)["study"]
+
+        def has_scored():
+            log = fedeffect_json("site", "log", "--home", network.home_of(early[0]), "--study", pending)
+            return any(entry["note"] == "score" for entry in log)
+
+        eventually(has_scored)
+        home = network.home_of(coordinator)
+        fedeffect("coordinator", "backup", "--home", home, "--out", tmp_path / "backup")
+        network.kill(coordinator)
+        shutil.rmtree(home / "data" / "ledger")
+        fedeffect("coordinator", "restore", tmp_path / "backup", "--home", home)
+        network.restart(coordinator)
+        network.restart(late)
+
+        def batches(study, version):
+            eventually(lambda: network.json("show", study)["versions"] >= version)
+            network.command("export", study, "--version", version, "--out", tmp_path / "bundle")
+            fedeffect("audit", tmp_path / "bundle")
+            opened = unpacked(read_bundle(tmp_path / "bundle").opening)
+            return [(batch.sites, batch.repeat, batch.share.tobytes()) for batch in opened]
+
+        first = batches(published, 1)
+        *kept, added = batches(published, 2)
+        assert (kept, added[:2]) == (first, ((late,), 0))
+        whole = batches(pending, 1)
+        assert sorted(site for sites, _, _ in whole for site in sites) == [*early, late]
+        assert {repeat for _, repeat, _ in [*first, *whole]} == {0}
