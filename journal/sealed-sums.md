@@ -140,6 +140,23 @@ More checkers watch every share that anyone gives, and the batches of every comp
   sites were set aside. A call now names the key that it expects.
 - A study that had gone back to its first plan could not ask for those answers again, and failed when the keys had gone. Only a published answer is now beyond asking.
 
+## On real processes
+
+`python -m benchmarks.promises local --repeats` ran twice for five minutes, with every study sealed, on a machine at two or three times its load.
+
+- The first run found other digests after the network had shrunk to two coordinators, where no deployed site seals. That is meant, but nothing in a result said so. It now has `unsealed`,
+  and the promise of one digest asks that it be empty. In the second run, with 12 faults, every check of sealing and of digests passed.
+- At a load of 77 on 32 cores, an opening took a median of 0.11 s over 46 rounds of eight sites and three coordinators. That was half of the time to close a round: 0.05 s for the two calls, and 0.014 s to fix the batches.
+
+### A hang that sealing uncovered
+
+Four of 53 outside cases lost their lone coordinator for good, during the first sealed rounds. I suspected a loop that never yields, and then the client's pings. A watchdog that dumps
+every stack caught it once in about 40 runs: a thread held the GIL inside `X25519PrivateKey.from_private_bytes`, waiting for the lock that OpenSSL takes the first time a thread uses it.
+
+`run` and `up` enrol sites in a pool of threads, and then fork the nodes. Python's `join` returns before a thread has run its C destructors, and OpenSSL's takes that lock. The coordinator is forked first, and
+sometimes inherited it locked. It had never mattered, as a coordinator used `cryptography` only from its main thread. The pool now waits until the kernel no longer lists its threads.
+In a loop of pool, fork and a cipher in a new thread, 15 of 802 children hung before, and 0 of 2,150 after.
+
 ## What it does not do
 
 - **A lying coordinator can move a total, and an audit cannot tell.** The driver compares the shares that two holders both give, which catches a faulty one. Nothing is signed. The prototype's

@@ -1,11 +1,13 @@
 """A pool that has been made needs no further thread from the machine."""
 
+import ctypes
 import threading
+from pathlib import Path
 
 import pytest
 
 from fedeffect.support import threads
-from fedeffect.support.threads import Threads
+from fedeffect.support.threads import Threads, threads_before_a_fork
 
 
 def allow_threads(monkeypatch, count):
@@ -46,3 +48,18 @@ def test_nobody_waits_for_ever_for_a_thread_that_dies_before_it_begins(monkeypat
         Threads(1)
     with Threads(1) as pool:
         assert pool.submit(int).result() == 0
+
+
+def test_a_pool_before_a_fork_outwaits_its_threads_destructors():
+    libc, key = ctypes.CDLL(None), ctypes.c_uint()
+    assert libc.pthread_key_create(ctypes.byref(key), libc.usleep) == 0
+
+    def linger_at_exit():
+        libc.pthread_setspecific(key, ctypes.c_void_p(300_000))
+        return Path(f"/proc/self/task/{threading.get_native_id()}")
+
+    with threads_before_a_fork(1) as pool:
+        task = pool.submit(linger_at_exit).result()
+        assert task.exists()
+    assert not task.exists()
+    libc.pthread_key_delete(key)

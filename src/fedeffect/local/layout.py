@@ -9,7 +9,6 @@ nodes/sites/NAME/
 
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +26,7 @@ from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import open_policy, read_policy, write_policy
 from fedeffect.site.home import SiteHome, SiteSettings
+from fedeffect.support.threads import threads_before_a_fork
 from fedeffect.wire.api import Role
 
 NAME = "local"
@@ -75,7 +75,7 @@ def lay_out(
         _configure_site(folder, sources[identity.name], policy)
         return _node(identity.name, "site", folder, site.serve)
 
-    with ThreadPoolExecutor(4) as pool:  # half of the time goes on waiting for the disk
+    with threads_before_a_fork(4) as pool:  # half of the time goes on waiting for the disk
         for done, node in enumerate(pool.map(add_site, identities)):
             nodes.append(node)
             enrolled(done)

@@ -2,7 +2,11 @@
 
 import errno
 import threading
+import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
 
 START_LOOKS, LOOK_S = 10, 0.5
 """The wait for a thread to begin, a judgement. It is in steps, so that a pause of the machine counts once."""
@@ -30,6 +34,24 @@ def bound_starts() -> None:
         _start(thread)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
+
+
+@contextmanager
+def threads_before_a_fork(count: int) -> Iterator[ThreadPoolExecutor]:
+    """A pool whose threads have left the process by the end, so that it is safe to fork.
+
+    `join` returns while a thread is still running C libraries' destructors. OpenSSL's takes a global lock.
+    A child that is forked just then hangs for good, as soon as one of its own threads first uses a cipher.
+    """
+    tasks: list[Path] = []
+
+    def note() -> None:
+        tasks.append(Path(f"/proc/self/task/{threading.get_native_id()}"))
+
+    with ThreadPoolExecutor(count, initializer=note) as pool:
+        yield pool
+    while any(task.exists() for task in tasks):
+        time.sleep(0.001)
 
 
 class Threads(ThreadPoolExecutor):
