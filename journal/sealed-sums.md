@@ -134,7 +134,7 @@ are asked for as one sum, so a reply has two vectors for each batch where it wou
 ## What the simulator found
 
 The scenarios `sealed` and `changing-sealed` are `studies` and `changing-studies` with the real cryptography, and with keys that are lost at up to nine restarts in ten.
-More checkers watch every share that anyone gives, and the batches of every complete version. The first 120 schedules passed, and 9 of the next 1,000 failed, for two causes.
+More checkers watch every share that anyone gives, and the batches of every complete version. The first 120 schedules passed, and 9 of the next 1,000 failed, for two causes. With both mended, those nine and a later run of 700 pass.
 
 - A coordinator that had made a new key, and had not yet put it in the ledger, was sent envelopes for its old one. It reported them as bad, and sound
   sites were set aside. A call now names the key that it expects.
@@ -151,7 +151,7 @@ More checkers watch every share that anyone gives, and the batches of every comp
 ### A hang that sealing uncovered
 
 Four of 53 outside cases lost their lone coordinator for good, during the first sealed rounds. I suspected a loop that never yields, and then the client's pings. A watchdog that dumps
-every stack caught it once in about 40 runs: a thread held the GIL inside `X25519PrivateKey.from_private_bytes`, waiting for the lock that OpenSSL takes the first time a thread uses it.
+every stack caught it twice in 124 runs: a thread held the GIL inside `X25519PrivateKey.from_private_bytes`, waiting for the lock that OpenSSL takes the first time a thread uses it.
 
 `run` and `up` enrol sites in a pool of threads, and then fork the nodes. Python's `join` returns before a thread has run its C destructors, and OpenSSL's takes that lock. The coordinator is forked first, and
 sometimes inherited it locked. It had never mattered, as a coordinator used `cryptography` only from its main thread. The pool now waits until the kernel no longer lists its threads.
