@@ -21,7 +21,10 @@ class Fitted:
     and do not allow for missing outcomes.
     """
     means: Mapping[str, Floats]
-    """By model: (2, n) for control and treated if it is by arm, and otherwise (n,)."""
+    """By model: (2, n) for control and treated if it is by arm, and otherwise (n,).
+
+    In a survival study, "event", "censored" and "competing" are hazards, for each whole follow-up.
+    """
     expected: Floats
     """(n,): the effect that the shared models alone predict, whatever the site's own outcomes say."""
     evidence: Floats

@@ -37,12 +37,13 @@ class Model(msgspec.Struct, frozen=True):
     """A regression of one label on the covariates, over the rows where that label is known.
 
     Logistic labels lie in [0, 1]. Identity labels must be centred and scaled alike at every site, to a
-    standard deviation near 1. A model `by_arm` also depends on the treatment, and predicts for both
+    standard deviation near 1. A log link is for a hazard: its label is an ending, and its mean is for each
+    whole follow-up. A model `by_arm` also depends on the treatment, and predicts for both
     arms. The feature map is learned for the models with `guides` set; the others use it as it is.
     """
 
     name: str
-    link: Literal["logistic", "identity"]
+    link: Literal["logistic", "identity", "log"]
     by_arm: bool = False
     guides: bool = False
     least_dispersion: float = 0.0

@@ -18,6 +18,7 @@ import numpy as np
 from fedeffect.cohort.rows import Block, Cohort, Ending
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.interface import SiteFit
+from fedeffect.messages.learner.stages.problem import EVENT
 from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.scoring.score import hazards
 from fedeffect.scoring.score.hazards import CELLS, Hazard
@@ -34,8 +35,10 @@ _CENSORED = 0  # its place among the `_log_hazards`
 
 def _log_hazards(means: Mapping[str, Floats]) -> Floats:
     """(causes, arms, rows), for censoring, the event and any competing one. The log of exposure follows."""
-    chances = [means[name] for name in ("censored", "outcome", "competing") if name in means]
-    return hazards.implied_log_hazards(np.stack(chances), means["lived"])
+    rates = np.stack([means[name] for name in ("censored", EVENT, "competing") if name in means])
+    leaving = np.maximum(total(rates, 0), 1e-6)
+    lived = (1 - exp(-leaving)) / leaving
+    return hazards.implied_log_hazards(rates * lived, lived)
 
 
 @dataclass(frozen=True)

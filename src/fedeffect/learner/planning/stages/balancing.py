@@ -116,7 +116,7 @@ class Solver:
         terms = models.basis.fmap.features(codes) * models.shared[OUTCOME, :, None]
         features = np.vstack([terms, models.fourier_basis.fmap.features(extended)])
         costs = np.ones(_INVENTED)
-        if models.logistic[OUTCOME]:
+        if not models.linear[OUTCOME]:
             costs = expit(predictors[OUTCOME]) * expit(-predictors[OUTCOME])
         roots = np.rint(256 * np.sqrt(costs / costs.max())).astype(np.int16)
         weighed = exact.weigh(features, roots, stream.integers(256, _INVENTED).astype(np.int16))

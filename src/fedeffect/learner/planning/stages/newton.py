@@ -30,7 +30,7 @@ class Quadratic:
     gradient: Floats
     curvature: Floats
     precisions: Floats  # of the prior
-    is_logistic: bool
+    is_linear: bool
 
     @classmethod
     def of(cls, models: SharedModels, m: int, groups: Groups) -> "Quadratic":
@@ -44,7 +44,7 @@ class Quadratic:
         half = linalg.solve_lower(positive_factor(curvature, noise), sides)
         worth = linalg.matmul(half[:, :-1].T, half)
         precisions = _precisions(models, m)
-        return cls(models.coefficients[m] * used, worth[:, -1], worth[:, :-1], precisions, models.logistic[m])
+        return cls(models.coefficients[m] * used, worth[:, -1], worth[:, :-1], precisions, models.linear[m])
 
     @property
     def matrix(self) -> Floats:
@@ -60,7 +60,7 @@ class Quadratic:
         target = self.target[kept]
         start = self.at[kept]
         found = linalg.solve(matrix, target)
-        excess = np.maximum(np.abs(found - start) / _LONGEST_STEP - 1, 0.0) * self.is_logistic
+        excess = np.maximum(np.abs(found - start) / _LONGEST_STEP - 1, 0.0) * (not self.is_linear)
         if excess.any():
             damping = excess / linalg.diagonal(linalg.inverse(matrix))
             found = linalg.solve(matrix + np.diag(damping), target + damping * start)
@@ -117,7 +117,7 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     means = (weights / information[:, None]).clip(-4, 4) * models.shared
     means[:, INTERCEPT] = 1.0
     moved = linalg.dot(models.coefficients, means) + groups.sum("level") / information
-    centres = np.where(models.logistic, moved.clip(-12, 12), moved)
+    centres = np.where(models.linear, moved, moved.clip(-12, 12))
 
     def centred(m: int, terms: NDArray[np.bool_]) -> Floats:
         coefficients = quadratics[m].best(terms)

@@ -218,7 +218,7 @@ def _unfitted(problem: Problem, rows: int) -> SharedModels:
         own_variances=np.zeros((count, terms + 1)),
         centres=np.zeros(count),
         dispersions=np.ones(count),
-        information=floats([0.25 if model.link == "logistic" else 1.0 for model in problem.models]),
+        information=floats([1.0 if model.link == "identity" else 0.25 for model in problem.models]),
         freedom=0.0,
         balance=np.zeros(0),
     )

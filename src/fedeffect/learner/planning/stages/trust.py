@@ -62,15 +62,17 @@ class Groups:
         return self.doubting(trust_of(distances / (usual * chance + noise + 1e-300)))
 
     def with_usual_effects(self, m: int) -> "Groups":
-        """The same groups, less any whose sites' own slopes in this model are far larger than the others'.
+        """The same groups, less any lone site whose own slopes in this model are far larger than the others'.
 
-        A corrupt site's own effects absorb its disagreement, which then shows in nothing else.
+        A corrupt site's own effects absorb its disagreement, which then shows in nothing else. Those of
+        a whole batch of sites are more likely to show what the shared model lacks.
         """
         squares = total(self.each("own squares")[:, m, 1:])
         noise = floats([total(group.variances["own squares"][m, 1:]) for group in self.totals])
         freedom = np.maximum(total(self.each("own freedom")[:, m, 1:]), 0.0) + 2 * np.sqrt(noise) + 1
         ratios = squares / freedom
-        return self.doubting(trust_of(ratios / max(float(median(ratios)), 1.0)))
+        is_batch = np.array([len(group.sites) > 1 for group in self.totals])
+        return self.doubting(np.maximum(trust_of(ratios / max(float(median(ratios)), 1.0)), is_batch))
 
     @staticmethod
     def _weighted(arrays: Sequence[Floats], weights: Floats) -> Floats:
@@ -106,15 +108,20 @@ def agreement(at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridge
     if not factors:
         return trust
     step = median(np.array([linalg.solve_factored(factors[group], gradients[group]) for group in factors]))
+    diagonals = np.array([linalg.diagonal(curvatures[group]).clip(0) + ridges[group] for group in factors])
+    sizes = total(diagonals)
+    # The median is no guide to a term that few other groups have, such as a diagnosis seen only in this one.
+    unshared = np.maximum(diagonals / median(diagonals) - 2 * _chance(sizes)[:, None], 0.0)
     statistics = []
     signals = []
-    for group, factor in factors.items():
+    for group, allowance in zip(factors, unshared * diagonals, strict=True):
+        factor = linalg.cholesky(curvatures[group] + np.diag(ridges[group] + allowance))
         pulls = linalg.matmul(curvatures[group], np.column_stack([step, at + step]))
         pulls[:, 0] -= gradients[group]
         statistic, signal = total(np.square(linalg.solve_lower(factor, pulls)), axis=0)
         statistics.append(statistic)
         signals.append(signal)
-    chance = _chance(floats([total(linalg.diagonal(curvatures[group])) for group in factors]).clip(1e-9))
+    chance = _chance(sizes)
     usual = max(float(median(floats(statistics) / chance)), len(at) / 2)
     trust[list(factors)] = trust_of(floats(statistics) / (usual * chance + _HARMLESS * floats(signals)))
     return trust

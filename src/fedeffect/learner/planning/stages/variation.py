@@ -14,10 +14,10 @@ _INTERCEPTS, _SLOPES, _MULTIPLES = 0.25, 0.005, 0.02
 
 def own_variances(models: SharedModels, intercepts: float = _INTERCEPTS, slopes: float = _SLOPES) -> Floats:
     """Before any tuning. Only a continuous outcome has a line in a tail, which is all but free."""
-    variances = np.full((len(models.logistic), len(models.fixed) + 1), slopes)
+    variances = np.full((len(models.links), len(models.fixed) + 1), slopes)
     variances[:, :-1] *= _units(models)
     variances[:, INTERCEPT] = intercepts
-    variances[:, models.tails] = np.where(models.logistic, 1e-12, 9.0)[:, None]
+    variances[:, models.tails] = np.where(models.linear, 9.0, 1e-12)[:, None]
     variances[:, -1] = _MULTIPLES
     return variances
 
@@ -40,7 +40,7 @@ def tuned(before: SharedModels, after: SharedModels, groups: Groups) -> SharedMo
     variances[:, places] = (squares + variances[:, places] / 2) / (freedom + 0.5)
     spare = np.maximum(groups.sum("known") - total(freedom) - after.freedom, 1.0)
     found = (groups.sum("errors") / spare).clip(before.dispersions / 16, 16.0)
-    dispersions = np.where(before.logistic, 1.0, np.maximum(found, 1e-4))
+    dispersions = np.where(before.linear, np.maximum(found, 1e-4), 1.0)
     return replace(
         after,
         own_variances=np.minimum(variances, 25.0),

@@ -35,7 +35,7 @@ class OwnLines:
         basis = Basis.of(design, [(), *linear_terms(design)])
         columns = OwnColumns.of(sample.features(basis), basis, breadth - total(breadth) / len(breadth))
         precisions = np.append(_INTERCEPT_PRECISION, np.full(len(basis), _SLOPE_PRECISION))
-        return cls(sample, Regression(sample.labels[TREATMENT], weights, True, precisions), columns)
+        return cls(sample, Regression(sample.labels[TREATMENT], weights, "logistic", precisions), columns)
 
     def chances(self, predictor: Floats) -> Floats:
         """Of treatment. One more step is taken, since the change between two fits may be small."""

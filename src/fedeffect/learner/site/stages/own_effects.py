@@ -9,7 +9,7 @@ import numpy as np
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.maths import Floats, expit, log, total
+from fedeffect.exact.maths import Floats, exp, expit, log, total
 from fedeffect.learner.site.stages.passes import Sample, rounded
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.quadratic import factorise
@@ -20,6 +20,7 @@ from fedeffect.support.caching import cached_property
 _LARGEST_RESIDUAL = 6.0
 """Huber's threshold, in the outcome's standard deviations, so that no extreme cost steers a model."""
 _PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
+_MOST_LOG_HAZARD = 8.0  # for each whole follow-up
 _MOST_STEPS = 50
 
 
@@ -101,12 +102,15 @@ class OwnFit:
         return min(max(1 + float(self.effects[-1]), 0.0), 2.0)
 
 
-def mean_of(predictor: Floats, logistic: bool) -> Floats:
-    return expit(predictor) if logistic else predictor
+def mean_of(predictor: Floats, link: str) -> Floats:
+    if link == "log":
+        return exp(np.minimum(predictor, _MOST_LOG_HAZARD))
+    return expit(predictor) if link == "logistic" else predictor
 
 
-def variance_of(mean: Floats, logistic: bool) -> Floats:
-    return mean * (1 - mean) if logistic else np.ones_like(mean)
+def variance_of(mean: Floats, link: str) -> Floats:
+    """Of a guide, which is no hazard."""
+    return mean * (1 - mean) if link == "logistic" else np.ones_like(mean)
 
 
 def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[OwnFit]:
@@ -118,7 +122,7 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
     for m, offset in enumerate(shared):
         columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
         worth = sample.worth[m] / models.dispersions[m]
-        regression = Regression(sample.labels[m], worth, bool(models.logistic[m]), design.precisions[m])
+        regression = Regression(sample.labels[m], worth, models.links[m], design.precisions[m])
         fits.append(newton(sample, regression, columns, offset))
     return fits
 
@@ -126,20 +130,20 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
 class Regression(NamedTuple):
     labels: Floats
     worth: Floats
-    logistic: bool
+    link: str
     precisions: Floats  # of the effects' prior
 
 
 def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: Floats) -> OwnFit:
     """Newton's method, which halves any step that raises the loss."""
-    labels, worth, logistic, precisions = regression
+    labels, worth, link, precisions = regression
     effects = np.zeros(len(precisions))
     step = np.zeros(len(precisions))
     least = np.inf
     for _ in range(_MOST_STEPS):
         tried = effects + step
         predictor = offset + columns.predict(tried[None])[0]
-        losses, residuals, variances = _errors(predictor, labels, logistic)
+        losses, residuals, variances = _errors(predictor, labels, link, sample.exposure)
         loss = float(linalg.dot(worth, losses) + linalg.dot(precisions, tried * tried) / 2)
         if loss > least:
             step = step / 2
@@ -158,12 +162,15 @@ def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: 
     return fit
 
 
-def _errors(predictor: Floats, labels: Floats, logistic: bool) -> tuple[Floats, Floats, Floats]:
+def _errors(predictor: Floats, labels: Floats, link: str, exposure: Floats) -> tuple[Floats, Floats, Floats]:
     """Each row's loss, residual and variance function."""
-    mean = mean_of(predictor, logistic)
+    mean = mean_of(predictor, link)
+    if link == "log":
+        expected = mean * exposure
+        return expected - labels * np.minimum(predictor, _MOST_LOG_HAZARD), labels - expected, expected
     residuals = labels - mean
-    if logistic:
+    if link == "logistic":
         losses = np.maximum(predictor, 0) - log(np.maximum(mean, 1 - mean)) - labels * predictor
-        return losses, residuals, variance_of(mean, logistic)
+        return losses, residuals, variance_of(mean, link)
     held = residuals.clip(-_LARGEST_RESIDUAL, _LARGEST_RESIDUAL)
-    return held * (residuals - held / 2), held, variance_of(mean, logistic)
+    return held * (residuals - held / 2), held, variance_of(mean, link)

@@ -23,7 +23,7 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.stages.models import Basis
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.stages.problem import EVENT, OUTCOME, Problem
 
 Result = TypeVar("Result")
 
@@ -53,6 +53,8 @@ class Sample:
     """(models, rows): 0 where the label is not known, and under 1 where patients have several rows."""
     patients: NDArray[np.int64]  # in each arm
     workspace: Workspace
+    exposure: Floats
+    """Each row's share of follow-up at risk, if the sample is to fit hazards, and otherwise empty."""
 
     @classmethod
     def of(cls, cohort: Cohort, problem: Problem, most: int) -> "Sample":
@@ -72,13 +74,20 @@ class Sample:
         patients = np.sum(list(each_block(read, _spans(count, block_rows(width)), cohort.workspace)), axis=0)
         if patients.sum() < count:
             worth *= FitSample(cohort, tuple(range(len(labels))), count).shares[:, None]
-        return cls(codes, labels, worth, patients, cohort.workspace)
+        exposure = np.zeros(0)
+        for m, model in enumerate(problem.models):
+            if model.name == EVENT:
+                exposure = labels[m].copy()
+                labels[m] = labels[OUTCOME]
+        return cls(codes, labels, worth, patients, cohort.workspace, exposure)
 
     @classmethod
     def of_block(cls, rows: ModelRows) -> "Sample":
         """One block, which is worked through on the caller's thread."""
         worth = rows.known.astype(np.float64)
-        return cls(codes_of(rows), rows.labels * worth, worth, _patients(rows), Workspace(Path()))
+        return cls(
+            codes_of(rows), rows.labels * worth, worth, _patients(rows), Workspace(Path()), np.zeros(0)
+        )
 
     @property
     def rows(self) -> int:

@@ -39,7 +39,7 @@ class Predictions:
             for m, offset in enumerate(shared[arm]):
                 columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
                 predictor = offset + columns.predict(effects[m, None])[0]
-                means[arm, m] = mean_of(predictor, models.logistic[m])
+                means[arm, m] = mean_of(predictor, models.links[m])
                 if m == OUTCOME:
                     own.append(columns)
         return cls(models, sample.codes, shared, means, tuple(own))
@@ -65,7 +65,7 @@ class Predictions:
     @cached_property
     def slopes(self) -> Floats:
         """(arms, rows): how the outcome's mean follows its predictor."""
-        return variance_of(self.means[:, OUTCOME], self.models.logistic[OUTCOME])
+        return variance_of(self.means[:, OUTCOME], self.models.links[OUTCOME])
 
     @cached_property
     def held_propensity(self) -> Floats:

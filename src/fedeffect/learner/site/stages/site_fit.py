@@ -50,7 +50,7 @@ class SiteModels:
         }
         residuals = (sample.labels[OUTCOME] - fine.observed(fine.means[:, OUTCOME])) * sample.worth[OUTCOME]
         balanced = (2 * fine.treated - 1) * (weights - fine.weights) * residuals / self.known_share
-        control, treated = mean_of(fine.shared[:, OUTCOME], models.logistic[OUTCOME])
+        control, treated = mean_of(fine.shared[:, OUTCOME], models.links[OUTCOME])
         expected = treated - control
         return Fitted(fine.propensity, weights, means, expected, np.array([_removed(coarse, fine), balanced]))
 

@@ -104,8 +104,12 @@ class SharedModels:
         return Basis.of(self.columns, self.terms)
 
     @cached_property
-    def logistic(self) -> NDArray[np.bool_]:
-        return np.array([model.link == "logistic" for model in self.problem.models])
+    def links(self) -> list[str]:
+        return [model.link for model in self.problem.models]
+
+    @cached_property
+    def linear(self) -> NDArray[np.bool_]:
+        return np.array([link == "identity" for link in self.links])
 
     def allowed(self, terms: Sequence[Term]) -> NDArray[np.bool_]:
         """(models, terms): only a model by arm may depend on the arm."""

@@ -2,12 +2,15 @@
 
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner import regressions
-from fedeffect.messages.learner.problem import NuisanceProblem
+from fedeffect.messages.learner.problem import Model, NuisanceProblem
 from fedeffect.study.model import Estimand, Question
 
 TREATMENT, OUTCOME = 0, 1
 GUIDES = slice(0, 2)
 """The places of the two models for which terms are sought. The others use the same terms."""
+
+EVENT = "event"
+"""The model of the event's hazard. The cohort's label in its place is the time at risk."""
 
 
 class Problem(NuisanceProblem, frozen=True):
@@ -15,5 +18,11 @@ class Problem(NuisanceProblem, frozen=True):
 
 
 def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Problem:
+    """A survival study has a hazard for each way of ending. The event's takes the place of "lived"."""
     listed = regressions.problem(question, encoding)
-    return Problem(listed.covariates, listed.models, listed.features, listed.seed, estimand)
+    hazards = {"censored": "censored", "competing": "competing", "lived": EVENT}
+    models = tuple(
+        Model(hazards[model.name], "log", by_arm=True) if model.name in hazards else model
+        for model in listed.models
+    )
+    return Problem(listed.covariates, models, listed.features, listed.seed, estimand)
