@@ -1,0 +1,1 @@
+"""Hospitals with known effects, written from the manual alone, without sight of the estimator."""
