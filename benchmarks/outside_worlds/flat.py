@@ -170,7 +170,7 @@ def _hospital(world, name, rng, scale):
 
 
 def _follow(world, name, table, lines, risk, days_to_loss, rng):
-    """Adds event times. With a landmark, the drug acts only after it, and is given only to those still there."""
+    """Adds event times. With a landmark, the drug acts only after it, and only survivors get it."""
     rows = len(table)
 
     def days(draw, log_hazard, shift):

@@ -1,4 +1,4 @@
-"""Builds the new-user cohort from the manual's rules, and compares `fedeffect run` with it and with the truth.
+"""Builds the cohort from the manual's rules, and compares `fedeffect run` with it and with the truth.
 
 `python -m benchmarks.outside_worlds.omop_check --draws 10 [--design on_treatment]`
 """

@@ -10,6 +10,7 @@ import pandas as pd
 from scipy.special import expit
 
 from benchmarks.outside_worlds.coverage import run
+from fedeffect.messages.sums import TooLarge
 from fedeffect.study.model import StudyError
 
 SHARES = [0.5, 0.2, 0.15, 0.1, 0.04, 0.01]
@@ -124,7 +125,7 @@ def main():
         for seed in range(arguments.draws):
             try:
                 lines = [_describe(*figure) for figure in PROBES[name](np.random.default_rng(seed))]
-            except StudyError as error:
+            except (StudyError, TooLarge) as error:
                 lines = [f"FAILED: {error}"]
             print(f"{name} {seed}:", "; ".join(lines), flush=True)
 
