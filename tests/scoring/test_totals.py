@@ -121,7 +121,9 @@ def test_an_outcome_summed_from_its_own_rows_equals_one_summed_from_all(world):
         weighted = replace(weighted, retention=rng.lognormal(0, 0.5, (12, rows.rows)))
     at_risk = block.at_risk and FollowUp(block.at_risk.lived, block.at_risk.ending)
 
-    everyone = other_outcomes._as_they_are(measure, weighted, np.arange(rows.rows), block.others[0], at_risk)
+    everyone = other_outcomes._as_they_are(
+        measure, weighted.evened(measure.heaviest), np.arange(rows.rows), block.others[0], at_risk
+    )
     terms = [sums for _, sums in other_outcomes.other_sums([measure], weighted, block.others, at_risk)]
     for kind, sums in everyone.items():
         assert (sum(term[kind] for term in terms) == sums).all(), kind
@@ -252,8 +254,8 @@ def test_a_competing_event_takes_its_share_of_the_risk():
     expected = [
         (totals.means(headline), (1 - np.exp(-1.5)) / 3),
         (course.risks(7), (1 - np.exp(-0.75)) / 3),
-        (course.time_lost(to_either=True), gone),
-        (course.time_lost(to_either=False), gone / 3),
+        (course.time_lost(totals.part("timing 0.0"), to_either=True), gone),
+        (course.time_lost(totals.part("timing 0.0"), to_either=False), gone / 3),
     ]
     for arms, truth in expected:
         errors = np.sqrt(np.diag(arms.covariance))

@@ -32,6 +32,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of
 from fedeffect.scoring.totals.census import census_sums
 from fedeffect.scoring.totals.history import balance_entries
+from fedeffect.scoring.totals.recording import WithRecording
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -120,7 +121,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
     losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits), cut)
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
-    vectors = score_vectors(plans, asked.encoding, cohort, models, losses, asked.features)
+    recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
+    vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features)
     if own_plan:
         arrays["own"] = vectors[1]
     sums = vectors[0]

@@ -87,10 +87,10 @@ class Census(Struct, frozen=True):
             is_foregone = is_out_of_reach(self.eligible_patients, limits)
             raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
         if not self._has_both_arms(limits):
-            reason = (
-                f"The site has only one arm, or too few patients with a recorded outcome in an arm. {few}"
-            )
-            raise NotEstimable(reason, sum(self.rows))
+            reason = "The site has only one arm, or too few patients with a recorded outcome in an arm."
+            raise NotEstimable(reason if self._joins_a_total(limits) else f"{reason} {few}", sum(self.rows))
+        if self.is_pooled:  # its patients count for as long as they were followed
+            return
         if any(each.stops_short(limits, arms, self.about) for arms, each in enumerate(self.followed)):
             reason = (
                 "Its follow-up stops short of the horizon in an arm. An earlier horizon would include it."

@@ -20,6 +20,7 @@ from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.score import sealed
 
 _SURE = 2.0  # standard deviations of the noise
+_LEAST_CLUSTERS = 10
 _LEAST_CHANGE = 0.3  # in the log hazard ratio, that is worth a warning
 _PLAINLY = 3.0  # standard errors, beyond which a hazard ratio is said to change
 
@@ -36,6 +37,8 @@ def diagnostics(reading: Reading) -> Iterator[Diagnostic]:
     yield _model_fit(reading, headline, errors)
     yield _model_bias(reading, headline)
     yield _loss(reading, followed)
+    if reading.never_recorded.any():
+        yield _unobserved(reading)
     if reading.totals.plan.is_survival:
         yield _follow_up(reading, followed)
         yield _proportional_hazards(reading)
@@ -115,15 +118,28 @@ def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
 def _effective_size(reading: Reading) -> Diagnostic:
     effective = effective_rows(reading)
     control, treated = (round(each) for each in reading.rows.tolist())
-    in_cluster = reading.totals.plan.rows_in_cluster
-    units = " clusters" if in_cluster else ""
+    if reading.totals.plan.rows_in_cluster:
+        return _effective_clusters(reading, effective)
     return verdict(
         "effective_sample_size",
         round(effective.min()),
-        bool((effective * max(in_cluster, 1.0) / reading.rows >= limits.LEAST_EFFECTIVE_SHARE).all()),
-        f"After weighting, {treated:,} treated rows count for about {round(effective[1]):,}{units}, and "
+        bool((effective / reading.rows >= limits.LEAST_EFFECTIVE_SHARE).all()),
+        f"After weighting, {treated:,} treated rows count for about {round(effective[1]):,}, and "
         f"{control:,} untreated rows for about {round(effective[0]):,}.",
         f"A few heavily weighted patients carry the estimate. {_remedy(reading)}",
+    )
+
+
+def _effective_clusters(reading: Reading, effective: Floats) -> Diagnostic:
+    """One site seldom has many, so only the network is judged."""
+    control, treated = (round(each) for each in effective.tolist())
+    return verdict(
+        "effective_sample_size",
+        min(control, treated),
+        reading.totals.plan.is_own or min(control, treated) >= _LEAST_CLUSTERS,
+        f"After weighting, the treated count for about {treated:,} clusters of equal size, and the untreated "
+        f"for about {control:,}.",
+        "A few clusters carry the estimate.",
     )
 
 
@@ -131,16 +147,13 @@ def _model_fit(reading: Reading, headline: Contrast, errors: Noisy) -> Diagnosti
     rows = float(total(reading.rows))
     outcome = reading.totals.plan.outcomes[0]
     risks = np.clip(headline.arms.values, 1 / rows, 1 - 1 / rows)
-    of_outcome = (
-        max(float(total(risks * (1 - risks))) / 2, outcome.spread * outcome.spread)
-        if headline.is_risk
-        else 1.0
-    )
+    of_outcome = max(float(total(risks * (1 - risks))) / 2, outcome.spread * outcome.spread)
     whole = np.array([reading.rows[0] * reading.rows[1] / rows, of_outcome * rows])
     explained = np.clip(1 - errors.values / whole, -9.0, 1.0)
     margins = 0.05 + 3 * np.sqrt(1 / whole + errors.variances / (whole * whole))
     finding = f"The models explain {max(explained[0], 0.0):.1%} of the variance of the treatment"
-    if reading.totals.plan.is_survival:  # weighting for censoring adds to the residuals
+    # Weighting for censoring adds to the residuals, and a continuous outcome's variance is not well known.
+    if outcome.kind != "binary":
         return verdict("model_fit", explained[0], explained[0] > -margins[0], f"{finding}.", _MISFIT)
     finding += f" and {max(explained[1], 0.0):.1%} of the outcome's."
     return verdict("model_fit", explained[1], bool((explained > -margins).all()), finding, _MISFIT)
@@ -186,6 +199,15 @@ def _loss(reading: Reading, followed: Noisy) -> Diagnostic:
     )
 
 
+def _unobserved(reading: Reading) -> Diagnostic:
+    share = min(float(reading.never_recorded.max() / total(reading.rows)), 1.0)
+    sentence = (
+        f"About {share:.0%} of patients are of a kind whose outcome an arm never records, so the interval "
+        "allows for any effect in them. Narrow the cohort to those whose outcome can be recorded."
+    )
+    return Diagnostic("unobserved_outcomes", share, "fail", sentence)
+
+
 def _follow_up(reading: Reading, followed: Noisy) -> Diagnostic:
     """Of those who had no event, the share seen to the horizon, in the arm where it is smaller."""
     counts = np.maximum(followed.values, 0.0)
@@ -193,12 +215,15 @@ def _follow_up(reading: Reading, followed: Noisy) -> Diagnostic:
     shares = counts[sealed.REACHED] / event_free
     could_be = shares + _SURE * np.sqrt(followed.variances[sealed.REACHED]) / event_free
     had_events = event_free < limits.FEW_EVENT_FREE * reading.rows
+    consequence = "The risk late in follow-up rests on very few patients."
+    if reading.stops_short:
+        consequence = "So the risk by then is unknown, though the hazard ratio and the earlier risks stand."
     return verdict(
         "follow_up",
         shares.min(),
-        bool((had_events | (could_be >= limits.LEAST_FOLLOWED)).all()),
+        not reading.stops_short and bool((had_events | (could_be >= limits.LEAST_FOLLOWED)).all()),
         f"In each arm, at least {shares.min():.0%} of those with no event were followed to the horizon.",
-        "The risk late in follow-up rests on very few patients. Choose an earlier horizon.",
+        f"{consequence} Choose an earlier horizon.",
     )
 
 

@@ -18,6 +18,8 @@ from fedeffect.messages.score import sealed
 
 _MOST_LEAVING = 0.99  # of those exposed, in one interval
 _WIDEST_LOG_RATIO = 14.0
+_SURE = 2.0  # standard deviations of the noise
+_NONE_LEFT = 0.01
 
 
 @dataclass(frozen=True)
@@ -96,10 +98,27 @@ class Course:
         """Each arm's Aalen-Johansen risk of the event by the edge at this place."""
         return self._integral(floats(np.arange(len(self.edges) - 1) < by), 0.0)
 
-    def time_lost(self, *, to_either: bool) -> TwoArms:
+    def time_lost(self, timing: Noisy, *, to_either: bool) -> TwoArms:
         """The share of the horizon that comes after the event, or after either kind of event."""
         left = 1 - (self.edges[:-1] + self.edges[1:]) / 2
-        return self._integral(left, left if to_either else 0.0)
+        from_middles = self._integral(left, left if to_either else 0.0)
+        kinds = slice(0, 1 + to_either)
+        slopes = self._event_free()[0] / self.exposed * np.diff(self.edges)
+        ended = self.events + self.competing * to_either
+        within = dot(slopes * slopes, ended) / 12 * self._weight_of_an_event  # as of a uniform law
+        return replace(
+            from_middles,
+            values=from_middles.values - dot(slopes, total(timing.values[kinds], 0)),
+            sampling=from_middles.sampling + np.diag(within),
+            noise=from_middles.noise + dot(slopes * slopes, total(timing.variances[kinds], 0)),
+        )
+
+    def followed_to(self) -> int:
+        """The place of the last edge beyond which each arm surely still has patients at risk, or had none
+        left to lose."""
+        is_followed = self.exposed > _SURE * np.sqrt(self.exposed_noise) + 1e-6
+        is_known = (is_followed | (self._event_free()[0] < _NONE_LEFT)).all(axis=0)
+        return int(np.argmin(np.append(is_known, False))) - 1
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
@@ -123,11 +142,15 @@ class Course:
         raised = treated * exp(log_ratio)
         return raised / (control + raised)
 
+    def _event_free(self) -> tuple[Floats, Floats]:
+        """The share with neither kind of event, at each interval's start and at its end."""
+        after = np.multiply.accumulate(1 - (self.events + self.competing) / self.exposed, axis=1)
+        return np.hstack([np.ones((2, 1)), after[:, :-1]]), after
+
     def _integral(self, of_event: Floats, of_competing: Floats | float) -> TwoArms:
         """The mean of a function that is worth so much for each kind of ending in each interval."""
         leaving = (self.events + self.competing) / self.exposed
-        after = np.multiply.accumulate(1 - leaving, axis=1)
-        before = np.hstack([np.ones((2, 1)), after[:, :-1]])
+        before, after = self._event_free()
         gains = before * (of_event * self.events + of_competing * self.competing) / self.exposed
         values = total(gains)
         # Whoever leaves in an interval also forgoes what she could have gained later.

@@ -69,7 +69,7 @@ def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -
 
 def hazard_ratio_in(reading: Reading, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
     course = reading.course(measure)
-    contrast = reading.contrast(measure)
+    contrast = reading.while_followed(measure)
     if course is None or contrast is None:
         return None
     return contrast.ratio(course.hazard_ratio(), quantile)

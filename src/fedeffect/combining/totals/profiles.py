@@ -3,7 +3,7 @@ all."""
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 
 import numpy as np
@@ -16,7 +16,7 @@ from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Z_95, Floats, chi2_tail, t_quantile, total
+from fedeffect.exact.maths import Z_95, Floats, chi2_tail, floats, t_quantile, total
 from fedeffect.messages.cohort.encoding import Category, Codes
 from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
 from fedeffect.messages.sums import COUNT_NOISE
@@ -142,7 +142,7 @@ class Profiles:
             assert own is not None
             mix = own.values / max(float(own.values[0]), COUNT_NOISE) * self.features.scales[0]
         values = self.features.units(codes).T / UNIT
-        function = EffectFunction.fit(fitted.sums)
+        function = EffectFunction.fit(self._within_sites())
         spread = agreement.borrowing.spread if agreement.borrowing else 0.0
         variance = function.cautious.variance(values - mix)
         variance *= fitted.relative_variance(range(len(mix)), values)
@@ -155,6 +155,20 @@ class Profiles:
         low = np.minimum(cautious - np.sqrt(squares + np.square(effect.estimate - effect.low)), likely)
         high = np.maximum(cautious + np.sqrt(squares + np.square(effect.high - effect.estimate)), likely)
         return list(map(self.network.possible, map(Interval, likely.tolist(), low.tolist(), high.tolist())))
+
+    def _within_sites(self) -> Regression:
+        """The first regression less the sites' levels, which would pass for effects of their mixes."""
+        agreement = self.network.agreement
+        sums = self.fitted[0].sums
+        inside = {site for batch in self.network.readings[0].totals.batches for site in batch.sites}
+        places = [at for at, site in enumerate(agreement.names) if site in inside]
+        if agreement.borrowing is None or not places:
+            return sums
+        parts = (agreement.own[at].totals.part("mix") for at in places)
+        mixes = floats([part.values for part in parts if part is not None])
+        levels = agreement.borrowing.effect[places]
+        levels = levels - linalg.dot(levels, mixes[:, 0]) / total(mixes[:, 0])
+        return replace(sums, pull=sums.pull - linalg.matvec(mixes.T, levels))
 
     def curve(self, modifier: str) -> tuple[ModifierPoint, ...]:
         """The mean effect among patients with each value of a modifier, whatever their other modifiers."""

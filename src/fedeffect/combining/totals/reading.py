@@ -25,6 +25,8 @@ _APART = 0.6
 """Noise can make any thin tail look empty. So the wider tails count only if this share of the widest lies
 within the next, as a barred kind of patient does. A smooth tail has about 0.4 there."""
 _SURE = 2.0  # standard deviations of the noise
+_MANY_NOISES = 5.0
+_ANY_RISK = (1.0, 1.0)
 
 
 @dataclass(frozen=True)
@@ -35,15 +37,24 @@ class Reading:
     """For a site's own sums, which have no evidence of it: the network's, in standardised units."""
 
     def contrast(self, measure: Measure) -> Contrast | None:
+        found = self.while_followed(measure)
+        if found is None or not (self.stops_short and measure.what.kind == "survival"):
+            return found
+        return replace(found, allowances=_ANY_RISK)
+
+    def while_followed(self, measure: Measure) -> Contrast | None:
+        """With the allowances of a figure that does not need patients to have reached the horizon."""
         arms = self.totals.means(measure)
         if arms is None:
             return None
         cut = self.cut(measure.outcome)
-        for_cut = cut.allowance(float(self.rows.min())) / cut.outcome.scale if cut else 0.0
+        either_way = cut.allowance(float(self.rows.min())) / cut.outcome.scale if cut else 0.0
+        either_way += self._extrapolated(measure)
         if measure.outcome:
+            # Among those whom the weights leave out, the effect may be from none to twice the others'.
+            either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
-            return Contrast(arms, (for_cut, for_cut), scaling, measure.is_risk)
-        either_way = self._extrapolated(measure) + for_cut
+            return Contrast(arms, (either_way, either_way), scaling, measure.is_risk)
         allowances = either_way + max(-self.bias, 0.0), either_way + max(self.bias, 0.0)
         return Contrast(arms, allowances, self.encoding.outcome, measure.is_risk)
 
@@ -95,6 +106,36 @@ class Reading:
         is_many[1:] &= unlikely[1] > _APART * unlikely[-1]
         return np.where(is_empty & is_many, unlikely, 0.0).max(axis=0)
 
+    @cached_property
+    def never_recorded(self) -> Floats:
+        """For each arm, the rows of a kind whose outcome it never records."""
+        counted = self.totals.part("unrecorded")
+        if counted is None:
+            return np.zeros(2)
+        unlikely = counted.values[sealed.UNLIKELY]
+        noise = _SURE * np.sqrt(counted.variances[sealed.AGAINST_ODDS])
+        is_empty = counted.values[sealed.AGAINST_ODDS] <= _EMPTY * unlikely + noise
+        return np.where(is_empty & (unlikely > _MANY_NOISES * noise), unlikely, 0.0)
+
+    @cached_property
+    def stops_short(self) -> bool:
+        """Whether an arm lost many patients to follow-up, and had next to none who reached the horizon."""
+        followed = self.totals.part("followed")
+        if followed is None or not self.totals.plan.is_survival:
+            return False
+        noise = _SURE * np.sqrt(followed.variances[sealed.REACHED])
+        is_many = followed.values[sealed.UNKNOWN] > np.maximum(_MANY_NOISES * noise, self.rows / 2)
+        return bool((is_many & (followed.values[sealed.REACHED] <= noise + 0.5)).any())
+
+    @cached_property
+    def trimmed(self) -> float:
+        """The most of the population that a figure without an outcome model leaves out."""
+        counted = self.totals.part("trimmed")
+        arms = self.totals.means(self.totals.plan.headline)
+        if counted is None or arms is None or counted.values[0] < _SURE * math.sqrt(counted.variances[0]):
+            return 0.0
+        return min(float(counted.values[0] / arms.denominators[0]), 1.0)
+
     def _extrapolated(self, measure: Measure) -> float:
         """Manski's bound on the error in the models' guess for those rows. They could all be in a
         subgroup."""
@@ -104,9 +145,10 @@ class Reading:
             "att": self.off_support[0],
             "overlap": 0.0,
         }
+        unrecorded = 0.0 if measure.outcome else float(self.never_recorded.max())
         stands_for = whom.rows[1] if whom.estimand == "att" else whom.rows[0] + whom.rows[1]
         planned = math.fsum(self.totals.plan.populations[0].rows)
-        share = needed[whom.estimand] / (stands_for * (self.rows[0] + self.rows[1]) / planned)
+        share = (needed[whom.estimand] + unrecorded) / (stands_for * (self.rows[0] + self.rows[1]) / planned)
         mean = measure.what.mean
         furthest = max(mean, 1 - mean) if measure.is_risk else min(FURTHEST_MEAN, measure.what.reach)
         return min(float(share), 1.0) * furthest

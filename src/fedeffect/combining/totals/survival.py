@@ -18,7 +18,7 @@ from fedeffect.exact.maths import log
 from fedeffect.messages.request import CURVE_POINTS
 from fedeffect.messages.score.plan import FINE_EDGES
 
-Figure = Callable[[Course], TwoArms]
+Figure = Callable[[Reading], Contrast | None]
 Show = Callable[[Contrast], Interval]
 
 _DEGREES = 1e6
@@ -31,13 +31,13 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     origin = follow_up.landmark or 0.0
     period = follow_up.horizon - origin
 
-    def state(figure: Figure | None, show: Show) -> Interval | None:
-        return network.state(lambda reading: _shown(reading, figure, show))
+    def state(figure: Figure, show: Show) -> Interval | None:
+        return network.state(lambda reading: _shown(figure(reading), show))
 
     curve = []
     for point in range(1, CURVE_POINTS + 1):
         is_last = point == CURVE_POINTS
-        figure = None if is_last else partial(Course.risks, by=FINE_EDGES.index(point / CURVE_POINTS))
+        figure = _headline if is_last else partial(_risks, by=FINE_EDGES.index(point / CURVE_POINTS))
         curve.append(
             SurvivalPoint(
                 follow_up.horizon if is_last else origin + period * point / CURVE_POINTS,
@@ -46,25 +46,45 @@ def survival(network: Network, headline: Interval) -> Survival | None:
                 headline if is_last else state(figure, Contrast.difference),
             )
         )
-    gone = state(partial(Course.time_lost, to_either=True), Contrast.difference)
-    lost = state(partial(Course.time_lost, to_either=False), Contrast.difference)
+    gone = state(partial(_time_lost, to_either=True), Contrast.difference)
+    lost = state(partial(_time_lost, to_either=False), Contrast.difference)
     return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
 
 
-def _shown(reading: Reading, figure: Figure | None, show: Show) -> Interval | None:
-    """A figure of the weighted curves, moved as far as they must be to end at the doubly robust risks."""
-    headline = reading.headline
+def _shown(contrast: Contrast | None, show: Show) -> Interval | None:
+    return None if contrast is None else show(contrast)
+
+
+def _headline(reading: Reading) -> Contrast | None:
+    return reading.headline
+
+
+def _risks(reading: Reading, by: int) -> Contrast | None:
     course = reading.course(reading.totals.plan.headline)
-    if headline is not None and figure is None:
-        return show(headline)
-    if headline is None or course is None or figure is None:
+    if course is None or (reading.stops_short and by > course.followed_to()):
+        return None
+    return _anchored(reading, course, course.risks(by))
+
+
+def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
+    course = reading.course(reading.totals.plan.headline)
+    timing = reading.totals.part("timing 0.0")
+    if course is None or timing is None or reading.stops_short:
+        return None
+    return _anchored(reading, course, course.time_lost(timing, to_either=to_either))
+
+
+def _anchored(reading: Reading, course: Course, arms: TwoArms) -> Contrast | None:
+    """A figure of the weighted curves, moved as far as they must be to end at the doubly robust risks."""
+    headline = reading.while_followed(reading.totals.plan.headline)
+    if headline is None:
         return None
     ends = np.maximum(course.risks(len(course.edges) - 1).values, 1e-12)
-    arms = figure(course)
     accrued = np.minimum(arms.values / ends, 1.0)
-    values = arms.values + accrued * (np.clip(headline.arms.values, 0.0, 1.0) - ends)
+    if not reading.stops_short:
+        arms = replace(arms, values=arms.values + accrued * (np.clip(headline.arms.values, 0.0, 1.0) - ends))
     below, above = (each * float(accrued.max()) for each in headline.allowances)
-    return show(Contrast(replace(arms, values=values), (below, above)))
+    return Contrast(arms, (below, above))
 
 
 def _times(found: Interval | None, factor: float) -> Interval | None:

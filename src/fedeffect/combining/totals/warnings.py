@@ -26,6 +26,7 @@ def warnings(
     yield from shared.missing(round(float(total(network.everyone.rows))), sites)
     yield from _unassigned(network)
     yield from _cut(network)
+    yield from _trimmed(network)
     yield from _disagreement(network, sites)
     yield from _lacking(network)
     yield from (check.sentence for check in checks if check.verdict == "fail")
@@ -44,6 +45,15 @@ def _unassigned(network: Network) -> Iterator[str]:
     share = lost.values[1] / (max(lost.values[1], 0.0) + total(network.everyone.rows))
     if share > _MUCH and lost.values[1] * lost.values[1] > 9 * lost.variances[1]:
         yield f"The treatment is blank for {share:.0%} of the cohort. No figure speaks for such patients."
+
+
+def _trimmed(network: Network) -> Iterator[str]:
+    share = network.everyone.trimmed
+    if share > _MUCH / 2 and (network.plan.is_survival or len(network.plan.outcomes) > 1):
+        yield (
+            "Hazard ratios, secondary outcomes and negative controls rest on the weights alone. They leave "
+            f"out up to {share:.0%} of the population, among patients who are very likely to be in one arm."
+        )
 
 
 def _cut(network: Network) -> Iterator[str]:

@@ -22,6 +22,8 @@ SAMPLING_SHARE = 0.2
 FURTHEST = 2.5
 """No patient moves a sum by more than so many times its noise. Since the noise grows with the sampling error,
 lowering the weights that would do so biases an arm by at most half of a standard error."""
+_HEADROOM = 1.2
+_MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
 FINE_EDGES = (0.0, 0.02, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0)
 COARSE_EDGES = (0.0, 0.05, 0.2, 0.4, 0.7, 1.0)
@@ -176,6 +178,19 @@ class Measure:
     @property
     def furthest(self) -> Floats:
         return FURTHEST * self.noise
+
+    @property
+    def heaviest(self) -> tuple[float, float]:
+        """The most weight that a row may have where no outcome model makes up for a lower one.
+
+        It leaves room under `furthest` for balancing.
+        """
+        usual = self.plan.headline.usual_weight * self.plan.headline.what.recorded / self.plan.rows_each
+        relative = np.minimum(self.furthest / self.plan.rows_each / usual / _HEADROOM, _MOST_RELATIVE_WEIGHT)
+        if self.outcome:  # few distinct limits let the other outcomes share their sums
+            relative = np.sqrt(np.ldexp(0.5, np.frexp(relative * relative)[1]))
+        control, treated = (usual * relative).tolist()
+        return control, treated
 
     @property
     def _alike(self) -> int:

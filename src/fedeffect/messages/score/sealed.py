@@ -33,7 +33,8 @@ RATIO_SIZE = SQUARED_WEIGHTS.stop
 
 EVENTS, COMPETING, EXPOSED = range(3)
 """The rows of an interval part. A patient whose follow-up ends by either kind of event is exposed for the
-whole of that interval, and one who is censored for her share of it."""
+whole of that interval, and one who is censored for her share of it. A timing part has the first two
+rows, and adds up how far after the interval's middle the events came, as a share of its length."""
 
 UNKNOWN, REACHED = range(2)
 """The rows of the part "followed": an outcome that is missing or censored, and follow-up to the horizon."""
@@ -42,7 +43,7 @@ TAILS = (0.02, 0.05, 0.1)
 """Chances of being in an arm, were the arms of one size. One under the first is next to none."""
 UNLIKELY, AGAINST_ODDS = range(2)
 """The part "tails" counts, for each of those and each arm, who had less chance of the arm; and then those of
-them who were in it all the same."""
+them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
@@ -109,6 +110,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.has_hazards:
         yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
+    if measure.is_headline and plan.is_survival and not plan.is_own:
+        yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
     if measure.is_restated:
         return
     count = measure.event_noise
@@ -135,6 +138,8 @@ def _checks(plan: ScorePlan) -> Iterator[Part]:
     yield part("followed", np.full((2, 2), count))
     yield part("equipoise", [count])
     yield part("tails", np.full((2, len(TAILS), 2), _TAIL_NOISE * plan.rows_each))
+    yield part("unrecorded", np.full((2, 2), _TAIL_NOISE * plan.rows_each))
+    yield part("trimmed", [count])
     yield part("errors", [count, error_noise(plan)])
     if plan.is_own:
         yield part("expected", [float(plan.headline.noise.max()) * _EXPECTED_NOISE])

@@ -9,7 +9,7 @@ from fedeffect.messages.score.balance_terms import BINS
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.measures import Modelled
-from fedeffect.scoring.totals.weighted import Named, WeightedRows, rounded, summed
+from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, rounded, summed
 from fedeffect.study.conditions import Mask
 
 _PREFERENCES = (0.3, 0.7)
@@ -19,8 +19,7 @@ _PREFERENCES = (0.3, 0.7)
 def check_sums(
     plan: ScorePlan, block: Block, rows: WeightedRows, propensity: Floats, outcome: Modelled
 ) -> Named:
-    most_rows = np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each)
-    counted = rounded(np.minimum(rows.room(np.ones(len(propensity)), most_rows), 1.0)) * rows.inside
+    counted = _counted(plan, rows)
 
     followed = np.empty((2, len(propensity)), bool)
     followed[sealed.UNKNOWN] = block.ending == Ending.CENSORED if plan.is_survival else ~block.known
@@ -37,9 +36,30 @@ def check_sums(
         "followed": summed((followed[:, None] & rows.arms) * counted).ravel(),
         "equipoise": summed(_in_equipoise(plan, propensity)[None] * counted),
         "tails": summed(np.stack([unlikely, unlikely & rows.arms]) * counted).ravel(),
+        "trimmed": summed(rounded(_trimmed(plan, rows) * counted / ONE)[None]),
         "errors": summed(errors),
         "propensities": np.bincount(cells, counted, 2 * BINS).astype(np.int64),
     }
+
+
+def unrecorded_sums(plan: ScorePlan, block: Block, rows: WeightedRows, chances: Floats | None) -> Whole:
+    """`chances` are each row's, in either arm, of having its outcome recorded."""
+    if chances is None:
+        return np.zeros(4, np.int64)
+    unlikely = chances < sealed.TAILS[0] * plan.outcomes[0].recorded
+    return summed(np.stack([unlikely, unlikely & rows.arms & block.known]) * _counted(plan, rows)).ravel()
+
+
+def _counted(plan: ScorePlan, rows: WeightedRows) -> Floats:
+    """How much each row counts, in units of 1 / ONE, so that no patient counts for more than noise hides."""
+    most_rows = np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each)
+    return rounded(np.minimum(rows.room(np.ones(len(rows.treated)), most_rows), 1.0)) * rows.inside
+
+
+def _trimmed(plan: ScorePlan, rows: WeightedRows) -> Floats:
+    """What each row loses of its place in the population, for the outcome whose weights are most limited."""
+    heaviest = min(measure.heaviest for measure in plan.measures() if measure.population == 0)
+    return rows.members * (1 - rows.represented(heaviest))
 
 
 def _in_equipoise(plan: ScorePlan, propensity: Floats) -> Mask:

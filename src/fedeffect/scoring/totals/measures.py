@@ -49,6 +49,7 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
     events = np.zeros(len(weights))
     time_at_risk = np.zeros(len(weights))
     intervals = np.empty((3, 2, len(edges) - 1), np.int64)
+    timing = np.zeros((2, 2, len(edges) - 1), np.int64)
     for at in range(len(edges) - 1):
         middle = (ends[at] + ends[at + 1]) // 2
         current = weights if rows.retention is None else weights * rows.retention[middle]
@@ -61,7 +62,11 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
         intervals[sealed.EVENTS, :, at] = summed(rounded(in_arms[:, struck]))
         intervals[sealed.COMPETING, :, at] = summed(rounded(in_arms[:, removed]))
         intervals[sealed.EXPOSED, :, at] = summed(rounded(in_arms * np.where(struck | removed, 1.0, lived)))
+        if measure.is_headline:
+            for kind, ended in ((sealed.EVENTS, struck), (sealed.COMPETING, removed)):
+                timing[kind, :, at] = summed(rounded(in_arms[:, ended] * (lived[ended] - 0.5)))
     return {
+        "timing": timing.ravel(),
         "rates": ratio_sums(rows, rows.arms * time_at_risk, rows.arms * events, weights),
         "intervals": intervals.ravel(),
     }

@@ -1,10 +1,11 @@
 """Secondary outcomes and negative controls, each of which costs only the rows that it lists.
 
 The block is summed once as if nobody had any outcome. For each outcome, the few patients who differ from that
-are taken out and put back as they are. Named are whole numbers, so this equals summing every row again.
+are taken out and put back as they are. Terms are whole numbers, so this equals summing every row again.
 """
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -22,17 +23,29 @@ def other_sums(
     at_risk: FollowUp | None,
 ) -> Iterator[tuple[Measure, Named]]:
     """Terms that add up to every measure's sums."""
-    if not measures:
-        return
+    alike: dict[tuple[float, float], list[tuple[Measure, OtherOutcome]]] = {}
+    for measure, outcome in zip(measures, outcomes if measures else (), strict=True):
+        alike.setdefault(measure.heaviest, []).append((measure, outcome))
+    for heaviest, pairs in alike.items():
+        yield from _with_one_weighting(pairs, rows.evened(heaviest), at_risk)
+
+
+def _with_one_weighting(
+    pairs: Sequence[tuple[Measure, OtherOutcome]], rows: WeightedRows, at_risk: FollowUp | None
+) -> Iterator[tuple[Measure, Named]]:
     nothing = np.zeros(len(rows.treated))
     everyone: dict[str, Named] = {}  # by the kind of outcome
     patient = np.cumsum(rows.first) - 1
     starts = np.append(np.flatnonzero(rows.first), len(patient))
     heaviest = rows.heaviest()
-    least = np.min([measure.furthest for measure in measures], axis=0)
+    least = np.min([measure.furthest for measure, _ in pairs], axis=0)
     heavy = np.flatnonzero((heaviest > least[:, None]).any(axis=0))
 
-    for measure, outcome in zip(measures, outcomes, strict=True):
+    for measure, outcome in pairs:
+        if outcome.weights is not None:
+            reweighted = replace(rows, weights=rows.weights * outcome.weights)
+            yield measure, _as_they_are(measure, reweighted, np.arange(len(patient)), outcome, at_risk)
+            continue
         listed = np.concatenate([outcome.rows, outcome.missing, outcome.excluded])
         too_heavy = heavy[(heaviest[:, heavy] > measure.furthest[:, None]).any(axis=0)]
         places = _rows_of(np.union1d(patient[listed], too_heavy), starts)

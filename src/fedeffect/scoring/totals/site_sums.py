@@ -17,7 +17,7 @@ from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.censoring import Censoring
-from fedeffect.scoring.totals.checks import check_sums
+from fedeffect.scoring.totals.checks import check_sums, unrecorded_sums
 from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
 from fedeffect.scoring.totals.profiles import profile_parts, profile_sums
@@ -113,6 +113,7 @@ def _block_sums(
             continue
         yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
         yield {"evidence": _evidence(measure, rows, scored.fitted.evidence[: plan.evidence])}
+        yield {"unrecorded": unrecorded_sums(plan, block, rows, scored.fitted.means.get("observed"))}
         if plan.is_own:
             yield {"expected": summed(rounded(rows.members * scored.fitted.expected)[None])}
         if plan.is_survival:
@@ -139,7 +140,7 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
     sums["rows"] = summed(rounded(floats(rows.arms & rows.inside)))
     if measure.has_hazards:
         follow_up = FollowUp(block.outcome, block.ending)
-        sums |= hazard_sums(measure, rows.limited(measure.furthest), follow_up)
+        sums |= hazard_sums(measure, rows.evened(measure.heaviest).limited(measure.furthest), follow_up)
         sums["events"] = crude_sum(measure, rows, block.ending == Ending.EVENT)
     elif measure.is_risk:
         sums["events"] = crude_sum(measure, rows, block.outcome)

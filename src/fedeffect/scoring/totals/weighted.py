@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Block, Places
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.score.plan import PopulationPlan
 from fedeffect.study.conditions import Mask
@@ -55,6 +55,8 @@ class WeightedRows:
     fitted."""
     weights: Floats
     """Each row's weight in its own arm."""
+    unlimited: Floats
+    """(2, rows): the inverse probability weight that each row would have in either arm."""
     retention: Floats | None = None
     """For survival, (fine intervals, rows): a further weight for being the kind of patient who is
     censored."""
@@ -63,11 +65,14 @@ class WeightedRows:
     def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand, whom: PopulationPlan) -> "WeightedRows":
         inside = np.ones_like(block.treated) if whom.subgroup is None else block.subgroups[whom.subgroup]
         weights = fitted.weights
+        propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
+        unlimited = tilt(whom.estimand, propensity) / np.stack([1 - propensity, propensity])
         if whom.estimand != balanced_for:
-            propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
             weights = weights * (tilt(whom.estimand, propensity) / tilt(balanced_for, propensity))
         members = _members(whom.estimand, fitted.propensity, block.treated)
-        return cls(block.treated, block.first, block.clusters, inside, members * inside, weights * inside)
+        return cls(
+            block.treated, block.first, block.clusters, inside, members * inside, weights * inside, unlimited
+        )
 
     @property
     def arms(self) -> Mask:
@@ -82,6 +87,7 @@ class WeightedRows:
             self.inside[rows],
             self.members[rows],
             self.weights[rows],
+            self.unlimited[:, rows],
             None if self.retention is None else self.retention[:, rows],
         )
 
@@ -105,6 +111,17 @@ class WeightedRows:
         reached = self.by_row(self.by_patient(self.arms * rounded(sizes))) / ONE
         ratios = furthest[:, None] / np.maximum(reached, 1 / ONE)
         return np.where(self.treated, ratios[1], ratios[0])
+
+    def represented(self, heaviest: tuple[float, float]) -> Floats:
+        """The share of patients like each row that both arms can stand for, with weights up to these."""
+        return np.minimum((floats(heaviest)[:, None] / self.unlimited).min(axis=0), 1.0)
+
+    def evened(self, heaviest: tuple[float, float]) -> "WeightedRows":
+        """Where one arm's weight would be too heavy, both arms are lowered alike, so they stay comparable."""
+        limit = np.where(self.treated, heaviest[1], heaviest[0])
+        is_too_heavy = np.where(self.treated, self.unlimited[1], self.unlimited[0]) > limit
+        weights = np.where(is_too_heavy, limit * self.inside, self.weights * self.represented(heaviest))
+        return replace(self, weights=weights)
 
     def limited(self, furthest: Floats, values: Floats | float = 0.0) -> "WeightedRows":
         """With lower weights where a patient could move a weighted sum further than her arm's limit.
