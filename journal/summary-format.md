@@ -70,6 +70,22 @@ Without noise, at 20,000 rows, the log ratio is within 0.0025 of that fit (root 
 - **I shrank noisy sums of squares towards a fixed guess.** For a heavy tail the guess can be 25 times too small. Its weight now gives
   way where the sums are further from it than noise can explain.
 
+## What the first outside use changed
+
+`first-use-of-totals.md` has the worlds. Each of these was a wrong answer.
+
+| Fault | Cause | Change | Before; after |
+|---|---|---|---|
+| A null control under poor overlap | The bound of half a standard error assumes usual weights. With heavy ones the cap took mass from one arm only, and no model made up for it | Both arms are lowered alike, the option that I had rejected above | +0.032; -0.001, the mean of 4 draws |
+| A secondary outcome with blanks | It was a complete-case analysis | Each site weights for who has it | 0.050; 0.075, for 0.073, the mean of 3 |
+| The restricted mean with early events | Each event stood at its interval's middle | The headline sends each interval's summed timing | -2.45; -2.83, for -2.87 |
+| An outcome that is never recorded for some kind of patient | No sum counted them | Two counts an arm, and Manski's bound | 47 standard errors off; covered |
+| Sites with short follow-up were refused | A rule that suits estimates by site | The rule now applies to the network's total | 5 of 6 sites lost; none |
+
+The noise's scale still follows usual weights, so the cap binds early where overlap is poor. A Census round that carried the models could measure the true ones.
+
+The gap of 0.0025 from a Cox fit, above, was mostly the fitted weights for censoring, which the reference lacked. With given weights alone it is under 0.002 in all 18 comparisons.
+
 ## A site's own effect
 
 A site with enough patients in both arms sends the same layout for the headline alone, in the open, with its own noise. Those

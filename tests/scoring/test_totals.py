@@ -12,6 +12,7 @@ from fedeffect.cohort.rows import Ending, FollowUp
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.scoring.totals import other_outcomes
+from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.weighted import WeightedRows, tilt
 from tests.scoring.worlds import (
     EXACT,
@@ -83,7 +84,9 @@ def test_the_plain_cox_fit_is_statsmodels():
 
 @pytest.mark.parametrize("estimand", ["ate", "att", "overlap"])
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_without_noise_the_hazard_ratio_is_within_half_a_percent_of_cox(estimand, seed):
+def test_without_noise_the_hazard_ratio_is_within_half_a_percent_of_cox(estimand, seed, monkeypatch):
+    scores = Censoring.scores  # the reference has the given weights alone, and none for censoring
+    monkeypatch.setattr(Censoring, "scores", lambda *given: (scores(*given)[0], None))
     rows, _ = survival(np.random.default_rng(seed), 20_000, estimand=estimand, others=1)
     totals = pooled(rows, sites=4, limits=EXACT)
     headline, _, secondary = totals.plan.measures()
@@ -94,7 +97,7 @@ def test_without_noise_the_hazard_ratio_is_within_half_a_percent_of_cox(estimand
     }
     for measure, (log_ratio, error) in references.items():
         found = totals.course(measure).hazard_ratio()
-        assert found.estimate == pytest.approx(log_ratio, abs=0.005)
+        assert found.estimate == pytest.approx(log_ratio, abs=0.002)
         assert found.standard_error == pytest.approx(error, rel=0.005)
 
 

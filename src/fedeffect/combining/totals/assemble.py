@@ -16,6 +16,7 @@ from fedeffect.messages.methods import METHOD
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.messages.sums import Total
+from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 5
@@ -28,6 +29,9 @@ def combine(
     non_contributors: Sequence[NonContributor],
 ) -> Estimate:
     """A site whose batch stayed closed is listed as not estimable, though it sent a summary."""
+    if not summaries:
+        reasons = some_of((f"{each.site}: {each.reason}" for each in non_contributors), 2)
+        raise StudyError(f"No site can contribute. {reasons}")
     asked = PooledScore.read(request)
     question = asked.question
     network = Network.of(asked, summaries, totals)
