@@ -248,8 +248,8 @@ def test_a_competing_event_takes_its_share_of_the_risk():
     rows.outcome, rows.ending = followed(
         rng.exponential(2, rows.rows), censoring, rng.exponential(1, rows.rows)
     )
-    lived = np.full((2, rows.rows), (1 - np.exp(-1.9)) / 1.9)
-    rows.means = {"outcome": 0.5 * lived, "competing": lived, "censored": 0.4 * lived, "lived": lived}
+    rows.means = {"event": np.full((2, rows.rows), 0.5), "competing": np.ones((2, rows.rows))}
+    rows.means["censored"] = np.full((2, rows.rows), 0.4)
     totals = pooled(rows)
     headline = totals.plan.measures()[0]
     course = totals.course(headline)

@@ -52,7 +52,9 @@ class WithRecording:
         for place in places:
             recorded = np.ones(stop)
             recorded[block.others[place].missing] = 0.0
-            by_arm = [Regression(recorded, floats(block.treated == arm), True, precisions) for arm in (0, 1)]
+            by_arm = [
+                Regression(recorded, floats(block.treated == arm), "logistic", precisions) for arm in (0, 1)
+            ]
             fits = [newton(sample, each, columns, np.zeros(stop)) for each in by_arm]
             effects[place] = floats([fit.effects for fit in fits])
         return cls(cohort, basis, effects)
