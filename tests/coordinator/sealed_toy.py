@@ -127,7 +127,7 @@ class SealingSite(ToySite):
             return None
         committee = await self.call(lambda c: c.components.seats.latest())
         summary = Message.decode(content)
-        scope = Scope(task.study, task.request, committee.era)
+        scope = Scope(task.study, task.request, committee.era, 0 if task.final else task.round)
         label = Label.of(LAYOUT, self.name, summary)
         return Parcel(committee.digest, address(scope, label, nonce_of(summary), self.secret, committee.keys))
 

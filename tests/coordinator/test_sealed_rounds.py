@@ -1,6 +1,7 @@
 """Sealed rounds on the production coordinators, in virtual time."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
@@ -204,6 +205,28 @@ def test_a_study_returns_to_a_first_plan_whose_sites_have_gone(simulated):
         await version(net, study, 1)
         assert await batches(net, study) == [("s1 s2 s3", 1)]
         assert net.sites["s1"].answered.count((study, "score")) == 1
+
+
+def test_a_second_plan_that_repeats_a_request_has_the_usual_noise(simulated, monkeypatch):
+    async def same_for_any_sites(self, round, summaries, opening, following=SealedCompute.next):
+        plan = await following(self, round, summaries, opening)
+        return plan if plan.final else replace(plan, request=plan.step.encode())
+
+    monkeypatch.setattr(SealedCompute, "next", same_for_any_sites)
+
+    @simulated
+    async def _(net):
+        await start(net, {"s1": 1000, "s2": 1000, "s3": 1000})
+        study = await waiting_for(net, "s3")
+        net.sites["s3"].holds = False
+        await version(net, study, 1)
+        whole = [
+            repeat
+            for opened in net.draws.repeats.values()
+            for batch, repeat in opened.items()
+            if "s3" in batch.sites
+        ]
+        assert whole == [0, 0]
 
 
 def test_sites_are_not_blamed_for_a_key_that_is_not_yet_in_the_ledger(simulated):

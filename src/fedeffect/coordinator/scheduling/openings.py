@@ -90,7 +90,7 @@ class Opener:
     async def _open(
         self, active: ActiveStudy, round: Round, sealed: SealedSites, participants: Participants, aim: Aim
     ) -> str:
-        scope = Scope(active.id, round.request, self._ledger.era)
+        scope = Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
         batches = await self._fix(active, scope, sealed, participants, aim)
         shares = await self._published_shares(active, batches)
         parcels = await self._parcels(active, round)
@@ -123,7 +123,7 @@ class Opener:
 
         Records after a gap do not count, or a batch could be slipped in ahead of them for less noise.
         """
-        prefix = f"{records.BATCHES}{scope.study}/{scope.request}/"
+        prefix = f"{records.BATCHES}{scope.study}/{scope.request}/{scope.round}/"
         view = await self._ledger.view_of(prefix)
         fixed: list[Batch] = []
         keys = (f"{prefix}{number:06d}" for number in count())

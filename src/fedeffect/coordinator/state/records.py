@@ -10,7 +10,7 @@
     study/ID         a submission
     series/ID        the studies that were submitted in one file
     stage/ID/N       the study's Nth stage
-    batch/ID/HASH/N  more batches of the sealed answers to one of its requests
+    batch/ID/.../N   more batches of the sealed answers to one of its rounds
     committee/N      the coordinators' keys for sealed sums
     age/ID/SECONDS   it has been open for at least so long
     tidied/ID        its earlier rounds' files have been let go

@@ -31,6 +31,8 @@ class Scope(Struct, frozen=True, array_like=True):
     study: str
     request: str
     era: str = ""
+    round: int = 0
+    """Its number, unless it is Score. A second plan may repeat a request, and begins its batches afresh."""
 
 
 def new_key() -> bytes:

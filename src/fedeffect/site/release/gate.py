@@ -195,7 +195,8 @@ class Gate:
     def _parcel(self, answer: ProposedSummary, layout: Layout, summary: Message) -> Parcel:
         committee = answer.committee
         assert committee is not None
-        scope = Scope(answer.task.study, answer.task.request, committee.era)
+        round = 0 if is_charged(answer.request) else answer.task.round
+        scope = Scope(answer.task.study, answer.task.request, committee.era, round)
         label = Label.of(layout, self._site, summary)
         envelopes = address(scope, label, nonce_of(summary), answer.limits.secret, committee.keys)
         return Parcel(committee.digest, envelopes)
