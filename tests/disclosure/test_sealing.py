@@ -197,6 +197,12 @@ def test_a_retry_gives_the_same_summary_and_other_sums_get_another_mask():
     assert np.abs(moved / 2**63).mean() == pytest.approx(0.5, abs=0.03)
 
 
+def test_another_seating_gets_other_seeds():
+    labels = [Label.of(LAYOUT, "a", summary_of("a", replace(LIMITS, seating=each))) for each in ("x", "y")]
+    first, second = ({each.commitments[at : at + 32] for at in range(0, 320, 32)} for each in labels)
+    assert len(first | second) == 2 * SEEDS
+
+
 def test_late_sites_get_a_batch_and_the_first_keeps_its_noise():
     network = Network(3)
     (first,) = network.totals("abc")

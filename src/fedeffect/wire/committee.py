@@ -43,6 +43,11 @@ class Committee(Wire, frozen=True):
         return {seat: each.name for seat, each in self.seats.items()}
 
     @property
+    def seating(self) -> str:
+        """Unlike the digest, it outlasts a new key and a restore."""
+        return msgspec.json.encode(sorted(self.names.items())).decode()
+
+    @property
     def digest(self) -> str:
         return sha256(msgspec.json.encode([sorted(self.keys.items()), self.era])).hexdigest()[:16]
 

@@ -26,7 +26,8 @@ def seal(layout: Layout, exact: Vector, limits: Limits, context: bytes) -> dict[
     """
     protection = protection_of(limits)
     content = context, repr(protection).encode(), layout.noise_steps.tobytes(), exact.tobytes()
-    nonce = _derived(limits.secret.encode(), b"nonce", *content)
+    purpose = b"nonce" + limits.seating.encode()
+    nonce = _derived(limits.secret.encode(), purpose, *content)
     seeds = seeds_of(limits.secret, nonce)
     commitments = b"".join(map(commitment, seeds))
     return sealed.arrays(exact + summed_masks(seeds, layout.size), protection, nonce, commitments)

@@ -209,6 +209,7 @@ class Responder:
         crowded: Callable[[], bool] = lambda: False,
         *,
         may_be_covered: bool = False,
+        seating: str = "",
     ) -> ProposedSummary | ProposedRefusal:
         """Raises only what is worth another try. No unexpected exception's text is released.
 
@@ -241,7 +242,9 @@ class Responder:
                 self._studied = snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
             with checkpoints.watched(workspace.checkpoint, partial(room_bytes, policy.resources)):
-                answer = self._answer_or_refusal(task, pin, request, snapshot, policy, workspace, aside)
+                answer = self._answer_or_refusal(
+                    task, pin, request, snapshot, policy, workspace, aside, seating
+                )
             return dataclasses.replace(answer, extract=extract)
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
             raise
@@ -365,10 +368,11 @@ class Responder:
         policy: Policy,
         workspace: Workspace,
         aside: Aside,
+        seating: str,
     ) -> ProposedSummary | ProposedRefusal:
         """A site that has not told its cohort's size bounds it in its refusal, if it can."""
         try:
-            return self._answer(task, pin, request, snapshot, policy, workspace, aside)
+            return self._answer(task, pin, request, snapshot, policy, workspace, aside, seating)
         except (NotEstimable, StudyError) as error:
             reason, rows = str(error), error.cohort_rows if isinstance(error, NotEstimable) else None
             if isinstance(error, NotEstimable) and error.is_foregone:  # it tells nothing, so it is free
@@ -401,8 +405,11 @@ class Responder:
         policy: Policy,
         workspace: Workspace,
         aside: Aside,
+        seating: str,
     ) -> ProposedSummary:
         limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+        if limits.seals and policy.release.site_secret:  # without one, any network must get the same bytes
+            limits = replace(limits, seating=seating)
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
         if isinstance(snapshot, Snapshot):

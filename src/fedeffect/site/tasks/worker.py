@@ -172,7 +172,7 @@ class Worker:
         if policy.release.seal and not self._accepts(committee):
             lent = replace(lent, release=replace(policy.release, seal=False))
         try:
-            answer = self._respond(job, request, lent, watch)
+            answer = self._respond(job, request, lent, committee, watch)
         finally:
             if memory_share(resources) > KEPT_FOR_NEXT:
                 memory.give_back()
@@ -197,7 +197,7 @@ class Worker:
         return objection is None
 
     def _respond(
-        self, job: Job, request: bytes, policy: Policy, watch: "_Watch"
+        self, job: Job, request: bytes, policy: Policy, committee: Committee, watch: "_Watch"
     ) -> ProposedSummary | ProposedRefusal:
         """A lack of memory costs time, unless the task cannot fit the site's limit even on its own."""
         task = job.task
@@ -220,6 +220,7 @@ class Worker:
                     aside,
                     watch.crowded,
                     may_be_covered=not job.uncovered,
+                    seating=committee.seating,
                 )
         except MemoryError as error:
             if job.frugal:
