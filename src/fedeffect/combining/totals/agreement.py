@@ -18,8 +18,11 @@ from fedeffect.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.gaps import gaps_of, shares_of
 from fedeffect.messages.pooled import PooledScore
+from fedeffect.study.derived import sources
+from fedeffect.study.roles import formulas
 
 Standing = Literal["agreeing", "discordant", "apart", "lacking"]
 """A site is `apart` if it is unlike others that are too few to overrule it. One that is `lacking` a covariate
@@ -49,7 +52,9 @@ class Agreement:
     """Of every site."""
     has_majority: bool
     gaps: dict[str, tuple[int, ...]]
-    """The covariates that each site lacks, if any."""
+    """The covariates that each site lacks, if any, and that may have guided its treatment."""
+    unmeasured: dict[str, tuple[int, ...]]
+    """Those that the dictionary says that it never measures, which guided nobody."""
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
@@ -66,10 +71,16 @@ class Agreement:
                     own[site] = reading
         # A measurement that OMOP tables lack was never made, so it guided nobody.
         lacked = [] if request.question.is_omop else gaps_of(floats([*filled.values()]))
-        gaps = {site: gap for site, gap in zip(filled, lacked, strict=False) if gap}
+        gaps = {}
+        unmeasured = {}
+        for site, gap in zip(filled, lacked, strict=False):
+            if never := tuple(at for at in gap if _is_never_measured(request, site, at)):
+                unmeasured[site] = never
+            if others := tuple(at for at in gap if at not in never):
+                gaps[site] = others
         standing: dict[str, Standing] = {site: "lacking" if site in gaps else "agreeing" for site in filled}
         if not own:
-            return cls((), (), np.zeros(0), None, standing, True, gaps)
+            return cls((), (), np.zeros(0), None, standing, True, gaps, unmeasured)
 
         expected = floats([_expected(reading) for reading in own.values()])
         levels = [_level(reading, mean) for reading, mean in zip(own.values(), expected, strict=True)]
@@ -83,10 +94,27 @@ class Agreement:
         for site, is_discordant, is_apart in zip(own, discordant, apart, strict=True):
             if is_discordant or is_apart:
                 standing[site] = "discordant" if is_discordant else "apart"
-        return cls(tuple(own), tuple(own.values()), expected, borrowing, standing, found.has_majority, gaps)
+        return cls(
+            tuple(own),
+            tuple(own.values()),
+            expected,
+            borrowing,
+            standing,
+            found.has_majority,
+            gaps,
+            unmeasured,
+        )
 
     def sites(self, standing: Standing) -> list[str]:
         return [site for site, its in self.standing.items() if its == standing]
+
+
+def _is_never_measured(request: PooledScore, site: str, covariate: int) -> bool:
+    """A derived covariate is so if one of its columns is, and none was merely left out."""
+    question = request.question
+    columns = sources([question.covariates[covariate]], formulas(question))
+    notes = {request.header.dictionary.entry(column).at.get(site_mark(site)) for column in columns}
+    return "never measured" in notes and "left out" not in notes
 
 
 def _expected(reading: Reading) -> float:

@@ -15,6 +15,7 @@ from fedeffect.combining.estimate.intervals import UPPER_95, around, spanning, w
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.agreement import Agreement, Standing
 from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.lacking import Measuring, allowing_for
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.exact.linalg import dot
@@ -62,18 +63,45 @@ class Network:
 
     @cached_property
     def everyone(self) -> Reading:
-        return self._without(())
+        return allowing_for(self.measuring, self._without(()))
+
+    @cached_property
+    def lacking(self) -> list[str]:
+        """The contributing sites that lack a covariate which may have guided their treatment."""
+        return [site for site in self.sites if site in self.agreement.gaps]
+
+    @cached_property
+    def measuring(self) -> Measuring | None:
+        """None if no site lacks a covariate, or too few have them all."""
+        if not self.lacking:
+            return None
+        reading = self._without([*self.lacking, *self.standing("discordant")])
+        if reading.headline is None:
+            return None
+        covariates = self.request.question.covariates
+        return Measuring.of(
+            reading, {covariates[at] for site in self.lacking for at in self.agreement.gaps[site]}
+        )
 
     @cached_property
     def readings(self) -> list[Reading]:
         """The first gives each estimate. It leaves out only the discordant sites."""
         discordant = self.standing("discordant")
         left_out = [discordant, []] if discordant else [[]]
-        for doubted in (self.standing("apart"), self.standing("lacking")):
-            if doubted:
-                left_out.append(discordant + doubted)
-        readings = [self._without(sites) if sites else self.everyone for sites in left_out]
+        if apart := self.standing("apart"):
+            left_out.append(discordant + apart)
+        readings = [
+            allowing_for(self.measuring, self._without(sites)) if sites else self.everyone
+            for sites in left_out
+        ]
         return [reading for reading in readings if reading.headline is not None]
+
+    @cached_property
+    def readings_of_like_patients(self) -> list[Reading]:
+        """For curves and profiles, which hold the patients fixed, and so span the measuring sites' own."""
+        if self.measuring is None:
+            return self.readings
+        return [*self.readings, self.measuring.reading]
 
     def state(self, show: Callable[[Reading], Interval | None]) -> Interval | None:
         shown = [found for found in map(show, self.readings) if found is not None]

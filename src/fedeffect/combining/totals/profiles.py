@@ -122,7 +122,9 @@ class Profiles:
         features = network.request.features
         if features is None:
             return None
-        fitted = [each for reading in network.readings if (each := Fitted.of(reading, features))]
+        fitted = [
+            each for reading in network.readings_of_like_patients if (each := Fitted.of(reading, features))
+        ]
         return cls(network, features, fitted) if fitted else None
 
     def at(self, codes: Mapping[int, Codes]) -> list[Interval]:

@@ -12,6 +12,7 @@ from fedeffect.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
 from fedeffect.combining.totals.diagnostics import diagnostics
+from fedeffect.combining.totals.lacking import allowing_for
 from fedeffect.combining.totals.network import Network, mixed
 from fedeffect.combining.totals.outcomes import hazard_ratio_in
 from fedeffect.combining.totals.table import attrition
@@ -64,6 +65,8 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
     reading = agreement.own[place].with_bias_of(network.everyone)
+    if entry.site in agreement.gaps:
+        reading = allowing_for(network.measuring, reading)
     own = reading.headline
     assert borrowing is not None and own is not None
     scale = own.scaling.scale

@@ -1,6 +1,6 @@
 """The sentences that a reader must see beside the headline."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from fedeffect.combining.estimate import warnings as shared
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site
@@ -76,17 +76,35 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
 
 
 def _lacking(network: Network) -> Iterator[str]:
-    contributing = set(network.sites)
-    gaps = {site: gap for site, gap in network.agreement.gaps.items() if site in contributing}
-    if not gaps:
-        return
     covariates = network.request.question.covariates
-    columns = [repr(covariates[at]) for at in sorted({at for gap in gaps.values() for at in gap})]
-    meaning = "Every interval spans the estimate of the sites that have all the covariates."
-    if len(gaps) == len(contributing):
-        meaning = "No site has all the covariates, so the bias that this may leave is not allowed for."
-    where = names_of(sorted(gaps))
-    yield f"There are next to no values of {some_of(columns, _MOST_NAMED)} at {where}. {meaning}"
+
+    def described(gaps: Mapping[str, Sequence[int]]) -> str:
+        places = sorted({at for gap in gaps.values() for at in gap})
+        return f"{some_of((repr(covariates[at]) for at in places), _MOST_NAMED)} at {names_of(sorted(gaps))}"
+
+    if unmeasured := {
+        site: gap for site, gap in network.agreement.unmeasured.items() if site in network.sites
+    }:
+        yield (
+            f"The dictionary says that nobody measures {described(unmeasured)}. What is never measured "
+            "guides no treatment, so no interval allows for its lack."
+        )
+    if not network.lacking:
+        return
+    if network.measuring is None:
+        meaning = "Too few sites have all the covariates, so the bias that this may leave is not allowed for."
+    elif network.measuring.may_confound:
+        meaning = (
+            "Every interval allows for the effect at the sites that have all the covariates. If a site never "
+            "measures a column, saying so in the dictionary narrows them."
+        )
+    else:
+        meaning = (
+            "The arms are alike in that elsewhere, so an interval is widened only if the other sites clearly "
+            "differ."
+        )
+    gaps = {site: network.agreement.gaps[site] for site in network.lacking}
+    yield f"There are next to no values of {described(gaps)}. {meaning}"
 
 
 def _partial(network: Network, omissions: Sequence[Omission]) -> Iterator[str]:
