@@ -235,3 +235,15 @@ def test_a_band_that_is_never_treated_gets_next_to_no_chance(seed):
     models = learned(sites)
     chances = [fit_site(models, each).predict(each.whole).propensity[barred[n]] for n, each in sites.items()]
     assert np.median(np.concatenate(chances)) < 0.05
+
+
+def test_a_flag_that_only_one_batch_has_is_learned_and_not_taken_for_corruption():
+    """The outside case diagnosis_only_at_small_sites."""
+    sites = studies.network([6000] * 4 + [300] * 20, rule=0.0)
+    for at, (name, cohort) in enumerate(sites.items()):
+        rng, rows = np.random.default_rng(at), cohort.whole
+        flag = (rng.random(cohort.rows) < 0.3) & (cohort.rows < 1000)
+        treated, died = rng.random((2, cohort.rows)) < expit(rows.codes[:2] / 1024 + 2 * flag - 1)
+        codes = np.vstack([rows.codes[:3], flag]).astype(np.int16)
+        sites[name] = cohort.changed(codes=codes, treated=treated, labels=np.array([treated, died], float))
+    np.testing.assert_allclose(learned(sites).coefficients[:, 5], 2, atol=0.4)

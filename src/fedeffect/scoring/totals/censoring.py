@@ -6,8 +6,8 @@ event by the horizon for a patient still followed at t. The event's indicator Y 
     Y* = 1{not censored} Y / G(T-) + integral of Q(t) dM(t) / G(t),
 
 whose mean is Y's if either G or Q is right. Q comes from the shared models alone, with hazards that are
-constant on the network's time scale, so it is as good at a site of ten patients as at one of a million.
-G is the site's own, since each has its own reasons for losing patients.
+constant on the network's time scale, less its change of case mix. So it is as good at a site of ten patients
+as at one of a million. G is the site's own, since each has its own reasons for losing patients.
 """
 
 from collections.abc import Mapping
@@ -30,7 +30,8 @@ _MOST_WEIGHT = 20.0
 """For not being censored. Beyond it, the shared models stand in for the patients who were."""
 _MOST_HAZARD = 10.0
 _EDGE_CELLS = np.rint(floats(FINE_EDGES) * CELLS).astype(np.intp)
-_CENSORED = 0  # its place among the `_log_hazards`
+_FEW_AT_RISK = 10.0  # so many usual patients steady the mean hazard of those at risk
+_CENSORED, _EVENT = 0, 1  # their places among the `_log_hazards`
 
 
 def _log_hazards(means: Mapping[str, Floats]) -> Floats:
@@ -46,29 +47,37 @@ class Censoring:
     """A site's Cox model of censoring in each arm."""
 
     arms: tuple[Hazard, Hazard]
+    case_mix: Floats
+    """In each interval, the mean hazard of the event that the models give to those who are still at risk."""
 
     @classmethod
     def fit(cls, cohort: Cohort, models: SiteFit) -> "Censoring":
         """From each arm's leading rows, which are a random sample."""
         samples: tuple[list[Floats], list[Floats]] = ([], [])
+        at_risk = np.zeros((2, len(FINE_EDGES) - 1))
         for start in range(0, min(cohort.rows, 8 * _FIT_ROWS), _FIT_ROWS):
             block = cohort.block(start, start + _FIT_ROWS, ())
             indices = _log_hazards(models.predict(cohort.read(start, start + _FIT_ROWS)).means)
             last = hazards.last_at_risk_of_censoring(
                 hazards.cells_of(block.outcome, block.known), block.ending
             )
+            at_risk += _at_risk(block, exp(indices[_EVENT]))
             for arm, sample in enumerate(samples):
                 columns = np.vstack([last, block.ending == Ending.CENSORED, indices[:, arm]])
                 sample.append(columns[:, block.treated == arm])
             if all(sum(part.shape[1] for part in sample) >= _FIT_ROWS // 2 for sample in samples):
                 break
         control, treated = (np.hstack(sample)[:, :_FIT_ROWS] for sample in samples)
-        return cls((_fit_arm(control), _fit_arm(treated)))
+        rows, expected = at_risk
+        usual = total(expected) / max(float(total(rows)), 1e-9) + 1e-9
+        case_mix = (expected + _FEW_AT_RISK * usual) / (rows + _FEW_AT_RISK)
+        return cls((_fit_arm(control), _fit_arm(treated)), case_mix)
 
     def scores(
         self, block: Block, means: Mapping[str, Floats], time_scale: Floats
     ) -> tuple[Modelled, Floats]:
         """The main outcome, and each row's `WeightedRows.retention`."""
+        time_scale = self._for_one_patient(time_scale)
         indices = _log_hazards(means)
         cells = hazards.cells_of(block.outcome, block.known)
         endured, excess = self._cumulative(block, indices, cells)
@@ -91,6 +100,11 @@ class Censoring:
         retention = np.minimum(exp(np.clip(excess, -_MOST_HAZARD, _MOST_HAZARD)), _MOST_WEIGHT)
         return Modelled(risks, pseudo - own_risk, np.ones(len(pseudo))), retention
 
+    def _for_one_patient(self, time_scale: Floats) -> Floats:
+        """The network's hazard falls as its sickest patients leave, which says nothing of any one's own."""
+        accrued = np.add.accumulate(np.diff(time_scale) / self.case_mix)
+        return np.append(0.0, accrued / accrued[-1])
+
     def _cumulative(self, block: Block, indices: Floats, cells: hazards.Cells) -> tuple[Floats, Floats]:
         """The hazard of censoring that each row has endured by each edge, and by how much that of such a
         patient exceeds a usual one's in the middle of each interval."""
@@ -106,6 +120,14 @@ class Censoring:
             beyond = np.add.accumulate((ratios - 1) * np.diff(at_edges, axis=0, prepend=0.0))
             excess[:, rows] = (beyond[:-1] + beyond[1:]) / 2
         return endured, excess
+
+
+def _at_risk(block: Block, event_hazards: Floats) -> Floats:
+    """(2, intervals): the rows at risk, and the sum of their hazards."""
+    edges = floats(FINE_EDGES)[:, None]
+    shares = np.clip((block.outcome - edges[:-1]) / np.diff(edges, axis=0), 0.0, 1.0)
+    own = np.where(block.treated, event_hazards[1], event_hazards[0])
+    return total([shares, shares * own])
 
 
 def _fit_arm(sample: Floats) -> Hazard:

@@ -1,0 +1,41 @@
+"""The hazards of a survival study, where the sicker and the treated are lost sooner."""
+
+import numpy as np
+import pytest
+
+from fedeffect.local.inprocess import run_study
+from fedeffect.local.learning import fitted_network
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+
+STUDY = {"treatment": "t", "outcome": "died", "outcome_type": "survival", "covariates": ["severity"]}
+QUESTION = parse_study(STUDY | {"estimand": "ate", "follow_up": {"time": "days", "horizon": 90}}).question()
+
+
+def hospital(rows, seed):
+    """A table, and the true hazards of death over 90 days in each arm."""
+    rng = np.random.default_rng(seed)
+    severity = rng.normal(size=rows)
+    treated = rng.random(rows) < 1 / (1 + np.exp(-0.5 * severity))
+    hazards = 0.45 * np.exp(severity) * np.array([[1.0], [0.7]])
+    death = rng.exponential(90 / np.where(treated, hazards[1], hazards[0]))
+    loss = rng.exponential(90 / np.exp(severity + 0.7 * treated))
+    columns = {"severity": severity, "t": 1.0 * treated, "died": 1.0 * (death < loss)}
+    return MemoryTable.of(columns | {"days": np.minimum(death, loss)}), hazards
+
+
+def test_the_models_recover_both_hazards():
+    table, hazards = hospital(30_000, 0)
+    with fitted_network(QUESTION, {"only": table}) as network:
+        means = network.fits["only"].predict(network.cohorts["only"].read(0, 30_000)).means
+    shares = [0.1, 0.5, 0.9]
+    assert np.quantile(means["event"], shares, 1) == pytest.approx(np.quantile(hazards, shares, 1), rel=0.1)
+    assert np.median(means["censored"], 1) == pytest.approx(np.exp([0, 0.7]), rel=0.1)
+
+
+def test_the_treated_risk_is_right_though_few_of_the_sickest_are_followed():
+    """The outside case survival_sicker_lost_sooner."""
+    tables, hazards = zip(*(hospital(100_000, seed) for seed in range(3)), strict=True)
+    risk = run_study(QUESTION, dict(zip("abc", tables, strict=True))).estimate.arms.treated.outcome
+    truth = np.mean(1 - np.exp(-np.hstack(hazards)[1]))
+    assert abs(risk.estimate - truth) < 0.75 * (risk.high - risk.low)
