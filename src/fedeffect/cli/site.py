@@ -149,7 +149,7 @@ def coordinators(home: Path, accept: str | None) -> None:
         known.accept(committee, [name.strip() for name in accept.split(",")])
     present, accepted = Seating.of(committee), known.accepted()
     show(text(f"Present:  {_seated(present)}\nAccepted: {_seated(accepted)}"))
-    if accepted and accepted != present:
+    if accepted and accepted.seats != present.seats:
         note(
             "Until you accept the present ones with --accept, the site protects its own sums, and results "
             "are less precise. A majority of them, acting together, could read its sealed sums."

@@ -1,5 +1,7 @@
 """Whom a deployed site seals its sums to."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -98,6 +100,24 @@ def test_a_hospital_does_not_accept_an_unsafe_list_by_mistake(deployed, names, r
     with pytest.raises(HomeError, match=reason):
         deployed.coordinators.accept(deployed.committee(names), names)
     assert deployed.objection(deployed.committee(names))
+
+
+def test_a_former_coordinator_may_return_only_to_its_own_seat(deployed):
+    """With the seeds of two seats, it would hold all ten of a repeated study's."""
+    assert deployed.objection(deployed.committee("abc")) is None
+    deployed.coordinators.accept(deployed.committee("abd"), "abd")
+    with pytest.raises(HomeError, match="c has changed its seat"):
+        deployed.coordinators.accept(deployed.committee("abdc"), "abcd")
+    assert deployed.objection(deployed.committee("abd")) is None
+    deployed.coordinators.accept(deployed.committee("abc"), "abc")
+    assert deployed.objection(deployed.committee("abc")) is None
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing signs the seats, and each machine accepts its own first list.")
+def test_a_standby_refuses_other_seats_than_its_first_machine_accepted(deployed, tmp_path):
+    standby = SiteHome(shutil.copytree(deployed.home.path, tmp_path / "standby"))
+    assert deployed.objection(deployed.committee("abc")) is None
+    assert Coordinators(standby).objection(deployed.committee("bca"))
 
 
 def test_only_a_policy_that_says_so_seals(tmp_path):

@@ -77,3 +77,11 @@ def test_a_retry_is_free_but_another_study_or_a_restore_is_charged(release, data
     for count, task in enumerate([replace(TASK, study="again"), replace(TASK, committee="restored")], 2):
         assert release(task=task, draft=None).body == release(task=task).body == first.body
         assert charges() == count
+
+
+def test_each_request_of_a_repeated_study_is_charged(release, database):
+    """Each has its own list of batches, so the first must not pay for the rest."""
+    for study in ("s", "again"):
+        for request in ("first", "second"):
+            release(task=replace(TASK, study=study, request=request), key=request)
+    assert database.value("SELECT count(*) FROM spending") == 4

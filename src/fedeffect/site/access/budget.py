@@ -283,7 +283,7 @@ def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
 def occasion_of(task: site_api.Task, request: Message, limits: Limits) -> str | None:
     """Names a chance to open a sealed answer that the budget counts. A restore changes `committee`."""
     if limits.seals and is_charged(request) and sealed_layout(request):
-        return f"{task.study} {task.committee}"
+        return sha256(canonical_json([task.study, task.request, task.committee]))
     return None
 
 

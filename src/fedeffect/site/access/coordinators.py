@@ -21,9 +21,11 @@ LEAST_COORDINATORS = 3
 """With fewer, one coordinator could read a site's sums, or else could stop every study by failing."""
 
 
-class Seating(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Seating(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     seats: dict[str, int]
     """Each coordinator's seat, by its name."""
+    former: dict[str, int] = msgspec.field(default_factory=dict)
+    """The seats of those who have left. They may have kept the seeds that they were dealt."""
 
     @classmethod
     def of(cls, committee: Committee) -> "Seating":
@@ -49,13 +51,15 @@ class Coordinators:
         seating, before = Seating.of(committee), self.accepted()
         if seating.seats.keys() != set(names):
             raise HomeError(f"The coordinators are {', '.join(seating.seats)}. None was accepted.")
-        for name, seat in before.seats.items() if before else ():
+        earlier = before.former | before.seats if before else {}
+        for name, seat in earlier.items():
             if seating.seats.get(name, seat) != seat:
                 raise HomeError(
                     f"{name} has changed its seat, and so could read the sums of an earlier study by asking "
                     f"it again. To accept that, first delete {self._file}."
                 )
-        write_toml(self._file, seating)
+        former = {name: seat for name, seat in earlier.items() if name not in seating.seats}
+        write_toml(self._file, Seating(seating.seats, former))
 
     def objection(self, committee: Committee) -> str | None:
         """Why the site may not seal to this committee, if it may not."""
@@ -66,7 +70,7 @@ class Coordinators:
         seating, accepted = Seating.of(committee), self.accepted()
         if accepted is None and seating.seats.keys() == self._home.network().by_name.keys():
             write_toml(self._file, seating)
-        elif seating != accepted:
+        elif accepted is None or seating.seats != accepted.seats:
             return "the coordinators have changed; see `fedeffect site coordinators`"
         return None
 
