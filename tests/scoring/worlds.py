@@ -188,8 +188,7 @@ def survival(rng, count, rate=0.2, ratio=0.7, lost=0.4, informative=0.0, shape=1
             rng.exponential(1 / np.where(treated, hazards[1], hazards[0])) ** (1 / shape), censoring
         )
 
-    lived = (1 - np.exp(-hazards - losing)) / (hazards + losing)
-    means = {"outcome": hazards * lived, "censored": losing * lived, "lived": lived}
+    means = {"event": hazards, "censored": losing}
     outcome, ending = draw()
     further = [(draw(), rng.random(count) < 0.05) for _ in range(others)]
     at_risk = followed(np.inf, censoring)
@@ -204,7 +203,7 @@ def marginal_log_ratio(rows, hazards, shape=1.0):
     """The limit of the weighted Cox estimate, by quadrature, where censoring depends on the arm alone."""
     times = ((np.arange(40) + 0.5) / 40) ** (1 / shape)
     weights = tilt(rows.estimand, rows.propensity)
-    losing = (rows.means["censored"] / rows.means["lived"]).mean(1)
+    losing = rows.means["censored"].mean(1)
     alive = np.exp(-hazards[:, None] * times[:, None] ** shape) * np.exp(-losing[:, None] * times)[..., None]
     at_risk, events = alive @ weights, (alive * hazards[:, None]) @ weights
 
