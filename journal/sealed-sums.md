@@ -21,7 +21,7 @@ giving up a promise: any majority must be able to finish a study, with the same 
 | Store | The driver | The sum of the ten shares, for each batch. The estimate names that file by its hash |
 
 This is replicated secret sharing with seeds in place of shares. The primitives are HMAC-SHA-256, AES-CTR, and HPKE with
-X25519, and the noise comes from the same generator as a site's own. **Nobody but its author has reviewed it.**
+X25519, and the noise comes from the same generator as a site's own. **It has had [one review](sealed-sums-review.md), by a model, and none by a cryptographer.**
 
 The prototype had weighed the other families on paper. Secure aggregation among the sites needs several exchanges with them, and
 another run for each late one. Homomorphic encryption in the usual frameworks gives every site one secret key. A trusted
@@ -45,7 +45,7 @@ For the same reason the seeds come from the table's version, and not from a secr
 **A wrong guess: that the deal could follow the sorted list of coordinators.** A repeated study has the same seeds. If `a` is
 replaced by `d`, then `b` moves from the second place to the first, and the two deals together give it all ten. So seats are kept in the ledger,
 whoever stays keeps a seat, a site does not follow a change of seats, and seat N never gets seed N at any size of committee. Two
-coordinators of five can still complete a set if they were a majority of three before or after.
+coordinators of five can still complete a set if the committee had other seats before or after.
 
 The alternative was to key the masks by the committee, and leave the masked vector out of the summary. Bundles would be far smaller. But the
 noise's seeds would still have to be the same everywhere, so the flaw would remain for totals, and an estimate would no longer be computed from its summaries.
@@ -161,7 +161,7 @@ In a loop of pool, fork and a cipher in a new thread, 15 of 802 children hung be
 
 - **A lying coordinator can move a total, and an audit cannot tell.** The driver compares the shares that two holders both give, which catches a faulty one. Nothing is signed. The prototype's
   signatures helped only where more than a bare majority had answered, and the ledger already trusts coordinators not to lie.
-- It can also get a closed part opened, by lying about the counts or inventing a site. It cannot lower the noise. The floor holds against a curious coordinator, and the noise against a lying one.
+- It can also get a closed part opened, by lying about the counts or inventing a site. It cannot lower the noise of a given request, but it writes the request. So the floor and the noise hold only against a curious coordinator.
 - A site can send any masked vector. An impossible total fails the study and names the batch, but not the site. Opening each member under enormous noise would find it; that is not built.
 - Subtracting two studies or versions evades any floor, so sites budget as if they were alone.
 - Keys are not renewed by the clock. Whoever records envelopes and later steals a majority of keys can read those sums.

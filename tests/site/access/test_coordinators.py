@@ -113,7 +113,9 @@ def test_a_former_coordinator_may_return_only_to_its_own_seat(deployed):
     assert deployed.objection(deployed.committee("abc")) is None
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing signs the seats, and each machine accepts its own first list.")
+@pytest.mark.xfail(
+    strict=True, reason="Nothing signs the seats, and each machine accepts its own first list."
+)
 def test_a_standby_refuses_other_seats_than_its_first_machine_accepted(deployed, tmp_path):
     standby = SiteHome(shutil.copytree(deployed.home.path, tmp_path / "standby"))
     assert deployed.objection(deployed.committee("abc")) is None
