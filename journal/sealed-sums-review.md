@@ -30,7 +30,7 @@ Checking ranges would close the first example, but the learner has many such fig
 ### 2. Entries that one patient moves too far
 
 `tests/scoring/test_sensitivity.py` adds one extreme patient, and divides each entry's change by its noise. These figures are from the same method on 4,000 rows, and are the
-largest over binary and survival outcomes.
+largest over binary and survival outcomes. The models are held still, except for Table 1, which is from a whole study.
 
 | Patient | Entries | Sums | Their products |
 |---|---|--:|--:|
@@ -100,5 +100,5 @@ The Census and fitting rounds are not charged at all. A driver can ask one under
 - Whether a coordinator that lies inside the ledger's own protocol can show two holders different lists of batches.
 - Whether deleted envelopes remain on a disk, or in a proxy's log of query strings.
 - How far one patient moves the Census and the learner's sums, the history's flags, or a continuous outcome's sums. A site's own effects are refitted with her, which moves other patients'
-  entries too; that reached 3.8 times the noise in one histogram of propensities, and nothing bounds it.
+  entries too; with 3% treated, changes reached 3.8 times the noise in a histogram of propensities and 3.9 in a subgroup's rates, and nothing bounds it.
 - Timing and other side channels, and the normal generator's tails.
