@@ -33,7 +33,9 @@ I also thought of bins about zero, which need no median. An outcome of 120 with 
 **A dictionary's range** is of possible values, and may be a thousand times as wide as the usual ones. Publishing it must not ruin intervals, so it gives
 the bounds only if it is at most twice as wide as the profile's.
 
-**An outcome that too few patients have** gets no bounds, and the study fails with the line to add. To publish zero with a tiny interval would be a wrong answer.
+**A cohort in which few differ** takes the bounds of the whole tables. Without that, a cohort of the catheterisation data was refused.
+
+**An outcome that too few patients have** in the tables too gets no bounds, and the study fails with the line to add. To publish zero with a tiny interval would be a wrong answer.
 
 ## What is cut
 
@@ -46,8 +48,8 @@ interval missed by far. Once the total is sure, a bin now needs 3.
 
 Values that too few patients share are cut and cannot be seen. No method can both count and hide them. The result says how many there can be at most.
 
-**Predictions are limited too.** With outcomes cut and a linear model extrapolating past the bound, a skewed confounder left 0.68 standard errors of
-bias at 40 sites. Limiting the predictions alone brought that under the test's 0.5.
+**Predictions are limited too,** since no mean can lie past a bound. I first credited that with curing a skewed confounder's bias at 40 sites, but
+that was a lucky draw. Without noise the bias is 0.50 standard errors over eight networks, and was 0.46 in 0.4.0.
 
 ## How much noise
 
@@ -66,6 +68,8 @@ K = 1 doubles the width at small sites. A larger K for all would hide a chosen p
 coarse distinction is left. A study that computes its outcome, sets its bounds or reads its column twice gets K = 1. A plain column gets the last
 column's rule. Sealed totals take K = 1 once for the whole network, so the distinction goes when they serve every study.
 
+I also tried half the distance less two deviations. A long stay then moved the sums of squares by 1.5 deviations of their noise, and no test of width was cured.
+
 Two costs remain in studies by site, each with a test that is expected to fail. A formula whose covariates nearly fix it, such as a later body mass index, has 2.5 times
 a stored column's standard error at sites of 1,000. And a stored outcome with an R² of 0.998 has twice the pooled one at a site of 400, since
 the noise no longer follows the residuals.
@@ -81,4 +85,20 @@ To refuse a site at which 1 to 10 patients differ would itself tell.
 
 ## Results
 
-RESULTS
+From `python -m benchmarks.outcome_bounds 30`, so coverage is good to about 5 points. Each cell has the effect's percent covered and its median width, for a
+column and then for a formula that 0.4.0 took as one that could be aimed.
+
+| Outcome | Sites, rows | 0.4.0 | With bounds |
+|---|---|---|---|
+| Normal | 20, 200 | 100, 0.082; 100, 0.200 | 100, 0.081; 100, 0.131 |
+| Normal | 10, 1,000 | 97, 0.032; 100, 0.055 | 93, 0.032; 100, 0.037 |
+| Log-normal 1 | 20, 200 | 100, 0.377; 100, 0.617 | 100, 0.350; 100, 0.459 |
+| Log-normal 1 | 10, 1,000 | 97, 0.149; 97, 0.223 | 100, 0.137; 100, 0.183 |
+| Log-normal 1.5 | 20, 200 | 100, 0.952; 100, 1.99 | 97, 0.601; 100, 0.925 |
+| Log-normal 1.5 | 10, 1,000 | 100, 0.373; 97, 0.638 | 93, 0.280; 97, 0.384 |
+| 3% have a cost | 20, 200 | 100, 4.25; 100, 3.86 | 100, 1.85; 100, 3.58 |
+| 3% have a cost | 10, 1,000 | 100, 0.776; 100, 1.06 | 100, 0.752; 97, 1.10 |
+
+One of the 60 studies of rare costs at small sites was refused. At a log scale of 1.5, the treated arm's mean was covered in only 87% and 90%, against 100% in 0.4.0, because the few values
+past the bound are lost. At one site with such costs the effect's coverage was 90.7%. So a skewed side now reaches twice as far as its quantile, and not 1.5 times. That
+passes the test of coverage and width at one site, where 2.5 times was 7% too wide. The table is from before that change.

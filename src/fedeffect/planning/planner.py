@@ -14,7 +14,7 @@ from fedeffect.learner.planning.certainty import are_two, disputing_sites, sure_
 from fedeffect.learner.planning.reversed_flags import opposed_sites
 from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
 from fedeffect.messages.cohort.conventions import Convention, site_mark
-from fedeffect.messages.cohort.encoding import SourceColumn
+from fedeffect.messages.cohort.encoding import Number, SourceColumn
 from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.learner.regressions import problem
 from fedeffect.messages.methods import METHOD
@@ -45,6 +45,7 @@ class _Standing(msgspec.Struct, frozen=True):
     source_columns: tuple[SourceColumn, ...] = ()
     sites: tuple[str, ...] = ()
     dated: tuple[int, ...] = ()
+    outcome_in_tables: Number | None = None
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -68,6 +69,9 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     sources = map(chosen.source, profile_sources(question))
     standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
     standing = replace(standing, sites=tuple(sorted(chosen.sites)), dated=dated)
+    if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
+        assert isinstance(whole.column, Number)
+        standing = replace(standing, outcome_in_tables=whole.column)
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -132,6 +136,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
+    columns = replace(columns, outcome_in_tables=standing.outcome_in_tables)
     may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
     encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
     encoding = replace(encoding, others=agree_secondary(header, profiles))

@@ -133,6 +133,15 @@ def test_a_dictionarys_range_gives_the_bounds_unless_it_is_far_wider_than_the_va
     assert found.high == pytest.approx(highest, rel=0.2)
 
 
+def test_a_cohort_in_which_few_differ_takes_the_whole_tables_bounds():
+    sites = wards(1500, 1500)
+    for columns in sites.values():
+        survives = (columns["diabetes"] == 0) & (np.arange(1500) % 200 > 0)
+        columns["days"] = np.where(survives, 30, columns["days"].clip(1, 29))
+    found = run(sites, cohort="diabetes = 0 AND age > 60").estimate.outcome_bounds
+    assert -60 < found.low <= 1 and 30 <= found.high < 90
+
+
 def test_an_event_has_no_bounds_to_report():
     assert run(wards(400), **BINARY).estimate.outcome_bounds is None
 

@@ -105,6 +105,7 @@ class AgreedColumns(Struct, frozen=True):
     outcome: Number | None  # if it is continuous
     crowded: tuple[int, ...]
     gaps: tuple[Gap, ...]
+    outcome_in_tables: Number | None = None
 
     @classmethod
     def of(cls, question: Question, agreed: Sequence[AgreedColumn], sizes: Sequence[int]) -> "AgreedColumns":
@@ -171,7 +172,9 @@ class AgreedColumns(Struct, frozen=True):
         outcome = Outcome()
         if self.outcome:
             declared = header.dictionary.entry(question.outcome).range
-            outcome = agree_outcome(question, self.outcome, declared, profiles)
+            outcome = agree_outcome(
+                question, self.outcome, declared, profiles, in_tables=self.outcome_in_tables
+            )
         outcome = replace(outcome, unknown=unknown)
         seasons = [at for at in dated if isinstance(columns[at], Number) for _ in range(SEASON_TERMS)]
         extra = (*plain, *seasons, *tails)

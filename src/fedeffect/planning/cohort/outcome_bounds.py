@@ -23,6 +23,7 @@ from fedeffect.study.model import Question, StudyError
 Bounds = tuple[float, float]
 
 _PAST_QUANTILES = 1.5  # times the distance from the median to the outermost quantile
+_SKEWED, _PAST_SKEWED_QUANTILES = 4.0, 2.0  # on a side that is so many times as long as the other
 _LEAST_DEVIATIONS = 4.0
 _CLEARLY_FURTHER = 1.5
 """The counts must go this many times as far as the quantiles' bound to replace it. Light tails never do."""
@@ -95,13 +96,21 @@ class _Tails:
 
 
 def agree_outcome(
-    question: Question, column: Number, declared: Bounds | None, profiles: Sequence[Profile], place: int = 0
+    question: Question,
+    column: Number,
+    declared: Bounds | None,
+    profiles: Sequence[Profile],
+    place: int = 0,
+    in_tables: Number | None = None,
 ) -> Outcome:
     """`column` is the outcome as the sites describe it, and `declared` its range in the dictionary.
 
-    `place` is 0 for the main outcome, and more for a secondary one.
+    `place` is 0 for the main outcome, and more for a secondary one. `in_tables` is the column as the sites
+    registered it, which serves if too few of the cohort differ.
     """
     seen, scale = _seen(column, _Tails.of(profiles, place))
+    if seen is None and in_tables:
+        seen, scale = _seen(in_tables, _Tails.of((), place))
     if seen is None and not profiles:  # the sites' own refusals, or their absence, say what is wrong
         seen = Outcome().bounds
     if declared and declared[0] == declared[1]:
@@ -131,11 +140,13 @@ def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:
     scale = column.scale if lowest < highest else 0.0
     variance = scale * scale
     reaches = []
-    for side, distance in enumerate((median - lowest, highest - median)):
+    ends = median - lowest, highest - median
+    for side, distance in enumerate(ends):
         usual = max(_PAST_QUANTILES * distance, _LEAST_DEVIATIONS * scale)
+        is_skewed = distance > _SKEWED * ends[1 - side] > 0
         further, added = tails.beyond(side, usual)
         has_tail = further > _CLEARLY_FURTHER * usual
-        reaches.append(further if has_tail else usual)
+        reaches.append(max(further if has_tail else usual, _PAST_SKEWED_QUANTILES * distance * is_skewed))
         variance += added * has_tail
     below, above = reaches
     if median - below == median + above:
