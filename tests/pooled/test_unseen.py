@@ -89,3 +89,10 @@ def test_a_horizon_that_nobody_reaches_leaves_the_hazard_ratio_and_the_early_ris
     assert errors(curve[2].difference, np.exp(-0.3) - np.exp(-0.18)) < 3
     assert [point.difference for point in curve[5:-1]] == [None] * 4
     assert estimate.survival.restricted_mean is None
+
+
+def test_attrition_counts_what_small_sites_lose_to_a_criterion():
+    _, columns = cohort(7)
+    sites = {f"site_{at}": {name: each[at:4000:40] for name, each in columns.items()} for at in range(40)}
+    estimate = Hospitals(sites).run(STUDY | {"cohort": "risk < 1.5 AND frail = 0"}).estimate
+    assert abs(estimate.criteria[0].failed - (columns["risk"][:4000] >= 1.5).sum()) < 15

@@ -7,8 +7,7 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.encoded import encoded_cohort
 from fedeffect.cohort.flat.exclusions import with_excluded
 from fedeffect.cohort.flat.extremes import with_cut
-from fedeffect.cohort.profile import profile_round
-from fedeffect.cohort.profile.dry_run import added_to
+from fedeffect.cohort.profile import dry_run, profile_round
 from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.study_table import StudyTable
@@ -79,10 +78,8 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
     header = header_of(request)
     try:
         if header.encoding is None:
-            if header.dry_run:  # its counts are not sealed
-                limits = replace(limits, seals=False)
-            draft = profile_round.answer(header, table, limits, workspace)
-            return added_to(draft, header.question, table, limits, workspace) if header.dry_run else draft
+            first_round = dry_run.answer if header.dry_run else profile_round.answer
+            return first_round(header, table, limits, workspace)
         if header.question.is_pooled:
             return pooled_answers.answer(request, site, table, compiled, limits, workspace)
         with encoded_cohort(header, table, limits, workspace) as cohort:

@@ -40,6 +40,8 @@ from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
 from fedeffect.study.table import Table
 
+_UNMASKED = Limits(min_cell=1)  # for small counts that the totals' noise hides
+
 
 @dataclass(frozen=True)
 class _Rows(WithOtherOutcomes):
@@ -119,7 +121,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         ("site fit", key), lambda: fit_site(SharedModels.of(request), cohort)
     )
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
-    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, limits), cut)
+    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, _UNMASKED), cut)
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
     vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features)

@@ -180,6 +180,11 @@ class Measure:
         return FURTHEST * self.noise
 
     @property
+    def most_rows(self) -> float:
+        """A patient with more rows than this counts for only so many."""
+        return float((self.furthest / self.usual_weight).min()) * self.plan.rows_each
+
+    @property
     def heaviest(self) -> tuple[float, float]:
         """The most weight that a row may have where no outcome model makes up for a lower one.
 

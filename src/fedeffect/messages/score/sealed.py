@@ -106,7 +106,7 @@ def _parts(measure: Measure) -> Iterator[Part]:
     subgroup = measure.whom.subgroup
     needs = outcome_counts(plan, measure.outcome) if subgroup is None else subgroup_counts(subgroup)
     if measure.has_means:
-        yield part(f"means {measure.name}", _ratio_noise(measure), needs)
+        yield part(f"means {measure.name}", _ratio_noise(measure, has_model=measure.outcome == 0), needs)
     if measure.has_hazards:
         yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
@@ -189,10 +189,14 @@ def table_noise(plan: ScorePlan) -> Floats:
     return np.stack([noise, noise])
 
 
-def _ratio_noise(measure: Measure) -> Floats:
+def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     """One patient moves each entry by at most `FURTHEST` times its noise."""
     denominators = DETAIL * measure.noise
-    deviations = np.concatenate([denominators, measure.noise])
+    numerators = measure.noise
+    if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
+        denominators = np.maximum(denominators, measure.most_rows / FURTHEST)
+        numerators = np.maximum(numerators, measure.most_rows / (2 * FURTHEST))
+    deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
     in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight

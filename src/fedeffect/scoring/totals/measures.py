@@ -25,10 +25,12 @@ class Modelled:
 
 
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
-    recorded = replace(rows, weights=rows.weights * outcome.recorded, retention=None)
+    share = rows.share_within(measure.most_rows)
+    members = rows.members * share
+    recorded = replace(rows, weights=rows.weights * share * outcome.recorded, retention=None)
     weights = recorded.limited(measure.furthest, outcome.residual).weights
-    scores = rows.members * outcome.means + rows.arms * (weights * outcome.residual)
-    return ratio_sums(rows, np.stack([rows.members, rows.members]), scores, weights)
+    scores = members * outcome.means + rows.arms * (weights * outcome.residual)
+    return ratio_sums(rows, np.stack([members, members]), scores, weights)
 
 
 def weighted_means(rows: WeightedRows, values: Floats) -> Whole:

@@ -9,7 +9,7 @@ from fedeffect.cohort.rows import Block
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
-from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, ScorePlan
 from fedeffect.scoring.totals.measures import Modelled
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, rounded
 
@@ -47,6 +47,7 @@ def _chunk_sums(plan: ScorePlan, values: Floats, rows: WeightedRows, outcome: Mo
     """Every product of matrices here is of whole numbers, and small enough to be exact in any order."""
     lengths = np.sqrt(np.einsum("kn,kn->n", values, values)) / UNIT
     kept = np.square(np.minimum(_LONGEST / lengths, 1.0))
+    kept *= rows.share_within(FURTHEST * LEAST_NOISE * plan.rows_each)
     members = np.rint(rows.members * kept * _WEIGHT_UNIT)
     if plan.is_own:
         return {"mix": values @ members}

@@ -115,7 +115,8 @@ def _block_sums(
         yield {"evidence": _evidence(measure, rows, scored.fitted.evidence[: plan.evidence])}
         yield {"unrecorded": unrecorded_sums(plan, block, rows, scored.fitted.means.get("observed"))}
         if plan.is_own:
-            yield {"expected": summed(rounded(rows.members * scored.fitted.expected)[None])}
+            members = rows.members * rows.share_within(measure.most_rows)
+            yield {"expected": summed(rounded(members * scored.fitted.expected)[None])}
         if plan.is_survival:
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
         if features:
@@ -137,7 +138,7 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
     sums["patients"] = rows.patients(rows.inside & block.known)
     is_counted = block.known if block.excluded is None else block.known & ~block.excluded
     sums["outside"] = rows.patients(~rows.inside & is_counted)
-    sums["rows"] = summed(rounded(floats(rows.arms & rows.inside)))
+    sums["rows"] = crude_sum(measure, rows, rows.inside)
     if measure.has_hazards:
         follow_up = FollowUp(block.outcome, block.ending)
         sums |= hazard_sums(measure, rows.evened(measure.heaviest).limited(measure.furthest), follow_up)

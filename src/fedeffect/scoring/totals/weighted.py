@@ -112,6 +112,10 @@ class WeightedRows:
         ratios = furthest[:, None] / np.maximum(reached, 1 / ONE)
         return np.where(self.treated, ratios[1], ratios[0])
 
+    def share_within(self, most_rows: float) -> Floats:
+        """For each row, the share of it that counts if no patient is to count for more rows than this."""
+        return np.minimum(most_rows / self.by_row(self.by_patient(floats(self.inside))).clip(1.0), 1.0)
+
     def represented(self, heaviest: tuple[float, float]) -> Floats:
         """The share of patients like each row that both arms can stand for, with weights up to these."""
         return np.minimum((floats(heaviest)[:, None] / self.unlimited).min(axis=0), 1.0)
