@@ -113,11 +113,15 @@ def test_every_figure_is_for_the_estimand(estimand):
 
 @pytest.mark.parametrize("study", [BINARY, SURVIVAL], ids=["binary", "survival"])
 def test_few_treated_at_each_site(study):
-    world = hospitals(4, [55] * 40, treated=0.1)
-    estimate = world.run(study).estimate
-    assert {site.status for site in estimate.sites} == {"included"}
-    assert errors(estimate.effect, world.truth(study["outcome"])) < 3
-    assert width(estimate.effect) < 0.15
+    gaps, widths = [], []
+    for seed in range(4, 10):
+        world = hospitals(seed, [55] * 40, treated=0.1)
+        estimate = world.run(study).estimate
+        assert {site.status for site in estimate.sites} == {"included"}
+        gaps.append(estimate.effect.estimate - world.truth(study["outcome"]))
+        widths.append(width(estimate.effect))
+    assert abs(np.sum(gaps)) < 3 * np.linalg.norm(widths) / 3.92
+    assert np.mean(widths) < 0.15
 
 
 def test_a_site_that_does_not_seal_takes_part_with_its_own_floor_and_noise():
