@@ -89,6 +89,7 @@ The complete set must therefore be opened at the usual noise, whatever went befo
 | **The same, but only while nobody has missed planning** | Chosen. A site that is offline misses planning, the promise no longer applies, and the first opening has the usual noise |
 
 So a batch either *claims* its sites' one opening at the usual noise or leaves it. Holders give it to the first claim and do not ask why, and the bound of twice the information stands.
+A second plan broke it too, by repeating the first plan's Census request, whose claim was taken. The rounds before Score are not charged, so each now has a list of its own.
 The promise still fails if the early sites' envelopes can no longer be opened, after a restore or the loss of most keys. A published answer cannot be asked for again, as its site may have dropped the table.
 
 Which sites are discordant is known only from the open parts, and can change when a late one arrives. The driver therefore calls one function, `groups_of`, on all the open
@@ -111,6 +112,9 @@ A batch of a published version is never opened twice, since its share is stored.
 Each key is signed by its coordinator's certified key. The first list is accepted if it is the one in the site's own list of addresses, and has
 three names or more. A certified renewal is accepted too, since a lost key should not need a command at 40 hospitals. A change of names or seats waits for the hospital:
 a removed coordinator's key is still certified, and with it one coordinator could offer a list of which it held a majority. Meanwhile the site protects its own sums.
+
+Acceptances were first kept in a file on each machine. A test as an operator showed a standby accepting, by itself, five coordinators that its hospital had not. They are now
+signed entries in the hospital's log of decisions. After the review, a site with `site_secret` also keys its seeds by the seating, so no two deals ever share a seed.
 
 Whether a network is local is written by `up`, and not read from the addresses. A deployed site behind a proxy also dials loopback.
 

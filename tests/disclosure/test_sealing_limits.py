@@ -58,7 +58,9 @@ def test_the_noise_has_its_stated_variance_under_any_policy(mu):
     assert np.var(total.sums["all"]) == pytest.approx(total.variances["all"][0], rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="A repeated study has the same seeds, and each size has its own deal.")
+@pytest.mark.xfail(
+    strict=True, reason="Without `site_secret`, a repeated study has the same seeds in any deal."
+)
 @pytest.mark.parametrize("after", [(0, 1, 2, 3, 4, 5), (0, 1, 2, 3, 5)])
 def test_no_two_of_five_complete_their_seeds_when_the_coordinators_change(after):
     before = (0, 1, 2, 3, 4)

@@ -20,9 +20,10 @@ PAGE_BYTES = 256 << 10
 NOT_LEASED = 412
 """The status with which a registration or an answer is refused, if its lease is not the ledger's."""
 
-Kind = Literal["withdrawal", "rejoining", "policy", "removal", "return", "doubt"]
-"""A hospital makes the first three. A `removal` is an operator's, and a `return` is the registration that
-ends it. A `doubt` says that entries may have been lost, and stands until a rejoining."""
+Kind = Literal["withdrawal", "rejoining", "policy", "seating", "removal", "return", "doubt"]
+"""A hospital makes the first four. A `seating` holds the coordinators that it seals its sums to. A `removal`
+is an operator's, and a `return` is the registration that ends it.
+A `doubt` says that entries may have been lost, and stands until a rejoining."""
 
 
 class Decision(Wire, frozen=True, omit_defaults=True):

@@ -2,6 +2,7 @@
 
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,10 +12,19 @@ from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
-from fedeffect.site.access.coordinators import Coordinators
-from fedeffect.site.access.policy import POLICY_TEMPLATE, Policy, open_policy, read_policy
+from fedeffect.site.access.coordinators import Coordinators, Seating
+from fedeffect.site.access.policy import (
+    POLICY_TEMPLATE,
+    Policy,
+    Release,
+    open_policy,
+    read_policy,
+    write_policy,
+)
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome, SiteSettings
 from fedeffect.wire.committee import Committee
+from fedeffect.wire.decisions import Exchanged
 
 
 class Deployment:
@@ -113,13 +123,31 @@ def test_a_former_coordinator_may_return_only_to_its_own_seat(deployed):
     assert deployed.objection(deployed.committee("abc")) is None
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Nothing signs the seats, and each machine accepts its own first list."
-)
-def test_a_standby_refuses_other_seats_than_its_first_machine_accepted(deployed, tmp_path):
+def test_a_standby_keeps_to_what_its_first_machine_accepted(deployed, tmp_path):
     standby = SiteHome(shutil.copytree(deployed.home.path, tmp_path / "standby"))
     assert deployed.objection(deployed.committee("abc")) is None
+    BookStore(standby).learn(Exchanged(entries=BookStore(deployed.home).read().entries))
+    shutil.copy(deployed.folder / "authority" / "network.toml", standby.path)
     assert Coordinators(standby).objection(deployed.committee("bca"))
+    assert Coordinators(standby).objection(deployed.committee("abcd"))
+    assert Coordinators(standby).objection(deployed.committee("abc")) is None
+
+
+def test_a_coordinator_cannot_accept_for_a_hospital(deployed):
+    assert deployed.objection(deployed.committee("abc")) is None
+    (accepted,) = BookStore(deployed.home).read().entries
+    content = msgspec.json.encode(Seating.of(deployed.committee("abd")))
+    forged = replace(accepted, name="seating/forged", ends=(accepted.name,), content=content)
+    BookStore(deployed.home).learn(Exchanged(entries=(forged,)))
+    assert deployed.objection(deployed.committee("abd"))
+    assert deployed.objection(deployed.committee("abc")) is None
+
+
+def test_a_site_with_a_secret_may_accept_other_seats(deployed):
+    assert deployed.objection(deployed.committee("abc")) is None
+    write_policy(deployed.home.policy_file, Policy(Release(seal=True, site_secret=True)))
+    deployed.coordinators.accept(deployed.committee("bcd"), "bcd")
+    assert deployed.objection(deployed.committee("bcd")) is None
 
 
 def test_only_a_policy_that_says_so_seals(tmp_path):

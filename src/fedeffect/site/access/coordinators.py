@@ -2,7 +2,7 @@
 
 The first list is accepted if it has three or more, all certified by the network's authority and all in the
 site's list of addresses. A coordinator may then renew its key. Any other change waits for the hospital, and
-the site protects its own sums meanwhile.
+the site protects its own sums meanwhile. Each acceptance is in the hospital's log, so a standby keeps to it.
 """
 
 from collections.abc import Collection
@@ -11,7 +11,8 @@ import msgspec
 
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError
-from fedeffect.identity.home import read_certificate, read_toml, write_toml
+from fedeffect.identity.home import read_certificate
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
 from fedeffect.wire.committee import Committee, EnvelopeKey
@@ -21,11 +22,9 @@ LEAST_COORDINATORS = 3
 """With fewer, one coordinator could read a site's sums, or else could stop every study by failing."""
 
 
-class Seating(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Seating(msgspec.Struct, frozen=True):
     seats: dict[str, int]
     """Each coordinator's seat, by its name."""
-    former: dict[str, int] = msgspec.field(default_factory=dict)
-    """The seats of those who have left. They may have kept the seeds that they were dealt."""
 
     @classmethod
     def of(cls, committee: Committee) -> "Seating":
@@ -35,10 +34,12 @@ class Seating(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 class Coordinators:
     def __init__(self, home: SiteHome) -> None:
         self._home = home
-        self._file = home.path / "coordinators.toml"
+        self._decisions = BookStore(home)
 
     def accepted(self) -> Seating | None:
-        return read_toml(self._file, Seating) if self._file.exists() else None
+        """The latest, if machines that were out of touch have accepted different ones."""
+        standing = self._seatings(ended_too=False)
+        return standing[-1] if standing else None
 
     async def fetch(self) -> Committee:
         async with Dialler(self._home) as dialler:
@@ -48,18 +49,17 @@ class Coordinators:
         """`names` are those that the hospital means to accept."""
         if fault := self._fault(committee):
             raise HomeError(f"These coordinators cannot be accepted: {fault}.")
-        seating, before = Seating.of(committee), self.accepted()
+        seating = Seating.of(committee)
         if seating.seats.keys() != set(names):
             raise HomeError(f"The coordinators are {', '.join(seating.seats)}. None was accepted.")
-        earlier = before.former | before.seats if before else {}
-        for name, seat in earlier.items():
-            if seating.seats.get(name, seat) != seat:
-                raise HomeError(
-                    f"{name} has changed its seat, and so could read the sums of an earlier study by asking "
-                    f"it again. To accept that, first delete {self._file}."
-                )
-        former = {name: seat for name, seat in earlier.items() if name not in seating.seats}
-        write_toml(self._file, Seating(seating.seats, former))
+        if not self._home.policy().release.site_secret:  # with it, each seating gets other seeds
+            for name, seat in (each for old in self._seatings(ended_too=True) for each in old.seats.items()):
+                if seating.seats.get(name, seat) != seat:
+                    raise HomeError(
+                        f"{name} has changed its seat, and so could read the sums of an earlier study by "
+                        "asking it again. First set `release.site_secret` in the policy, which stops that."
+                    )
+        self._decisions.accept_seating(msgspec.json.encode(seating))
 
     def objection(self, committee: Committee) -> str | None:
         """Why the site may not seal to this committee, if it may not."""
@@ -67,12 +67,16 @@ class Coordinators:
             return None if committee.seats else "no coordinator has a key yet"
         if fault := self._fault(committee):
             return fault
-        seating, accepted = Seating.of(committee), self.accepted()
-        if accepted is None and seating.seats.keys() == self._home.network().by_name.keys():
-            write_toml(self._file, seating)
-        elif accepted is None or seating.seats != accepted.seats:
+        seating, standing = Seating.of(committee), self._seatings(ended_too=False)
+        if not standing and seating.seats.keys() == self._home.network().by_name.keys():
+            self._decisions.accept_seating(msgspec.json.encode(seating))
+        elif not standing or any(each != seating for each in standing):
             return "the coordinators have changed; see `fedeffect site coordinators`"
         return None
+
+    def _seatings(self, *, ended_too: bool) -> list[Seating]:
+        contents = self._decisions.seatings(ended_too=ended_too)
+        return [msgspec.json.decode(content, type=Seating) for content in contents]
 
     def _fault(self, committee: Committee) -> str | None:
         if len(set(committee.names.values())) < max(LEAST_COORDINATORS, len(committee.seats)):

@@ -36,6 +36,13 @@ class Book:
         entry = Decision(kind="rejoining", name=f"rejoining/{nonce}", number=self.log.next_number, ends=ends)
         return self.learn(signer, [signer.signed(entry)])
 
+    def accept_seating(self, signer: Signer, nonce: str, content: bytes) -> "Book":
+        ends = names(self.log.standing("seating"))
+        entry = Decision(
+            kind="seating", name=f"seating/{nonce}", number=self.log.next_number, ends=ends, content=content
+        )
+        return self.learn(signer, [signer.signed(entry)])
+
     def learn(self, signer: Signer, entries: Iterable[Decision]) -> "Book":
         news = {entry.id: entry for entry in entries if entry.id not in self.log.entries}
         if not news:

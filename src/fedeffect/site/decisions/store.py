@@ -58,6 +58,15 @@ class BookStore:
     def rejoin(self) -> None:
         self._change(lambda book: book.rejoin(self._signer, secrets.token_hex(8)))
 
+    def accept_seating(self, content: bytes) -> None:
+        self._change(lambda book: book.accept_seating(self._signer, secrets.token_hex(8), content))
+
+    def seatings(self, *, ended_too: bool) -> list[bytes]:
+        """Oldest first. One that the hospital has not signed is none of its own."""
+        log = self.read().log
+        entries = log.entries.values() if ended_too else log.standing("seating")
+        return [e.content for e in entries if e.kind == "seating" and self._signer.is_hospitals(e)]
+
     def learn(self, reply: Exchanged) -> Book:
         return self._change(lambda book: book.learn(self._signer, reply.entries))
 
