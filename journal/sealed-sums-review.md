@@ -9,15 +9,15 @@ The masks, the envelopes and the opening held. The faults are around them: who i
 
 | | Fault | Needs | State |
 |--:|---|---|---|
-| 1 | The request sets the noise's scale, and a site takes it on trust | One lying coordinator | Open |
-| 2 | One patient moves some Score entries by far more than 2.5 times their noise | Nobody to lie | Open |
+| 1 | The request sets the noise's scale, and a site takes it on trust | One lying coordinator | Narrowed in Score; open in fitting |
+| 2 | One patient moves some Score entries by far more than 2.5 times their noise | Nobody to lie | Two causes of five fixed |
 | 3 | A standby or a rebuilt site accepts other seats than the first machine did | One lying coordinator | Open |
 | 4 | Two of five complete their seeds across a change of coordinators | Two curious ones | Open |
 | 5 | A coordinator that had left could return to another seat | One curious one | Fixed |
 | 6 | Only the first Score request of a repeated study was charged | A study that is planned again, or one lying coordinator | Fixed |
 | 7 | The rounds before Score give fresh noise for nothing | One lying coordinator | Open |
 
-The first four have tests that are strictly expected to fail. The manual now states all that are open.
+What is open of 2 to 4 has tests that are strictly expected to fail. The manual now states all that are open.
 
 ### 1. The noise's scale comes from the request
 
@@ -25,11 +25,11 @@ With `rows_each = 0.01` in a Score plan, one patient moved the count of rows by 
 and the sums of predictions are not. In a Fit request with `information` at a ten-thousandth, one patient moved the curvature by 10,451 times its noise, where she had moved it by 1.0.
 The layout is the same for a site that does not seal, which the manual had said need trust no coordinator.
 
-Checking ranges would close the first example, but the learner has many such figures. The cure is that every entry is cut to a multiple of its own noise, whatever the request says.
+A site now refuses a Score plan whose rows for each patient, recorded share or mean no cohort could have. But the plan's rate has no such range, and the learner has many such figures. The cure is that every entry is cut to a multiple of its own noise, whatever the request says.
 
 ### 2. Entries that one patient moves too far
 
-`tests/scoring/test_sensitivity.py` adds one extreme patient, and divides each entry's change by its noise. These figures are from the same method on 4,000 rows, and are the
+`tests/scoring/test_sensitivity.py` adds one extreme patient, and divides each entry's change by its noise. These figures are from the same method on 3,000 or 4,000 rows, before any fix, and are the
 largest over binary and survival outcomes. The models are held still, except for Table 1, which is from a whole study.
 
 | Patient | Entries | Sums | Their products |
@@ -40,14 +40,16 @@ largest over binary and survival outcomes. The models are held still, except for
 | 40 rows, where the others have one; ATE, arms of one size | Means, and the count of rows | 13 | 32 |
 | The same; 98% treated, overlap, in a subgroup | Means | 1,230 | 605,000 |
 | In a cluster of 800, where the mean is 10 | Squared weights, and other products | 2.5 | 104 |
+| Followed to the horizon, where the hazard is about 8 for each horizon | Rates | | 68, the largest in the part |
 | A large weight | What weighting adds in Table 1 | 7.9 | |
 
-There are four causes.
+There are five causes. The first two are fixed, by a floor on that noise and a limit on a patient's rows, except in `lost`, `excluded` and a site's stated size.
 
 - The limit is on weight times residual. A patient also adds `members`, and `members` times her prediction, to *both* arms. The larger arm's noise is scaled to its usual weight, which is far below 1.
   Every study restates its headline for ATT and overlap, so an ATE study has these entries too: 5.9 with 3% treated.
 - Nothing limits `members` over a patient's rows. By reading, nor does anything limit her rows in `gram`, `mix`, `expected`, `lost`, `excluded` or a site's stated size.
 - The products' noise allows for a cluster of the mean size.
+- A patient's events are centred on the rate times her time at risk. Only her weight is limited, so a rate well above 1 magnifies her.
 - Table 1 takes weights that are limited for the headline's noise. That grows with the study, while a rare term's noise stays at three patients.
 
 The older test changed only a patient's outcome, and read only the first four entries of each part, so it saw none of these.

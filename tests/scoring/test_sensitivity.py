@@ -6,7 +6,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from msgspec import structs
+from msgspec import ValidationError, structs
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
@@ -27,8 +27,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-MEMBERS = known("A patient counts as a whole member in both arms, but the larger arm's noise is for less.")
-ROWS = known("Nothing limits how many of a patient's rows are members.")
 CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
 TABLE = known("Table 1 takes weights that are limited for the headline's noise, which is larger.")
 
@@ -81,24 +79,16 @@ def cohort(world, estimand="ate", treated=0.5):
 
 
 @pytest.mark.parametrize("world", [binary, survival])
-@pytest.mark.parametrize(
-    ("estimand", "treated"),
-    [
-        *product(["ate", "att", "overlap"], [0.5]),
-        ("ate", 0.02),
-        ("att", 0.98),
-        pytest.param("att", 0.02, marks=MEMBERS),
-        pytest.param("overlap", 0.98, marks=MEMBERS),
-    ],
-)
-def test_a_patient_with_one_row_moves_no_entry_too_far(world, estimand, treated):
-    assert moved_too_far(cohort(world, estimand, treated)) == {}
+@pytest.mark.parametrize("her_rows", [1, 40])
+@pytest.mark.parametrize(("estimand", "treated"), [*product(["ate", "att", "overlap"], [0.02, 0.5, 0.98])])
+def test_no_patient_moves_an_entry_too_far(world, her_rows, estimand, treated):
+    assert moved_too_far(cohort(world, estimand, treated), her_rows) == {}
 
 
-@ROWS
-@pytest.mark.parametrize("world", [binary, survival])
-def test_nor_does_one_with_forty_rows(world):
-    assert moved_too_far(cohort(world), her_rows=40) == {}
+@known("Her events are centred on the rate times her time at risk, and only her weight is limited.")
+def test_nor_does_a_survivor_where_nearly_everyone_soon_has_the_event():
+    rows, _ = survival(np.random.default_rng(1), 3000, rate=8.0, others=1)
+    assert moved_too_far(rows) == {}
 
 
 @pytest.mark.parametrize("largest", [0, pytest.param(600, marks=CLUSTERS)])
@@ -143,14 +133,13 @@ def test_nor_does_she_in_table_1(scored, tmp_path):
     assert "table" not in moved_too_far_at_a_site(*scored, tmp_path)
 
 
-@known("A site takes the plan that sets its noise on trust.")
-def test_a_request_cannot_take_the_noise_off_a_count(scored, tmp_path):
+@pytest.mark.parametrize(
+    ("of_plan", "of_outcome"), [({"rows_each": 0.01}, {}), ({}, {"recorded": 100.0}), ({}, {"mean": 100.0})]
+)
+def test_a_site_refuses_a_plan_that_no_cohort_could_have(scored, tmp_path, of_plan, of_outcome):
     request, columns = scored
     header = header_of(request)
-    plan = structs.replace(header.totals, rows_each=0.01)
-    altered = with_header(request, structs.replace(header, totals=plan))
-    try:
-        too_far = moved_too_far_at_a_site(altered, columns, tmp_path)
-    except ValueError:
-        too_far = {}  # the site refuses the request
-    assert "rows 0.0" not in too_far
+    outcome = structs.replace(header.totals.outcomes[0], **of_outcome)
+    plan = structs.replace(header.totals, outcomes=(outcome,), **of_plan)
+    with pytest.raises(ValidationError, match="totals"):
+        exact_sums(with_header(request, structs.replace(header, totals=plan)), columns, tmp_path)

@@ -1,14 +1,16 @@
 """The public figures that fix the noise on a Score round's totals, and the most that a patient can add.
 
 They come from earlier noisy totals and from declared bounds, never from a site's own rows. They need only be
-roughly right. journal/summary-format.md has the reasons for the constants.
+roughly right. A site refuses figures that no cohort could have, since they would lower its noise.
+journal/summary-format.md has the reasons for the constants.
 """
 
 import math
 from dataclasses import dataclass
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, floats
@@ -42,11 +44,11 @@ class OutcomePlan(Struct, frozen=True):
     """An outcome in standardised units, in which a risk is itself."""
 
     kind: OutcomeType
-    mean: float
+    mean: Annotated[float, Meta(ge=0, le=1)]
     spread: float
     reach: float = 1.0
     """How far from the mean its bounds let a value be."""
-    recorded: float = 1.0
+    recorded: Annotated[float, Meta(gt=0, le=1)] = 1.0
     """The share of rows that have it."""
     rate: float = 0.0
     """For survival: its events for each horizon at risk."""
@@ -57,7 +59,7 @@ class ScorePlan(Struct, frozen=True):
 
     populations: tuple[PopulationPlan, ...]
     outcomes: tuple[OutcomePlan, ...]
-    rows_each: float = 1.0
+    rows_each: Annotated[float, Meta(ge=1)] = 1.0
     """The mean number of a patient's rows."""
     rows_in_cluster: float = 0.0
     """The mean number of a cluster's rows, if the study names a column of clusters."""
