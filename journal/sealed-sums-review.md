@@ -11,13 +11,13 @@ The masks, the envelopes and the opening held. The faults are around them: who i
 |--:|---|---|---|
 | 1 | The request sets the noise's scale, and a site takes it on trust | One lying coordinator | Narrowed in Score; open in fitting |
 | 2 | One patient moves some Score entries by far more than 2.5 times their noise | Nobody to lie | Two causes of five fixed |
-| 3 | A standby or a rebuilt site accepts other seats than the first machine did | One lying coordinator | Open |
-| 4 | Two of five complete their seeds across a change of coordinators | Two curious ones | Open |
+| 3 | A standby or a rebuilt site accepts other seats than the first machine did | One lying coordinator | Fixed with `site_secret`, and narrowed without |
+| 4 | Two of five complete their seeds across a change of coordinators | Two curious ones | Fixed with `site_secret` |
 | 5 | A coordinator that had left could return to another seat | One curious one | Fixed |
 | 6 | Only the first Score request of a repeated study was charged | A study that is planned again, or one lying coordinator | Fixed |
 | 7 | The rounds before Score give fresh noise for nothing | One lying coordinator | Open |
 
-What is open of 2 to 4 has tests that are strictly expected to fail. The manual now states all that are open.
+What is open of 2 and 4 has tests that are strictly expected to fail. The manual states the open faults.
 
 ### 1. The noise's scale comes from the request
 
@@ -44,6 +44,7 @@ largest over binary and survival outcomes. The models are held still, except for
 | A large weight | What weighting adds in Table 1 | 7.9 | |
 
 There are five causes. The first two are fixed, by a floor on that noise and a limit on a patient's rows, except in `lost`, `excluded` and a site's stated size.
+A patient with many rows and a prediction far from the mean can still move an ATT or overlap figure's entries by about 5.6.
 
 - The limit is on weight times residual. A patient also adds `members`, and `members` times her prediction, to *both* arms. The larger arm's noise is scaled to its usual weight, which is far below 1.
   Every study restates its headline for ATT and overlap, so an ATE study has these entries too: 5.9 with 3% treated.
@@ -56,14 +57,15 @@ The older test changed only a patient's outcome, and read only the first four en
 
 ### 3 to 5. The same seeds under two seatings
 
-Seeds do not depend on the coordinators, so that a digest does not. Any two seats of three hold all ten. So safety rests on nobody's ever getting the same seeds in two seats, and it failed in three ways.
+Seeds did not depend on the coordinators, so that a digest would not. Any two seats of three hold all ten. So safety rested on nobody's ever getting the same seeds in two seats, and it failed in three ways.
 
-- Nothing signs the seats, and each machine accepts its first list by names alone. A standby has the same secret and table, and so the same seeds. The manual now says to copy `coordinators.toml`.
+- Nothing signs the seats, and each machine accepted its first list by names alone. A standby has the same secret and table, and so the same seeds. Acceptances are now in the hospital's
+  signed log. That reaches a standby through the coordinators, so one that lies may still keep it back.
 - A seat's seeds depend on the other seats. From five coordinators to six, 5 of the 10 pairs complete a set. With seat 4 replaced by seat 5, one pair does. None was ever a majority.
 - A site compared a new list only with the last one. It now remembers the seats of those who have left, by name. One that returns under another name is not recognised.
 
-One change would remove all three where `site_secret` is on, since the digest is then the site's own anyway: put the accepted seating in the key of the nonce and the seeds. A repeated study would
-then have another digest after a change of coordinators. That was not built.
+One change removed all three where `site_secret` is on, since the digest is then the site's own anyway: the seating is now part of the nonce, and so of the seeds. A repeated study
+then has another digest after a change of coordinators. The change was read, and the stored answer's key and the envelopes use the same seating.
 
 ### 6 and 7. Draws that were free
 

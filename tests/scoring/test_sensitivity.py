@@ -27,6 +27,7 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+PREDICTIONS = known("The floor on a numerator's noise allows for predictions within a half of the mean.")
 CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
 TABLE = known("Table 1 takes weights that are limited for the headline's noise, which is larger.")
 
@@ -81,7 +82,9 @@ def cohort(world, estimand="ate", treated=0.5):
 @pytest.mark.parametrize("world", [binary, survival])
 @pytest.mark.parametrize("her_rows", [1, 40])
 @pytest.mark.parametrize(("estimand", "treated"), [*product(["ate", "att", "overlap"], [0.02, 0.5, 0.98])])
-def test_no_patient_moves_an_entry_too_far(world, her_rows, estimand, treated):
+def test_no_patient_moves_an_entry_too_far(world, her_rows, estimand, treated, request):
+    if world is binary and her_rows > 1 and (estimand == "overlap" or (estimand, treated) == ("att", 0.02)):
+        request.applymarker(PREDICTIONS)
     assert moved_too_far(cohort(world, estimand, treated), her_rows) == {}
 
 
