@@ -71,6 +71,8 @@ def _survival(rng, table, risk, mean_days, ratio, lost, horizon):
     gained = np.mean(np.minimum(treated, horizon) - np.minimum(untreated, horizon))
     yield f"restricted mean, {estimate.rows} rows", gained, estimate.survival.restricted_mean
     yield "risk difference", np.mean(treated <= horizon) - np.mean(untreated <= horizon), estimate.effect
+    first = estimate.survival.curve[0]
+    yield "early risk", np.mean(treated <= first.time), first.treated
 
 
 def early_events(rng):
@@ -79,6 +81,16 @@ def early_events(rng):
 
 def five_days(rng):
     yield from _survival(rng, *_patients(rng, 100_000), mean_days=6, ratio=2, lost=6, horizon=5)
+
+
+def full_follow_up(rng):
+    yield from _survival(rng, *_patients(rng, 30_000), mean_days=3000, ratio=1.6, lost=365, horizon=365)
+
+
+def staggered_entry(rng):
+    table, risk = _patients(rng)
+    lost = rng.integers(1, 1100, len(table))
+    yield from _survival(rng, table, risk, mean_days=1000, ratio=0.6, lost=lost, horizon=1000)
 
 
 def early_stopping(rng):
@@ -101,6 +113,8 @@ PROBES = {
         blank_secondary,
         early_events,
         five_days,
+        full_follow_up,
+        staggered_entry,
         early_stopping,
         late_horizon,
     )
