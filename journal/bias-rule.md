@@ -1,0 +1,55 @@
+# One rule for the bias that is left
+
+`messages/learner/bias_rule.py` is the rule, and `python -m benchmarks.accuracy.learner` measures it.
+
+## The problem
+
+Release 0.4.0 adds seven allowances, most of which grow when a study is small whatever its data show. They made up 2.8 of the 4.35 times
+the oracle's width at 30 small sites. The prototype had one: twice what its last refinements moved, either way. It covered 86% in small
+studies of the blind worlds.
+
+## The rule
+
+**The interval allows the estimate to move on, in the same direction, by twice as far as the last refinements moved it.** The refinements
+are the balancing, and the weak terms: those whose χ², added over the two models, is under 50 + 0.15 √rows. A site's own terms are judged by
+its own rows. The far end of the interval is the folded normal's for that bias, and the near end is the plain one.
+
+The weak terms' move is not a difference of two estimates. It is the bias that the models would have without those terms, were the full
+models true. That is a product of two small differences, so the residuals' noise is not in it.
+
+## How it was chosen
+
+Each draw recorded its gap from the oracle's estimate, and the move at six thresholds. Rules were then scored offline, with coverage
+computed from the gap. That treats the gap as independent of the oracle's error, which costs about two points: no allowance at all scores 92%
+in ordinary worlds. Cells are width over the oracle's / coverage (the worst world's). There were 8 draws a world at 4,500 rows, 3 at 60,000
+and 1 at 1M, on seeds under 10. The multiple is 2 throughout.
+
+| Weak below χ² | Sides | Ordinary, 4,500 | Harsh, 4,500 | Blind, 4,500 | Blind, 60,000 | Blind, 1M |
+|---|---|---|---|---|---|---|
+| No allowance | | 1.02/92 | 0.98/84 (64) | 1.00/72 (50) | 1.03/61 (6) | |
+| 20 | Both | 1.21/96 | 1.38/94 (86) | 1.42/87 (76) | 1.29/71 (25) | |
+| 40 | Both | 1.28/96 | 1.74/96 (92) | 1.65/90 (81) | 1.71/85 (58) | |
+| 40 | One | 1.15/93 | 1.36/95 (90) | 1.32/89 (81) | 1.37/84 (58) | 1.21/61 (7) |
+| 80 | One | 1.17/94 | 1.68/97 (93) | 1.56/92 (87) | 1.80/97 (90) | 1.38/77 (27) |
+| 160 | One | 1.19/94 | 2.02/97 (93) | 1.81/93 (88) | 2.23/99 (95) | 1.55/89 (59) |
+| 0.21 √rows | One | 1.09/93 | 1.13/91 (82) | 1.16/83 (72) | 1.52/92 (75) | 1.78/98 (95) |
+
+- **One side halves the cost.** In the harsh and blind worlds, a world's mean gap nearly always had the sign opposite to its move: the search
+  had been going the right way, and stopped short. The other side bought one to three points of coverage.
+- **A fixed threshold fails in large studies, and a multiple of √rows in small ones.** I first took "terms that a study of a quarter the size
+  would have missed", which is a fixed χ². At 1M rows what is left is a shape that the terms cannot follow, and they approach it by terms
+  that are all significant. A term moves the estimate by about χ² / √rows standard errors, so the threshold grows with that. The rule adds the two.
+- **Counting all of a site's own terms was wrong.** In `protocols` at 1M rows they moved the estimate by 6.8 standard errors, and left 1.9.
+  Strong terms are no sign of more to come, whoever finds them.
+- Doubling the balancing's part helped the blind worlds by three to six points, but cost 0.10 in ordinary ones, where its move is noise. A multiple
+  of 3 on a lower threshold was no better than 2 on a higher one.
+
+[The learner's entry](pooled-learner.md) has the figures on fresh seeds.
+
+## What it misses
+
+- Confounding that leaves no weak terms. `stroke-score` has a sharp edge in a product of three covariates. At 2M rows it was 0.6 standard
+  errors off, and the interval widened by 2%.
+- What a neural network has yet to learn. Its outputs are strong terms that displace the weak ones. At 2M rows `blind-3` was 0.9 off with no
+  widening. That would be several standard errors at 60M rows, where 0.4.0's probe measures something that this rule does not.
+- A subgroup is given the whole study's allowance, which was not tested here.
