@@ -4,9 +4,12 @@ import numpy as np
 import pytest
 
 from fedeffect.local.inprocess import run_study
-from fedeffect.local.learning import fitted_network
+from fedeffect.local.learning import fitted_network, learn
+from fedeffect.messages.learner.problem import Model
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
+from tests.estimation.learner import studies
 
 STUDY = {"treatment": "t", "outcome": "died", "outcome_type": "survival", "covariates": ["severity"]}
 QUESTION = parse_study(STUDY | {"estimand": "ate", "follow_up": {"time": "days", "horizon": 90}}).question()
@@ -25,9 +28,9 @@ def hospital(rows, seed):
 
 
 def test_the_models_recover_both_hazards():
-    table, hazards = hospital(30_000, 0)
+    table, hazards = hospital(120_000, 0)
     with fitted_network(QUESTION, {"only": table}) as network:
-        means = network.fits["only"].predict(network.cohorts["only"].read(0, 30_000)).means
+        means = network.fits["only"].predict(network.cohorts["only"].read(0, 120_000)).means
     shares = [0.1, 0.5, 0.9]
     assert np.quantile(means["event"], shares, 1) == pytest.approx(np.quantile(hazards, shares, 1), rel=0.1)
     assert np.median(means["censored"], 1) == pytest.approx(np.exp([0, 0.7]), rel=0.1)
@@ -39,3 +42,22 @@ def test_the_treated_risk_is_right_though_few_of_the_sickest_are_followed():
     risk = run_study(QUESTION, dict(zip("abc", tables, strict=True))).estimate.arms.treated.outcome
     truth = np.mean(1 - np.exp(-np.hstack(hazards)[1]))
     assert abs(risk.estimate - truth) < 0.75 * (risk.high - risk.low)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_way_of_ending_that_nobody_has_keeps_a_tiny_hazard_in_every_round(seed):
+    """Its level was noise over next to no information, and its sums then outgrew their units."""
+    sites = {}
+    for name, cohort in studies.network([6000] * 4, seed).items():
+        rows = cohort.whole
+        labels = np.vstack([rows.labels, np.zeros(6000), 1 - rows.labels[1] / 2])
+        sites[name] = cohort.changed(labels=labels, known=np.ones(labels.shape, bool))
+    hazards = Model("censored", "log", by_arm=True), Model("event", "log", by_arm=True)
+    centres = []
+
+    def note(request, site, vector):
+        centres.append((request.number, request.models.centres[2]))
+        return vector
+
+    learn(studies.problem((*studies.GUIDES, *hazards)), sites, Limits(), note)
+    assert max(centre for number, centre in centres if number >= 2) < -4

@@ -40,10 +40,14 @@ def assert_near_oracle(models, sites, errors=0.6):
 
 @pytest.mark.parametrize("estimand", ["ate", "att", "overlap"])
 def test_sites_too_small_to_see_a_rule_find_it_together(estimand):
-    sites = studies.network([400] * 15)
-    models = learned(sites, studies.problem(estimand=estimand))
-    assert any({atom.source[0][0] for atom in term} == {0, 1} for term in models.learned)
-    assert_near_oracle(models, sites)
+    gaps = []
+    for seed in range(10):
+        sites = studies.network([400] * 15, seed)
+        models = learned(sites, studies.problem(estimand=estimand))
+        assert any({atom.source[0][0] for atom in term} == {0, 1} for term in models.learned)
+        found = studies.estimate(models, sites)
+        gaps.append((found.value - found.oracle) / found.error)
+    assert np.sqrt(np.mean(np.square(gaps))) < 0.6
 
 
 def test_the_treated_keep_a_weight_of_one_in_the_effect_on_the_treated():

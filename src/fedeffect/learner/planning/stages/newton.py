@@ -19,6 +19,7 @@ from fedeffect.messages.learner.terms import Term
 
 KEEP = 10.0
 """The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
+_LEAST_INFORMATION = 1e-4  # of a usual row. It sets the units of the sums, which must hold any site's
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
 
 
@@ -116,7 +117,9 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     information = np.maximum(weights[:, INTERCEPT], 2 * np.sqrt(groups.noise("means")[:, INTERCEPT]) + 1e-3)
     means = (weights / information[:, None]).clip(-4, 4) * models.shared
     means[:, INTERCEPT] = 1.0
-    moved = linalg.dot(models.coefficients, means) + groups.sum("level") / information
+    # With next to no events, the level is mostly noise, and so counts for less.
+    shifts = groups.sum("level") * information / (information * information + groups.noise("level"))
+    moved = linalg.dot(models.coefficients, means) + shifts
     centres = np.where(models.linear, moved, moved.clip(-12, 12))
 
     def centred(m: int, terms: NDArray[np.bool_]) -> Floats:
@@ -132,7 +135,7 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
         coarse=np.array([centred(m, choice.strong) for m in range(len(quadratics[GUIDES]))]),
         mean_squares=(groups.sum("squares") / information[OUTCOME]).clip(1e-4, 4.0)[kept],
         centres=centres,
-        information=information / max(groups.trusted_rows, 1.0),
+        information=np.maximum(information / models.rows, _LEAST_INFORMATION),
         freedom=quadratics[OUTCOME].freedom(kept),
     )
     return after, choice.gain
