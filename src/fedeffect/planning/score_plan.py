@@ -64,6 +64,7 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
         rows_each=rows_each,
         rows_in_cluster=in_cluster,
         time_scale=_time_scale(counted) if question.follow_up else (),
+        has_competing=bool(question.follow_up and question.follow_up.competing),
         evidence=len(EVIDENCE),
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),

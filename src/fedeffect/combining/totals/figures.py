@@ -11,6 +11,7 @@ from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, t
 from fedeffect.exact.maths import floats
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
+from fedeffect.messages.score.sealed import COMPETING
 from fedeffect.messages.sums import Total
 
 _MOST_SPENT = 0.9  # of the rows' degrees of freedom
@@ -51,7 +52,14 @@ class Pooled:
             return None
         edges = measure.edges
         scale = floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, edges)]
-        return Course.of(edges, rates, parts[1], scale if measure.outcome == 0 else edges)
+        return Course.of(edges, rates, self.of_endings(parts[1]), scale if measure.outcome == 0 else edges)
+
+    def of_endings(self, part: Noisy) -> Noisy:
+        """An interval or timing part. With no competing event in the study, that row holds only noise."""
+        if self.plan.has_competing:
+            return part
+        kept = (np.arange(len(part.values)) != COMPETING)[:, None, None]
+        return replace(part, values=part.values * kept, variances=part.variances * kept)
 
     def _expectations(self, measure: Measure) -> Expectations:
         return Expectations(

@@ -39,6 +39,7 @@ class Course:
     event_doubt: Floats
     """The variance that the noise leaves in each interval's events, before they are made to add up."""
     competing: Floats
+    competing_noise: Floats
     exposed: Floats
     exposed_noise: Floats
 
@@ -56,7 +57,9 @@ class Course:
             np.maximum(total(seen), 0.0), exposed * np.diff(edges), seen, noise[sealed.COMPETING]
         )
         exposed = np.maximum(exposed, (events + competing) / _MOST_LEAVING)
-        course = cls(edges, rates, events, doubt, competing, exposed, noise[sealed.EXPOSED])
+        course = cls(
+            edges, rates, events, doubt, competing, noise[sealed.COMPETING], exposed, noise[sealed.EXPOSED]
+        )
         spread = np.sqrt(course._misfit(scale))
         return replace(course, rates=replace(rates, sampling=rates.sampling / (spread[:, None] * spread)))
 
@@ -157,8 +160,10 @@ class Course:
         forgone = (values[:, None] - np.add.accumulate(gains, axis=1)) / after
         shrinking = np.sqrt(1 - leaving)  # a share of those exposed is binomial
         sampling, noise = self._covariance(before * (of_event - forgone) / self.exposed * shrinking)
-        slopes = before * (of_competing - forgone) / self.exposed * shrinking
-        sampling = sampling + np.diag(dot(slopes * slopes, self.competing) * self._weight_of_an_event)
+        squares = np.square(before * (of_competing - forgone) / self.exposed * shrinking)
+        sampling = sampling + np.diag(dot(squares, self.competing) * self._weight_of_an_event)
+        noise = noise + dot(squares, np.square(self.competing / self.exposed) * self.exposed_noise)
+        noise = noise + dot(squares, self.competing_noise)
         return TwoArms(values, self.exposed[:, 0], sampling, noise, self.rates.degrees)
 
     @property

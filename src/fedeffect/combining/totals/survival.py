@@ -9,7 +9,7 @@ import numpy as np
 
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED
 from fedeffect.combining.estimate.types import ArmRate, Arms, Interval, Rates, Survival, SurvivalPoint
-from fedeffect.combining.totals.hazards import Course, LogRatio
+from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.reading import Reading
@@ -61,29 +61,30 @@ def _headline(reading: Reading) -> Contrast | None:
 
 def _risks(reading: Reading, by: int) -> Contrast | None:
     course = reading.course(reading.totals.plan.headline)
-    if course is None or (reading.stops_short and by > course.followed_to()):
+    headline = reading.while_followed(reading.totals.plan.headline)
+    if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
         return None
-    return _anchored(reading, course, course.risks(by))
+    arms = course.risks(by)
+    at_the_end = np.maximum(
+        headline.arms.values, 0.0
+    )  # the doubly robust risks, which no earlier one may pass
+    return _with_allowances(reading, headline, replace(arms, values=np.minimum(arms.values, at_the_end)))
 
 
 def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
     course = reading.course(reading.totals.plan.headline)
     timing = reading.totals.part("timing 0.0")
-    if course is None or timing is None or reading.stops_short:
+    if course is None or timing is None or reading.headline is None or reading.stops_short:
         return None
-    return _anchored(reading, course, course.time_lost(timing, to_either=to_either))
+    arms = course.time_lost(reading.totals.of_endings(timing), to_either=to_either)
+    return _with_allowances(reading, reading.headline, arms)
 
 
-def _anchored(reading: Reading, course: Course, arms: TwoArms) -> Contrast | None:
-    """A figure of the weighted curves, moved as far as they must be to end at the doubly robust risks."""
-    headline = reading.while_followed(reading.totals.plan.headline)
-    if headline is None:
-        return None
-    ends = np.maximum(course.risks(len(course.edges) - 1).values, 1e-12)
-    accrued = np.minimum(arms.values / ends, 1.0)
-    if not reading.stops_short:
-        arms = replace(arms, values=arms.values + accrued * (np.clip(headline.arms.values, 0.0, 1.0) - ends))
-    below, above = (each * float(accrued.max()) for each in headline.allowances)
+def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms) -> Contrast:
+    """A figure of the weighted curves has the part of the headline's bias that has accrued by then."""
+    accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
+    for_trimming = reading.trimmed * abs(float(arms.values[1] - arms.values[0]))
+    below, above = (each * accrued + for_trimming for each in headline.allowances)
     return Contrast(arms, (below, above))
 
 

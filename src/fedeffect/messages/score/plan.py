@@ -65,6 +65,7 @@ class ScorePlan(Struct, frozen=True):
     """The mean number of a cluster's rows, if the study names a column of clusters."""
     time_scale: tuple[float, ...] = ()
     """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
+    has_competing: bool = True
     evidence: int = 0
     """How many kinds of evidence of bias the learner gives."""
     criteria: int = 0
