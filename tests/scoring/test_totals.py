@@ -257,8 +257,8 @@ def test_a_competing_event_takes_its_share_of_the_risk():
     expected = [
         (totals.means(headline), (1 - np.exp(-1.5)) / 3),
         (course.risks(7), (1 - np.exp(-0.75)) / 3),
-        (course.time_lost(totals.part("timing 0.0"), to_either=True), gone),
-        (course.time_lost(totals.part("timing 0.0"), to_either=False), gone / 3),
+        (course.time_lost(totals.part("timing 0.0"), totals.means(headline), to_either=True), gone),
+        (course.time_lost(totals.part("timing 0.0"), totals.means(headline), to_either=False), gone / 3),
     ]
     for arms, truth in expected:
         errors = np.sqrt(np.diag(arms.covariance))

@@ -101,10 +101,10 @@ class Course:
         """Each arm's Aalen-Johansen risk of the event by the edge at this place."""
         return self._integral(floats(np.arange(len(self.edges) - 1) < by), 0.0)
 
-    def time_lost(self, timing: Noisy, *, to_either: bool) -> TwoArms:
+    def time_lost(self, timing: Noisy, by_horizon: TwoArms, *, to_either: bool) -> TwoArms:
         """The share of the horizon that comes after the event, or after either kind of event."""
         left = 1 - (self.edges[:-1] + self.edges[1:]) / 2
-        from_middles = self._integral(left, left if to_either else 0.0)
+        from_middles = self._steadied(left, left if to_either else 0.0, by_horizon)
         kinds = slice(0, 1 + to_either)
         slopes = self._event_free()[0] / self.exposed * np.diff(self.edges)
         ended = self.events + self.competing * to_either
@@ -149,6 +149,17 @@ class Course:
         """The share with neither kind of event, at each interval's start and at its end."""
         after = np.multiply.accumulate(1 - (self.events + self.competing) / self.exposed, axis=1)
         return np.hstack([np.ones((2, 1)), after[:, :-1]]), after
+
+    def _steadied(self, of_event: Floats, of_competing: Floats | float, by_horizon: TwoArms) -> TwoArms:
+        """An integral, less the part of its noise that shows in the gap between the curve's end and a better
+        estimate of that."""
+        found = self._integral(of_event, of_competing)
+        end = self._integral(np.ones_like(of_event), 0.0)
+        covariance = (self._integral(of_event + 1, of_competing).noise - found.noise - end.noise) / 2
+        by_chance = np.maximum(np.diag(end.sampling - by_horizon.sampling), 0.0)
+        gain = covariance / (end.noise + by_horizon.noise + by_chance)
+        values = found.values + gain * (np.clip(by_horizon.values, 0.0, 1.0) - end.values)
+        return replace(found, values=values, noise=found.noise - gain * covariance)
 
     def _integral(self, of_event: Floats, of_competing: Floats | float) -> TwoArms:
         """The mean of a function that is worth so much for each kind of ending in each interval."""

@@ -76,7 +76,7 @@ def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
     timing = reading.totals.part("timing 0.0")
     if course is None or timing is None or reading.headline is None or reading.stops_short:
         return None
-    arms = course.time_lost(reading.totals.of_endings(timing), to_either=to_either)
+    arms = course.time_lost(reading.totals.of_endings(timing), reading.headline.arms, to_either=to_either)
     return _with_allowances(reading, reading.headline, arms)
 
 
