@@ -31,16 +31,19 @@ def test_a_lacking_sites_own_effects_allow_for_its_bias():
 
 
 def test_a_covariate_in_which_the_arms_are_alike_widens_nothing():
-    world = hospitals(2, [8000] * 4)
     study = BINARY | {"covariates": [*BINARY["covariates"], "sodium"]}
-    for at, columns in enumerate(world.columns.values()):
-        columns["sodium"] = np.random.default_rng(at).normal(140, 4, 8000).round()
-    whole = world.run(study).estimate
-    for site in ("site_00", "site_01"):
-        del world.columns[site]["sodium"]
-    estimate = world.run(study).estimate
-    assert width(estimate.effect) < 1.1 * width(whole.effect)
-    assert any("The arms are alike" in warning for warning in estimate.warnings)
+    ratios = []
+    for seed in range(2, 6):  # each study has noise of its own, so one ratio varies by 0.05
+        world = hospitals(seed, [8000] * 4)
+        for at, columns in enumerate(world.columns.values()):
+            columns["sodium"] = np.random.default_rng(at).normal(140, 4, 8000).round()
+        whole = world.run(study).estimate
+        for site in ("site_00", "site_01"):
+            del world.columns[site]["sodium"]
+        estimate = world.run(study).estimate
+        ratios.append(width(estimate.effect) / width(whole.effect))
+        assert any("The arms are alike" in warning for warning in estimate.warnings)
+    assert np.mean(ratios) < 1.1
 
 
 def test_other_patients_at_the_measuring_sites_do_not_widen_the_arms():
