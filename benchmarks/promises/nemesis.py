@@ -63,7 +63,7 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
         for node in members:
             node.start()
         try:
-            nemesis = Nemesis(fleet, members, trial, settings, out, guests, _claim(ports, 3))
+            nemesis = Nemesis(fleet, members, trial, settings, out, guests, ports.claim_in_a_row(3))
             async with asyncio.TaskGroup() as group:
                 approving = group.create_task(nemesis.approve())
                 await run.record(fleet, out, nemesis.strike, settings)
@@ -82,16 +82,8 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
     return fleet
 
 
-def _claim(ports: Ports, count: int) -> int:
-    """The first of so many ports in a row."""
-    first = ports.claim()
-    while any(ports.claim(port) != port for port in range(first + 1, first + count)):
-        first = ports.claim()
-    return first
-
-
 def _plan(folder: Path, trial: Trial, ports: Ports) -> Fleet:
-    first = _claim(ports, 3 * trial.coordinators)
+    first = ports.claim_in_a_row(3 * trial.coordinators)
     hosts = ",".join(nodes.address(n) if trial.hosts else LOOPBACK for n in range(trial.coordinators))
     options = [f"--coordinators={hosts}", f"--port={first}", f"--scale={trial.scale}", "--analysts=7"]
     fleets.plan.main([str(folder), trial.scenario, *options], standalone_mode=False)
@@ -129,7 +121,7 @@ def _configure(node: Node, trial: Trial) -> None:
 def _guests(fleet: Fleet, trial: Trial, first: int, ports: Ports) -> dict[Node, Replica]:
     guests = {}
     for number in range(first, first + GUESTS):
-        home, port = fleet.path / "nodes" / f"spare-{number}", _claim(ports, 3)
+        home, port = fleet.path / "nodes" / f"spare-{number}", ports.claim_in_a_row(3)
         node = Host("coordinator", home, number) if trial.hosts else Node("coordinator", home)
         host = nodes.address(number) if trial.hosts else LOOPBACK
         guests[node] = Replica(node.name, host, port, port + 1, port + 2)

@@ -109,3 +109,9 @@ def test_a_claimed_port_is_not_given_to_another_network_while_nothing_listens_on
     with Ports() as ours, Ports() as theirs:
         port = ours.claim()
         assert theirs.claim(port) != port
+
+
+def test_all_of_a_row_of_ports_are_claimed():
+    with Ports() as ours, Ports() as theirs:
+        first = ours.claim_in_a_row(3)
+        assert all(theirs.claim(port) != port for port in range(first, first + 3))

@@ -48,7 +48,7 @@ def running(role, home):
 
 def test_a_network_is_created_joined_renewed_revoked_and_restored(study, tmp_path):
     with ExitStack() as stack:
-        port, authority = stack.enter_context(Ports()).claim(), tmp_path / "authority"
+        port, authority = stack.enter_context(Ports()).claim_in_a_row(3), tmp_path / "authority"
         step("network", "create", "trial", "--authority", authority, "--coordinator", f"one=127.0.0.1:{port}")
         one, county = enrol(tmp_path, "coordinator", "one"), enrol(tmp_path, "site", "county")
         ada, operator = enrol(tmp_path, "analyst", "ada"), enrol(tmp_path, "operator", "olu")

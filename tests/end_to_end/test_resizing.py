@@ -36,7 +36,7 @@ class Machines:
     def __init__(self, stack, founders):
         self.running, ports = {}, stack.enter_context(Ports())
         stack.callback(lambda: [self.kill(name) for name in list(self.running)])
-        self.port = ports.claim()
+        self.port = ports.claim_in_a_row(3)  # members', peers' and etcd's
         self.follow(
             "fedeffect network create trial --authority authority "
             + " ".join(f"--coordinator {name}={name}.example.org" for name in founders)

@@ -32,3 +32,10 @@ class Ports(ExitStack):
             self.enter_context(token)
             return port
         raise OSError(f"no free port on {LOOPBACK} between {_CANDIDATES.start} and {_CANDIDATES.stop}")
+
+    def claim_in_a_row(self, count: int) -> int:
+        """Claim `count` consecutive ports, and return the first."""
+        first = self.claim()
+        while any(self.claim(port) != port for port in range(first + 1, first + count)):
+            first = self.claim()
+        return first
