@@ -68,7 +68,7 @@ is not taken for an exclusion.
 | An identifier of unknown name | Asked if rows that share it agree in a third of the study's columns, and at least two | `identifier_of_unknown_name` |
 | Start and stop rows | Asked if patients have several rows and hardly ever two events | `start_stop_rows` |
 | A cohort chosen by follow-up | Refused at submission | `cohort_reads_follow_up` |
-| A misspelt word in a list | Asked if it has 55% of its letters in common with a level that the list lacks, and always once `levels` are declared. The other rules on what is a slip are gone | |
+| A misspelt word in a list | Asked if it has 55% of its letters in common with a level that the list lacks, and always once `levels` are declared. So is one that differs only in punctuation or the order of its words | |
 | A table with no header | Refused unless two names could not be values. Any declared name settles it | |
 | The eleventh patient registers a value | A die of 0 to 5 raises the threshold | |
 

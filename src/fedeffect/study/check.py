@@ -165,10 +165,18 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
+def _has_same_words(value: str, level: str) -> bool:
+    """Whether the two differ only in punctuation, or in the order of their words."""
+    words, level_words = (re.findall(r"[^\W_]+", each) for each in (value, level))
+    return "".join(words) == "".join(level_words) or sorted(words) == sorted(level_words)
+
+
 def _may_be_a_slip(value: str, unlisted: Collection[str]) -> bool:
     """A list may hold a value that is too rare to register, or a code that nobody has. A word that is
     anything like a level which the list lacks may stand for that level."""
     if value in _BLANKS:
+        return True
+    if any(_has_same_words(value, level) for level in unlisted):
         return True
     return not _CODE.fullmatch(value) and bool(difflib.get_close_matches(value[:100], unlisted, 1, _ALIKE))
 

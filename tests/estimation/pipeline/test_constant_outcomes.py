@@ -1,5 +1,7 @@
 """A filler that gives everyone at a site one outcome or one flag, against hospitals that truly are so."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -21,6 +23,9 @@ FILLERS = {
     "a stay of 0": ("days", 0.0, {}),
     "a troponin of 0": ("troponin", 0.0, TROPONIN),
 }
+
+
+FILLED = "the same for|is never blank here|a code for 'unknown' or 'never'"
 
 
 def hospitals(first=ROWS):
@@ -53,6 +58,16 @@ def test_an_outcome_that_a_filler_makes_the_same_for_everyone_is_refused(form, f
     broken[column][rows] = sites["site_0"][column][rows]
     found = refusals(sites | {"site_0": broken}, **changes)
     assert list(found) == ["site_0"] and column in found["site_0"]
+    assert re.search(FILLED, found["site_0"]) or (form, few) == ("ones", 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is told that its flag is reversed")
+def test_a_filler_of_ones_beside_ten_true_values_is_named_as_the_cause():
+    sites = hospitals()
+    own = sites["site_0"]
+    kept = np.flatnonzero(own["died"] == 0)[:10]
+    own["unwell"] = np.where(np.isin(np.arange(ROWS), kept), own["unwell"], 1.0)
+    assert re.search(FILLED, refusals(sites, **BINARY | {"outcome": "unwell"})["site_0"])
 
 
 @pytest.mark.parametrize(
@@ -88,7 +103,7 @@ def scored_late(request, columns, folder):
 @pytest.mark.parametrize(("column", "filler", "changes"), [("died", 0.0, BINARY), *FILLERS.values()])
 def test_a_filled_outcome_is_refused_in_a_table_that_the_plan_never_saw(column, filler, changes, tmp_path):
     sites = hospitals()
-    with pytest.raises(NotEstimable, match=column):
+    with pytest.raises(NotEstimable, match=f"{column}.*({FILLED})"):
         scored_late(run(sites, **changes).request, filled(sites["site_0"], column, filler), tmp_path)
 
 

@@ -47,10 +47,10 @@ def _vet(header: Header, inquiry: Inquiry) -> Vetted:
     conventions = [each for each in header.conventions if each.column in used]
     declarations.check(inquiry)
     code_systems.check(inquiry)
+    unrecorded = unlike.unrecorded(inquiry, conventions)  # first, or a filler of ones would look reversed
     miscoded = unlike.miscoded(inquiry, conventions)
     _check_derived_tests(inquiry)
     blanks.check(inquiry)
-    unrecorded = unlike.unrecorded(inquiry, conventions)
     lost_text.check(inquiry)
     digit_dates.check(inquiry)
     missing_codes.check(inquiry, {each.column for each in conventions if isinstance(each, Positive)})
