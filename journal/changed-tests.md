@@ -1,11 +1,89 @@
-# Which tests were weakened between 0.3.0 and 0.4.0?
+# Which tests were weakened between releases?
+
+## Between 0.4.0 and 0.5.0
+
+A model that wrote none of the changes read the changed and deleted lines of the tests, up to commit `63d88941`, and the assertions that were added and then changed.
+It ran the old form of most of the estimator's changed tests on the new code. A lost check that the code meets is back. One that it does not meet is a strict expected failure.
+
+**Two loosened tests hid bugs,** and both are fixed.
+
+- `test_spelling.py` was deleted with the rules that it tested. `'diabetes type 2'` for `'type 2 diabetes'`, or `'i214'` for `'i21.4'`, then passed in an `IN` list, and silently lost those patients. A value that differs from a level only in punctuation or the order of its words is asked about again.
+- `test_constant_outcomes.py` stopped asking for the cause in a refusal. A site whose outcome was filled with ones was told that its 0 and 1 were swapped. The check for a constant column now comes first.
+
+### Looser, and made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| Skewed costs | Limits of 0.3% and 1% of the mean became one standard error | Both are met on 300,000 rows, and are back in `test_former_limits.py` |
+| A rare costly arm | 20 patients became 40 | 20 costly patients among 400,000 are within the bounds |
+| Ordinary outcomes | None could be cut; then one in a thousand | None is cut |
+| `test_chosen_patient`, two tests | The first draw had to cover | It must again, beside the new checks on several draws |
+| `test_close_calls`, a reversed rare outcome | A case was dropped, and another went from 100 rows to 300 | Both pass, and are back |
+| A planning site's missing outcomes | The test was deleted with the vote | It passes, and is back |
+| A site with most of the patients | Its interval had to equal face value's. It now spans the others' estimate by design | Its far end must still equal face value's |
+| The learner's curvature | The tolerance on the largest entries went from 0.5% to 1.3% | 0.5% is met, and is back |
+| Eunomia over four sites | The ulcer was named as a covariate, since history alone gave 1.23 | History alone now gives 1.17, and both studies must be within 0.1 of 1.13. With the ulcer named it is 1.226, so that check has no slack |
+| The simulator of decisions: its last wait | 40 s became 70 s | 400 schedules pass with 40 s, which is back |
+| The same: a rejoining holds | It was not checked after any restore in doubt | It is excused only if that restore came after a withdrawal, a removal or another doubt. Of 400 schedules, the first form checked 84 and failed on one, the relaxed form checked 34, and this one checks 46 |
+| A rejoining after a withdrawal under 0.3.0 | Its expected failure was deleted, and no test on real nodes took its place | It is back, and passes |
+
+### Looser, and not met
+
+| The lost check | Found | Expected failure in |
+|---|---|---|
+| A second withdrawal that never reached the network outlasts a disk from the first | The site answers again. `site withdraw` had said that the network was not told | `test_old_disk` |
+| A reversed site that planned with one other leaves an interval under 0.06 wide | It is 0.15 wide, and the estimate is -0.05 for -0.17. With no effect the limit is met | `test_site_apart` |
+| A site in units 1,000 times as large, which the checks on coding let through, does not move the others | It widens everyone's default bounds: 101 (-1,606 to 1,807) for 1.05 | `test_odd_summaries` |
+| A derived body mass index, and an outcome that the covariates nearly fix, keep narrow intervals | They are [about 2.5 times as wide](outcome-bounds.md). Their author had marked both | `test_known_neighbour`, `test_pooled_twin` |
+| Two extreme outcomes stay in the mean | Both are cut | `test_former_limits` |
+| An outcome that hardly varies needs no `outcome_bounds` | The study fails, and prints the line | `test_former_limits` |
+| With no floor, an extreme cost is read to 5% | It is 7% off, and up to 12% in six seeds. This is only a test's control | `test_former_limits` |
+| No censoring, a fixed tariff, a column that stands in for another, and a measurement that is often blank raise no question | Each needs a line of the dictionary | `test_former_limits` |
+| A header may have many numbered columns | It needs a line | `test_true_headers` |
+| A list may hold `'stage iv'` beside a level `'stage i'`, and nine such pairs | Each is asked about | `test_spelling` |
+| A list's word that is like no level is asked about | `'veterans'` passes. The test had been given `'medicaid'` instead | `test_study_checks` |
+| A filler of ones beside ten true values is named as the cause | It is refused as a reversed flag | `test_constant_outcomes` |
+
+Three expected failures had been dropped or changed though their faults remain, and are back: an outcome in units 1.3 times as large with no modifier named, `hashed_mrn` beside `record_id`, and noise that the table alone keys.
+
+### Looser, and left so
+
+| Test | Why |
+|---|---|
+| `test_scripts` | A script that names a commit is checked against that commit, which is all that it claims. 25 do, and each commit is in the history. The test now needs that history |
+| `test_stored_bundles` | It no longer asks for bundles of the present method, so nothing stored pins method 5 until `make_bundles` is run at its release. No older digest changed |
+| `test_gate` | A level needs 16 patients to be surely registered, not 11. The old check is the very leak that was closed |
+| An outage shows as `offline` though a standby missed a rejoining | The standby now follows the rejoining and answers, which is tested |
+| A network that went back, with its homes, carries on after a restore | It waits for `site rejoin`, since those homes may have lost a withdrawal |
+| Expected failures on sound tables, now `test_declared_sound` and others | They pass only after a line of the dictionary, and assert that the question is asked |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| Coverage with 240 patients | The first 120 seeds give 0.9125, under the old floor of 0.915. The 600 include them and give 0.948, in a band that is narrower on both sides |
+| `test_wrong_disks`, two tests | Three machines vote at that point, so a write is durable on two. To ask for three was wrong. Later checks are unchanged |
+| The simulator of decisions: answers that a restore lost | No machine can learn of an answer that was sent before the restore. All later ones are checked |
+| The same: two edits that cancel out | The machine never saw the denial, so nothing acknowledged it. Withdrawals are still checked |
+| The learner's coverage and its following model | The old limits are missed narrowly: 1.253 for 1.25, and 0.277 for 0.25. The new ones compare with an oracle on the same draws, and are tighter: 12% for 25%, and 0.1 for 0.25 |
+| `test_off_basis`, `test_weights`, `test_uneven_variance`, `test_transfer`, `test_methods`, `test_impossible`, `test_upgrade` | The same limits, on a baseline or mechanism that replaces the old one |
+| `test_last_word`, `test_removal`, `test_restoring`, `test_rounds`, `test_sites`, the rest of `test_old_disk` and `test_close_calls` | Their stamps, tokens and dice are gone, and the tests of what replaced them ask for the same outcomes. These were judged by reading alone |
+| `test_hidden_names`, `test_setup`, `test_open_growth`, `test_layouts`, `test_policy`, `test_manual`, `test_noise`, `test_table_one`, `test_disclosure` | They ask for the same or more |
+
+### A test that failed once under load
+
+`test_a_removed_key_opens_nothing_once_its_name_is_used_again` failed once, with an etcd that had exited. We did not have its log, and 12 repeats passed at a load of about 100 on 32 cores.
+A coordinator listens on three ports in a row, and the test claimed only the first. When we gave etcd's port to another network, as `Ports` allowed, the test failed with that symptom. All three are claimed now.
+We also suspected etcd's client port, which is chosen before etcd starts. With each coordinator's first etcd made to lose it, the test still passed.
+
+## Between 0.3.0 and 0.4.0
 
 Two reviewers in turn, models who wrote none of the changes, read every changed or deleted line of the tests and benchmarks since 0.3.0, and the assertions that were added and then changed.
 The old form of most of the estimator's changed tests was run on the new code. Where one draw decided, the second reviewer ran many on both releases. A lost check that the code meets is back. One that it does not meet is a strict expected failure, with a line in the README.
 
 **One loosened test hid a bug.** With one of three sites reversed and a sound one late, the late site was refused and the reversed one stayed. The test had stopped asking who was refused. [That is fixed](bugs/two-opposed-sites-judge-a-third.md), and it asks again.
 
-## Weaker, and made strict again
+### Weaker, and made strict again
 
 | Test | What was lost | Now |
 |---|---|---|
@@ -29,7 +107,7 @@ The old form of most of the estimator's changed tests was run on the new code. W
 | `test_survival` | The site with ten of an arm followed was given more | That site must be refused |
 | `test_dial` | The list became one of 0.3.0 only | Also a list that has `/signed` |
 
-## Weaker, and not met
+### Weaker, and not met
 
 | Test | The lost check | Found | Expected failure |
 |---|---|---|---|
@@ -47,7 +125,7 @@ The old form of most of the estimator's changed tests was run on the new code. W
 
 Most of these are the price of a fix to coverage or privacy. The second reviewer saw no small, sure change that would meet both, and tried none.
 
-## Rightly changed
+### Rightly changed
 
 | Test | What it had pinned |
 |---|---|
@@ -61,13 +139,13 @@ Most of these are the price of a fix to coverage or privacy. The second reviewer
 | `test_restoring`, a founder's home | The loss of withdrawals when the same network is founded again. Both cases are now tested |
 | `test_upgrade`, `test_layouts`, `rounds.json` | The numbers of the protocol, the layout and the method |
 
-## As strict, or stricter
+### As strict, or stricter
 
 `test_embedded`, `test_node`, `test_faults`, `test_release`, `test_rough_fit`, `test_main_effects`, `test_profiles`, the flipped bits of a manifest, and the simulator's scenarios and mutants.
 `test_noise` exempts only three new entries that name columns. The other changes follow a signature, a message or a harness.
 `test_survival` spoils the same model, whose index has moved. Expected failures that became plain tests kept their limits.
 
-## Known issues and expected failures
+### Known issues and expected failures
 
 Each line of the README's list was matched with its tests, and each expected failure with a line. Four claims had no test, and now have one:
 a true -1, a subgroup of 11 in each arm, and a common code or date that a left join leaves blank. Only the test of a paused coordinator is not strict, since it fails only at times.

@@ -41,7 +41,7 @@ Whole studies of Eunomia, with noise, against OHDSI's adjusted 1.13 (0.92 to 1.4
 | Four PostgreSQL schemas | The same | 1.23 |
 
 We expected the defaults to do. They miss the confounder, a peptic ulcer recorded years before. We guess that over four sites the lasso shrinks its weight, but did not look. With the
-ulcer named in `covariates`, the four sites come within 0.1 of 1.13, and that is what the test holds.
+ulcer named in `covariates`, the four sites come within 0.1 of 1.13, and the test holds that. A later check found 1.17 with history alone, which the test now holds too.
 
 On 48 made-up networks of three sites with a known effect of 0.079, the mean error was 0.002 (standard error 0.003) and 46 intervals covered. So it was with a negative control added,
 and, at 0.004, with one site's laboratory in other units.

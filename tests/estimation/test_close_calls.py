@@ -164,7 +164,7 @@ def test_a_question_about_units_or_codes_depends_only_on_the_coarse_description(
     assert verdicts == {False, True}
 
 
-@pytest.mark.parametrize("counts", [{"alive": 2, "dead": 300}, {0: 0, 1: 100}, {0: 2, 1: 100}])
+@pytest.mark.parametrize("counts", [{"dead": 100}, {"alive": 2, "dead": 100}, {0: 0, 1: 100}, {0: 2, 1: 100}])
 def test_a_rare_outcome_that_is_reversed_is_always_found(counts):
     study = wards.study(**wards.BINARY | {"outcome": "x = 'dead'" if "dead" in counts else "x"}).question()
     usual = Majority("x", "alive", 0.98, True) if "dead" in counts else Majority("x", "0", 0.98)

@@ -103,9 +103,13 @@ def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_
     concepts = eunomia.GI_BLEED["concepts"] | {"peptic_ulcer": [4027663]}
     adjusted = eunomia.GI_BLEED | {"concepts": concepts, "covariates": ["peptic_ulcer"]}
     (tmp_path / "study.toml").write_text(tomli_w.dumps(adjusted))
+    new_users = eunomia.GI_BLEED["new_users"] | {"covariate_days": [[-36500, -1], [-365, -1], [-30, -1]]}
+    (tmp_path / "history.toml").write_text(tomli_w.dumps(eunomia.GI_BLEED | {"new_users": new_users}))
     with Network(sites, tmp_path / "home") as network:
+        by_history = network.json("submit", tmp_path / "history.toml", "--wait")
         totals = network.json("dry-run", tmp_path / "study.toml")["totals"]
         result = network.json("submit", tmp_path / "study.toml", "--wait")
     assert (totals["treated"], totals["control"], totals["events"]) == pytest.approx((1800, 830, 479), abs=40)
     assert [site["status"] for site in result["sites"]] == ["included"] * 4
     assert result["estimands"]["hazard_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)  # crude: 1.35
+    assert by_history["estimands"]["hazard_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)

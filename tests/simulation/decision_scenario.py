@@ -68,6 +68,8 @@ class History:
         self.answers, self.restored_at = [], -1.0
         """No machine can learn of an answer that a restore has lost."""
         self.doubted_at, self.rejoined_at, self.removed_at = -1.0, 0.0, -1.0
+        self.may_have_lost = False
+        """Whether a restore in doubt came after a withdrawal, a removal or another doubt."""
 
     def accepted(self, node, policy, term_began_at, sent_at):
         for each in self.restrictions:
@@ -89,7 +91,12 @@ class History:
     def may_be_out(self):
         """What a restore has lost can come back from a disk, unseen by the rejoining that followed."""
         withdrawals = (each.acknowledged_at for each in self.restrictions if each.of == SITE)
-        return self.doubted_at >= 0 or max([self.removed_at, *withdrawals]) >= self.rejoined_at
+        return self.may_have_lost or max([self.doubted_at, self.removed_at, *withdrawals]) >= self.rejoined_at
+
+    def doubt(self):
+        has_withdrawn = any(each.of == SITE for each in self.restrictions)
+        self.may_have_lost = has_withdrawn or max(self.doubted_at, self.removed_at) >= 0
+        self.doubted_at = now()
 
 
 class HospitalMachine(Caller):
@@ -286,7 +293,7 @@ class Events:
                 home = self.world.homes[coordinator.name] = HomeInMemory()
                 home.entries = list(self.random.choice([[], *self.homes]))
         if sum(home.network is not None for home in self.world.homes.values()) < self.world.majority:
-            self.history.doubted_at = now()
+            self.history.doubt()
             self.world.tally["restores in doubt"] += 1
         self.history.restored_at = now()
         await restart(self.world, coordinators)
@@ -309,7 +316,7 @@ async def decisions(world):
         for machine in machines:
             machine.is_cut_off = False
             machine.start()
-        await asyncio.sleep(70)
+        await asyncio.sleep(40)
         digests = {machine.disk.book.log.digest for machine in machines}
         world.check(len(digests) == 1, "one log", "the machines' logs still differ")
         return any(sent_at > now() - 25 for _, sent_at, _ in history.answers)

@@ -13,6 +13,7 @@ from fedeffect.site.home import SiteHome
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.end_to_end.test_deploying import running
+from tests.site.decisions.test_earlier import NOTE
 
 
 @pytest.fixture
@@ -462,3 +463,35 @@ def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_
     network.json("submit", write_study(tmp_path / "s.toml"), "--wait")
     with running("site", standby):
         assert after_two_repeats(network, standby) == "online"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk had the second withdrawal")
+def test_a_disk_from_a_withdrawal_stays_out_though_the_network_last_heard_a_rejoining(network, tmp_path):
+    """The hospital has withdrawn again, while the network was down."""
+    home, coordinator = network.home_of("county"), network.names("coordinator")[0]
+    withdraw_county(network)
+    image = copy_of_home(network, tmp_path / "image")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    exchange(home)
+    network.kill(coordinator)
+    assert not operator.withdraw(home)
+    go_back_to(network, image)
+    network.restart(coordinator)
+    eventually(lambda: after_two_repeats(network, home) in ("online", "withdrawn"))
+    assert is_withdrawn(home)
+
+
+def test_a_standby_does_not_undo_a_rejoining_after_a_withdrawal_that_has_no_stamp(network, tmp_path):
+    """One that was made under 0.3.0 has none. Each machine carries it over by itself."""
+    network.kill("county")
+    ((home := network.home_of("county")) / "decisions.json").unlink()
+    SiteHome(home).withdrawn_file.write_text(NOTE)
+    standby = shutil.copytree(home, tmp_path / "standby")
+    network.restart("county")
+    eventually(lambda: state_of_county(network) == "withdrawn")
+    operator.rejoin(home)
+    eventually(lambda: state_of_county(network) == "online")
+    with running("site", standby):
+        assert after_two_repeats(network, standby) == "online"
+        assert not is_withdrawn(standby)

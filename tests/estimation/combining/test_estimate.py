@@ -131,6 +131,7 @@ def test_a_site_with_most_of_the_patients_is_never_overruled():
     estimate = run([patients(99, 8000, shift=3.0), *hospitals()[1:]]).estimate
     assert {site.status for site in estimate.sites} == {"included"}
     assert estimate.effect.estimate == estimate.face_value.estimate
+    assert estimate.effect.high == estimate.face_value.high
     assert estimate.consensus == estimate.face_value
     assert holds(estimate.effect, run(hospitals()[1:]).estimate.effect.estimate)
     assert any("clearly apart" in warning and "'site_00'" in warning for warning in estimate.warnings)

@@ -55,3 +55,20 @@ def test_a_site_in_other_units_does_not_move_the_others(factor, monkeypatch):
     assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)
     for site, was in zip(found.sites[1:], before.sites[1:], strict=True):
         assert site.effect.estimate == pytest.approx(was.effect.estimate, abs=0.1)
+
+
+WIDENS_BOUNDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its values widen the bounds, and so every site's noise"
+)
+
+
+@pytest.mark.parametrize("factor", [1e-3, pytest.param(1e3, marks=WIDENS_BOUNDS)])
+def test_a_site_in_other_units_does_not_move_the_others_under_default_bounds(factor, monkeypatch):
+    sites = hospitals()
+    sites[0]["y"] *= factor
+    monkeypatch.setattr(planner, "agree_conventions", lambda *_: ())  # or the site would refuse
+    found, before = run(sites).estimate, sound().estimate
+    assert found.sites[0].status == "discordant"
+    assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)
+    for site, was in zip(found.sites[1:], before.sites[1:], strict=True):
+        assert site.effect.estimate == pytest.approx(was.effect.estimate, abs=0.1)

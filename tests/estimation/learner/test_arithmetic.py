@@ -75,9 +75,7 @@ def test_a_fit_round_sends_the_gradient_and_curvature_with_own_effects_profiled_
     sums = sums_of(requests["fit"], cohort)
     assert np.abs(gradient).max() > 2
     np.testing.assert_allclose(sums["gradient"][m], gradient, atol=0.15)
-    np.testing.assert_allclose(
-        square(sums["curvature"][m]), curvature, rtol=0.01, atol=0.003 * curvature.max()
-    )
+    np.testing.assert_allclose(square(sums["curvature"][m]), curvature, atol=0.005 * curvature.max())
 
 
 def test_a_survey_sends_histograms_and_waves_of_the_residuals(rounds):

@@ -211,6 +211,7 @@ def long_stays():
 )
 def test_rare_long_stays_count_in_full_in_a_study_that_could_be_aimed(changes):
     found = [run(long_stays(), seed=seed, **changes).estimate.effect for seed in range(5)]
+    assert covers(found[0], -0.4) and found[0].high - found[0].low < 0.8
     assert sum(covers(each, -0.4) for each in found) >= 4
     assert np.mean([each.estimate for each in found]) == pytest.approx(-0.4, abs=0.15)
     assert np.median([each.high - each.low for each in found]) < 0.8
@@ -232,6 +233,7 @@ def test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full(formula
         columns |= {"ended": columns["years"] + pace, "gaps": np.where(np.arange(2500) % 50, pace, 0)}
     found = [run(sites, **derived(formula, outcome="x"), seed=seed).estimate for seed in range(3)]
     assert np.mean([each.effect.estimate for each in found]) == pytest.approx(-0.4, abs=0.2)
+    assert covers(found[0].effect, -0.4)
     assert all(each.standard_error < 0.4 for each in found)
 
 

@@ -33,8 +33,9 @@ def test_an_outcome_in_slightly_other_units():
 
 
 @still_open("The sound sites differ as much, through a modifier that the study does not name.")
-def test_slightly_other_units_among_sites_that_differ_anyway():
-    check_harmless(wards(*[6000] * 3), "days", lambda own: 1.2 * own["days"])
+@pytest.mark.parametrize("factor", [1.2, 1.3])
+def test_slightly_other_units_among_sites_that_differ_anyway(factor):
+    check_harmless(wards(*[6000] * 3), "days", lambda own: factor * own["days"])
 
 
 def test_outcomes_that_are_shifted_in_one_arm():

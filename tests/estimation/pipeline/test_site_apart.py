@@ -9,6 +9,7 @@ from fedeffect.combining.estimate.apart import lying_apart
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_mirrored_sites import is_warned
+from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import BINARY, covers, run, ward, wards
 
 ROWS, LATE = 6000, {"late": ["site_2"]}
@@ -137,3 +138,24 @@ def test_a_reversed_site_stays_apart_when_a_fourth_with_a_contrary_policy_answer
     sites, truths = treating([0.8, 0.8, 0.4, -0.3])
     found = run(with_reversed(sites), {"late": ["site_2", "site_3"]}, **BINARY).estimate
     assert apart(found) == ["site_1"] and covers(found.effect, truths.mean())
+
+
+def test_the_planning_sites_missing_outcomes_do_not_get_a_sound_site_refused():
+    sites, random = with_reversed(treating([0.4] * 3)[0]), np.random.default_rng(1)
+    for own in (sites["site_0"], sites["site_1"]):
+        chance = 0.85 * own["treated"] * (own["risk"] > 0)
+        own["died"] = np.where(random.random(ROWS) < chance, np.nan, own["died"])
+    assert "site_0" not in refused(run(sites, LATE, **BINARY).estimate)
+
+
+SPANNED = known("the reversed site stays in the estimate, and the interval spans the one without it")
+
+
+@pytest.mark.parametrize(
+    ("wrong", "effect"),
+    [pytest.param(0, -0.8, marks=SPANNED), pytest.param(1, -0.8, marks=SPANNED), (1, 0.0)],
+)
+def test_a_reversed_site_that_planned_with_one_other_leaves_the_interval_narrow(wrong, effect):
+    sites, truths = treating([0.8] * 3, effect)
+    found = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY).estimate.effect
+    assert covers(found, np.delete(truths, wrong).mean()) and found.high - found.low < 0.06

@@ -173,6 +173,9 @@ def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, pati
         ("patient", "anon_case_id"),
         ("hashed_patient_id", "record_id"),
         ("pid", "hashed_mrn"),
+        pytest.param(
+            "hashed_mrn", "record_id", marks=pytest.mark.xfail(strict=True, reason="it may be a chart's")
+        ),
     ],
 )
 def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, visit):
