@@ -1,7 +1,8 @@
 # Bugs
 
-One entry for each bug of release 0.3.0, and for those that its fixes caused. The finders were models. A script that an entry names is the finder's own, and is not in
+One entry for each bug of release 0.3.0, for those that its fixes caused, and for some that were found in 0.4.0. The finders were models. A script that an entry names is the finder's own, and is not in
 this repository; the test is. The README's [known issues](../../README.md#known-issues) are those that are still open.
+An entry describes the release in which its bug was found. [What became of 0.4.0's known faults](../faults-of-0.4.0.md) has the later fixes and their tests.
 
 ## Lost or denied estimates, and changing coordinators
 
@@ -233,7 +234,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [constant-outcome](constant-outcome.md) | An outcome that was the same for everyone at a site passed, unless it was a flag of zeros |
 | [controls-with-a-lacking-covariate](controls-with-a-lacking-covariate.md) | Negative controls failed for a bias that the estimate had allowed for |
 | [coordinator-exits-short-of-memory](coordinator-exits-short-of-memory.md) | A coordinator exited when one of its main loops ran out of memory |
-| [coordinator-run-once-as-root](coordinator-run-once-as-root.md) | A coordinator that was once run as root does not start as its own user: still open |
+| [coordinator-run-once-as-root](coordinator-run-once-as-root.md) | A coordinator that was once run as root does not start as its own user: fixed in 0.5.0 |
 | [count-of-rare-flags](count-of-rare-flags.md) | Flags that about one patient a site has were not adjusted for |
 | [counts-refused-as-other-codes](counts-refused-as-other-codes.md) | Sound counts were refused as coded differently |
 | [covariate-aims-a-plain-outcome](covariate-aims-a-plain-outcome.md) | A covariate that left one patient out showed her value again |
@@ -260,7 +261,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [doses-ordered-as-letters](doses-ordered-as-letters.md) | `dose >= '40mg'` took in 5mg |
 | [dotless-icd10-site](dotless-icd10-site.md) | A site that wrote I509 for I50.9 had no events |
 | [doubt-lost-with-its-folder](doubt-lost-with-its-folder.md) | A failed sync was forgotten at a restart, if the files' folder had been deleted before |
-| [dry-run-counts-a-withdrawn-site](dry-run-counts-a-withdrawn-site.md) | A dry run published a site's counts after its withdrawal |
+| [dry-run-counts-a-withdrawn-site](dry-run-counts-a-withdrawn-site.md) | A dry run published a site's counts after its withdrawal: fixed in 0.5.0 |
 | [e-codes-escape-the-icd-check](e-codes-escape-the-icd-check.md) | A study of diabetes escaped the check on revisions of ICD |
 | [empty-arm-reads-one-patient](empty-arm-reads-one-patient.md) | Whether an interval was widened for an empty arm turned on one patient |
 | [empty-parts-take-minutes](empty-parts-take-minutes.md) | A folder with many empty parts took minutes to read |
@@ -300,10 +301,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [full-disk-litters-home](full-disk-litters-home.md) | A site on a full disk left an empty file in its home every 5 s |
 | [gate-hides-no-convergence](gate-hides-no-convergence.md) | The gate hid that a fit did not converge |
 | [grow-with-busy-peer-port](grow-with-busy-peer-port.md) | Growing stopped a lone coordinator whose next port was taken |
-| [grow-with-closed-etcd-port](grow-with-closed-etcd-port.md) | A lone coordinator that grows with etcd's port closed takes no write: still open |
+| [grow-with-closed-etcd-port](grow-with-closed-etcd-port.md) | A lone coordinator that grows with etcd's port closed takes no write: fixed in 0.5.0 |
 | [header-above-many-levels-refused](header-above-many-levels-refused.md) | A true header with `race` and `payer` was taken for a patient's row |
-| [header-of-words-alone-refused](header-of-words-alone-refused.md) | A table of words alone, headed `treated,died,sex`, is refused as having no header: still open |
-| [header-with-figures-refused](header-with-figures-refused.md) | Sound headers beside columns of figures were refused: partly open |
+| [header-of-words-alone-refused](header-of-words-alone-refused.md) | A table of words alone, headed `treated,died,sex`, is refused as having no header: a line of the dictionary now settles it |
+| [header-with-figures-refused](header-with-figures-refused.md) | Sound headers beside columns of figures were refused: a line of the dictionary now settles it |
 | [headerless-after-a-restart](headerless-after-a-restart.md) | A headerless table with UUIDs was published at the next restart |
 | [headerless-table-of-words](headerless-table-of-words.md) | A table without its header still published its first patient |
 | [held-studies-out-of-order](held-studies-out-of-order.md) | Held studies were listed out of order, and a test failed now and then |
@@ -319,7 +320,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [identifier-of-unknown-name](identifier-of-unknown-name.md) | Rows that repeat a patient under an identifier of unknown name count as different patients |
 | [idle-flags-that-go-with-age](idle-flags-that-go-with-age.md) | Idle flags that go with age made profiles 7 to 10 times as wide |
 | [idle-flags-widen-a-continuous-outcome](idle-flags-widen-a-continuous-outcome.md) | Thirty idle flags made a continuous outcome's interval 10 to 12 times as wide |
-| [idle-standby-keeps-a-study-waiting](idle-standby-keeps-a-study-waiting.md) | A standby that cannot answer keeps a study waiting for a lost table: still open |
+| [idle-standby-keeps-a-study-waiting](idle-standby-keeps-a-study-waiting.md) | A standby that cannot answer keeps a study waiting for a lost table: open only while the standby is stuck |
 | [infinite-budget-stops-site](infinite-budget-stops-site.md) | A policy with `budget = inf` stopped its site for good |
 | [key-below-derived-is-dropped](key-below-derived-is-dropped.md) | A `cohort` written at the end of a study file was dropped |
 | [killed-copy-fills-the-disk](killed-copy-fills-the-disk.md) | A copy left by a killed node kept its site stuck for ever |
@@ -379,7 +380,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [nameless-backup-is-accepted](nameless-backup-is-accepted.md) | Another network's backup from 0.1.0 or 0.2.0 was accepted |
 | [names-of-030-told-by-date](names-of-030-told-by-date.md) | A coordinator that 0.3.0 added is told from a removed one only by date (open) |
 | [narrow-cohort-hides-blank-times](narrow-cohort-hides-blank-times.md) | A narrow cohort hid times that were blank for deaths |
-| [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: still open |
+| [natural-limit-taken-for-a-reversed-event](natural-limit-taken-for-a-reversed-event.md) | Weeks to delivery were refused as a reversed event: a line of the dictionary now settles it |
 | [nested-flags-at-small-sites](nested-flags-at-small-sites.md) | Nested flags made profiles at small sites several times as wide |
 | [nested-flags-ruin-profiles](nested-flags-ruin-profiles.md) | Nested or exclusive flags made profiles 6 to 15 times as wide |
 | [new-authority-refuses-readmitted](new-authority-refuses-readmitted.md) | A new authority's certificates were refused for anyone who had ever been revoked |
@@ -413,7 +414,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [outcome-part-in-the-cohort](outcome-part-in-the-cohort.md) | An outcome that repeated a criterion of its cohort was refused for blanks |
 | [outdated-site-undoes-removal](outdated-site-undoes-removal.md) | `network remove` of a site that ran 0.3.0 was undone within seconds |
 | [outside-check-of-unlike-sites](outside-check-of-unlike-sites.md) | The outside check had only sites that were coded alike |
-| [outvoted-site-returns](outvoted-site-returns.md) | A site that was set aside as reversed came back in a later version: still open |
+| [outvoted-site-returns](outvoted-site-returns.md) | A site that was set aside as reversed came back in a later version: fixed in 0.5.0 |
 | [own-files-named-check](own-files-named-check.md) | A hospital's own `check-ups` folder was deleted |
 | [pair-of-flags-that-go-with-age](pair-of-flags-that-go-with-age.md) | Two flags that go with age missed their joint effect in younger patients |
 | [patient-hidden-behind-others](patient-hidden-behind-others.md) | The budget let a patient be hidden behind others who never have the value |
@@ -421,7 +422,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [patient-hidden-in-a-band](patient-hidden-in-a-band.md) | A formula hid a patient from the budget among a band of others who never have the value |
 | [payer-mix-excuses-miscount](payer-mix-excuses-miscount.md) | Another mix of payers excused a site that miscounts the outcome |
 | [peer-port-stops-accepting](peer-port-stops-accepting.md) | A moment's shortage of memory at one coordinator could later stop all three |
-| [pin-outlives-a-restore](pin-outlives-a-restore.md) | A new study under a lost study's key was answered from a replaced table: still open |
+| [pin-outlives-a-restore](pin-outlives-a-restore.md) | A new study under a lost study's key was answered from a replaced table: fixed in 0.5.0 |
 | [pin-tests-a-guess](pin-tests-a-guess.md) | The pin let a guess at the table be tested |
 | [planners-loss-turns-the-vote](planners-loss-turns-the-vote.md) | The planning sites' missing outcomes had the sound one set aside |
 | [planning-again-loses-the-answer](planning-again-loses-the-answer.md) | Planning again made a study wait or fail, though its answers were all in |
@@ -453,7 +454,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [promise-check-and-noisy-refusals](promise-check-and-noisy-refusals.md) | The promise check failed on a rule that noise had made unprovable |
 | [punctuation-slip-in-list](punctuation-slip-in-list.md) | A list's member with other punctuation or word order dropped its patients |
 | [query-keys-ignored](query-keys-ignored.md) | `?dry_run=true` queued a real study |
-| [quotient-of-several-terms-far-wider](quotient-of-several-terms-far-wider.md) | Ordinary quotients of several terms are 25 to 1,250 times too wide: still open |
+| [quotient-of-several-terms-far-wider](quotient-of-several-terms-far-wider.md) | Ordinary quotients of several terms are 25 to 1,250 times too wide: fixed in 0.5.0 |
 | [range-end-reads-one-patient](range-end-reads-one-patient.md) | A function around a polynomial made the noise show one patient |
 | [rare-flags-both-ways](rare-flags-both-ways.md) | Rare flags that point both ways: allowed for, but not adjusted for |
 | [rare-part-of-an-outcome](rare-part-of-an-outcome.md) | An outcome with a rare part passed the check on deciding blanks |
@@ -471,7 +472,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [rehabilitation-hospital-refused](rehabilitation-hospital-refused.md) | A hospital with stays four times as long was refused for other units |
 | [rejection-after-sending](rejection-after-sending.md) | `site reject` said "Declined" of a study that had published |
 | [rejoin-after-removal](rejoin-after-removal.md) | `site rejoin` did nothing for a removed site |
-| [rejoin-at-once-is-swallowed](rejoin-at-once-is-swallowed.md) | A rejoining within a second of a removal is swallowed: still open |
+| [rejoin-at-once-is-swallowed](rejoin-at-once-is-swallowed.md) | A rejoining within a second of a removal is swallowed: fixed in 0.5.0 |
 | [release-log-loses-its-end](release-log-loses-its-end.md) | The release log could lose its end unnoticed |
 | [remedy-was-a-placeholder](remedy-was-a-placeholder.md) | A refusal ended in `{_remedy(column)}` |
 | [removal-after-outage-undone](removal-after-outage-undone.md) | A removal just after an outage was undone |
@@ -480,7 +481,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [removal-not-witnessed](removal-not-witnessed.md) | A removed site came back with no restart, in three ways |
 | [removed-clock-still-counts](removed-clock-still-counts.md) | A removed coordinator's clock stayed in the network's calendar |
 | [removed-coordinator-keeps-access](removed-coordinator-keeps-access.md) | A removed coordinator's key could still read and write the ledger |
-| [removed-newcomers-denial-lost](removed-newcomers-denial-lost.md) | A restore loses the denial of a site that joined after the backup and was removed: still open |
+| [removed-newcomers-denial-lost](removed-newcomers-denial-lost.md) | A restore loses the denial of a site that joined after the backup and was removed: fixed in 0.5.0 |
 | [removed-running-site-returns](removed-running-site-returns.md) | `network remove` reported success for a site that rejoined at once |
 | [renewal-accepted-after-move](renewal-accepted-after-move.md) | A renewal that was accepted after a move cut a coordinator off |
 | [renewal-keeps-dead-port](renewal-keeps-dead-port.md) | A renewal kept a local network's old port |
@@ -513,7 +514,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [scale-ignored-under-text](scale-ignored-under-text.md) | A `scale` was ignored for a column under `text` |
 | [scale-moves-single-precision](scale-moves-single-precision.md) | `scale` moved 32-bit values off their thresholds |
 | [search-fits-noisy-patients](search-fits-noisy-patients.md) | The search for terms fitted the noise in costly patients |
-| [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width |
+| [second-far-patient-sets-the-width](second-far-patient-sets-the-width.md) | A second far patient at a site sets the width: fixed in 0.5.0 |
 | [second-plan-drops-a-sound-site](second-plan-drops-a-sound-site.md) | A variant's second plan dropped a site that only the main study could not use |
 | [second-plan-forgets-a-fault](second-plan-forgets-a-fault.md) | A fault that a second plan found midway was forgotten |
 | [second-restore-loses-withdrawn-denial](second-restore-loses-withdrawn-denial.md) | A second restore lost a withdrawn hospital's denial |
@@ -547,10 +548,10 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [small-sites-rule-unsearched](small-sites-rule-unsearched.md) | Confounding that only the small sites have was not adjusted for |
 | [sound-header-taken-for-a-row](sound-header-taken-for-a-row.md) | A sound header was taken for a patient's row |
 | [sound-large-site-called-reversed](sound-large-site-called-reversed.md) | A sound large site was now and then called reversed |
-| [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Open: three sound hospitals have just the values of a miscoding |
+| [sound-values-of-a-miscoding](sound-values-of-a-miscoding.md) | Three sound hospitals have just the values of a miscoding: a line of the dictionary now settles it |
 | [span-beside-a-column](span-beside-a-column.md) | A span of dates beside another column had a very wide interval |
 | [squares-show-an-extreme-patient](squares-show-an-extreme-patient.md) | The new sums of squares showed an extreme patient's rare flag |
-| [standby-charges-the-most](standby-charges-the-most.md) | A standby holds studies that the other machine would answer: still open |
+| [standby-charges-the-most](standby-charges-the-most.md) | A standby holds studies that the other machine would answer: open only after it takes over |
 | [standby-erases-kept-policy](standby-erases-kept-policy.md) | A standby with keys of its own erased the kept policy |
 | [standby-has-own-budget](standby-has-own-budget.md) | A running standby had a budget of its own |
 | [standby-keeps-old-registration](standby-keeps-old-registration.md) | A standby that had gone, or a third restore, left a site's old registration standing |
@@ -561,7 +562,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [step-allowed-for-in-a-flag](step-allowed-for-in-a-flag.md) | The allowance for a step widened a flag's barred level 1.7 times |
 | [stop-lost-while-tidying](stop-lost-while-tidying.md) | A site could ignore SIGTERM that came just as it was told to tidy |
 | [stopped-site-returns-with-a-restore](stopped-site-returns-with-a-restore.md) | A site that had withdrawn and stopped was a member again after a restore |
-| [stored-series-keeps-its-label](stored-series-keeps-its-label.md) | The changelog said that a stored series no longer shows a wrong label |
+| [stored-series-keeps-its-label](stored-series-keeps-its-label.md) | The changelog said that a stored series no longer shows a wrong label: fixed in 0.5.0 |
 | [stripped-codes-beside-a-dash](stripped-codes-beside-a-dash.md) | One dash hid a column's lost zeros |
 | [stripped-codes-beside-v-codes](stripped-codes-beside-v-codes.md) | Codes that had lost their zeros were missed if the column also had a V code |
 | [stuck-standby-hides-sound-machine](stuck-standby-hides-sound-machine.md) | A stuck standby made rounds go on without a sound main machine |
@@ -593,7 +594,7 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [uneven-variance](uneven-variance.md) | Curves and profiles took one variance for all patients |
 | [unseen-pairs-of-flags](unseen-pairs-of-flags.md) | Profiles missed the joint effect of two flags that the sums cannot show |
 | [unspent-rejoining-undoes-withdrawal](unspent-rejoining-undoes-withdrawal.md) | A standby's unspent rejoining undid a later withdrawal |
-| [unstamped-withdrawal-blocks-a-rejoining](unstamped-withdrawal-blocks-a-rejoining.md) | A standby undoes every rejoining after a withdrawal made under 0.3.0: still open |
+| [unstamped-withdrawal-blocks-a-rejoining](unstamped-withdrawal-blocks-a-rejoining.md) | A standby undoes every rejoining after a withdrawal made under 0.3.0: fixed in 0.5.0 |
 | [unstarted-standby-undoes-relaxing](unstarted-standby-undoes-relaxing.md) | A standby that had never run undid a relaxing |
 | [up-after-unfinished-shrink](up-after-unfinished-shrink.md) | `up` could not start after a shrink was cut short |
 | [up-founds-newcomers-over-backup](up-founds-newcomers-over-backup.md) | `up` founded added coordinators, and they outvoted a restored backup |
@@ -609,18 +610,29 @@ this repository; the test is. The README's [known issues](../../README.md#known-
 | [variant-takes-models-of-an-old-extract](variant-takes-models-of-an-old-extract.md) | A variant was scored with models made on a site's previous extract |
 | [variant-uses-a-declined-sites-models](variant-uses-a-declined-sites-models.md) | A variant took models that were fitted with a site that had since declined |
 | [wait-gives-up-in-a-rolling-restart](wait-gives-up-in-a-rolling-restart.md) | `client.wait` gave up while coordinators were restarted in turn |
-| [wait-gives-up-in-repeated-restarts](wait-gives-up-in-repeated-restarts.md) | `client.wait` gives up in rolling restarts that follow each other: still open |
+| [wait-gives-up-in-repeated-restarts](wait-gives-up-in-repeated-restarts.md) | `client.wait` gives up in rolling restarts that follow each other: fixed in 0.5.0 |
 | [wide-registrations-jam-etcd](wide-registrations-jam-etcd.md) | Wide tables that registered together stopped the whole network |
 | [withdraw-blocked-by-own-files](withdraw-blocked-by-own-files.md) | A fault in a site's own files stopped its withdrawal |
 | [withdrawal-deletes-own-table](withdrawal-deletes-own-table.md) | `site withdraw` deleted a hospital's own extract |
 | [withdrawal-on-a-full-disk](withdrawal-on-a-full-disk.md) | A hospital could not withdraw while its disk was full |
 | [withdrawal-stops-at-a-link](withdrawal-stops-at-a-link.md) | `site withdraw` left the copies where a folder was a link |
-| [withdrawn-disk-stalls-studies](withdrawn-disk-stalls-studies.md) | Studies wait for a site whose disk is from while it was withdrawn: still open |
+| [withdrawn-disk-stalls-studies](withdrawn-disk-stalls-studies.md) | Studies wait for a site whose disk is from while it was withdrawn: fixed in 0.5.0 |
 | [withdrawn-old-disk-registers](withdrawn-old-disk-registers.md) | A withdrawn site's old disk registered a new extract |
 | [withdrawn-site-said-to-be-awaited](withdrawn-site-said-to-be-awaited.md) | A pending study said that it waited for a site that had withdrawn |
 | [withdrawn-standby-keeps-lifted-denial](withdrawn-standby-keeps-lifted-denial.md) | A withdrawn standby kept a denial that the hospital had lifted |
-| [withheld-subgroup-widens-profiles](withheld-subgroup-widens-profiles.md) | A subgroup that no site can release widens every profile: still open |
+| [withheld-subgroup-widens-profiles](withheld-subgroup-widens-profiles.md) | A subgroup that no site can release widens every profile: narrower, but still open |
 | [womens-hospital-under-or](womens-hospital-under-or.md) | A women's hospital was refused where the cohort barred men inside an OR |
 | [write-crosses-histories](write-crosses-histories.md) | A write that was begun on a wrong history could reach the right one |
 | [xpt-cut-label](xpt-cut-label.md) | A label that was cut inside a letter stopped a site |
 | [years-in-three-digits](years-in-three-digits.md) | `predict` gave a study's years as 2.02e+03 to 2.02e+03 |
+
+## Found in 0.4.0
+
+| Entry | Bug |
+|---|---|
+| [name-inside-a-label](name-inside-a-label.md) | A report with hidden names still gave hospitals away |
+| [negative-controls-mislead](negative-controls-mislead.md) | Empty negative controls passed, and a warning quoted a figure that the result lacked |
+| [one-table-at-two-sites](one-table-at-two-sites.md) | Two sites held the same patients, who counted twice |
+| [ripple-in-three-modifiers](ripple-in-three-modifiers.md) | Profiles missed a ripple in three modifiers: partly open |
+| [risk-curve-falls](risk-curve-falls.md) | A cumulative risk fell |
+| [stale-table-after-new-source](stale-table-after-new-source.md) | A site that had not restarted answered from its earlier table |
