@@ -15,8 +15,8 @@ restricted mean.
 | `omop_check` | Builds the cohort from the manual's rules in pandas, and compares the counts and effects of `fedeffect run` |
 | `probes` | Small worlds that each strain one part of a result |
 
-`run`, `up` with three replicas, `dry-run`, `submit`, `export`, `audit`, `predict` and `report` were used by hand. The code changed
-during the work, so the figures are from commits `58e22b8d` to `8ddee220`. Twenty draws can show a gross failure of coverage,
+`run`, `up` with three replicas, `dry-run`, `submit`, `export`, `audit`, `predict` and `report` were also run. The code changed
+during the work, so the figures are from commits `58e22b8d` to `8227b719`. Twenty draws can show a gross failure of coverage,
 but cannot tell 90% from 95%.
 
 ## What held
@@ -57,23 +57,25 @@ Duplicated records changed no figure that was compared.
 | A further outcome with blanks was analysed in complete cases, with no warning | 0.053 was given as 0.033 to 0.043, and missed in 4 of 4. Null controls failed | It agrees with the same column as the main outcome | `probes blank_secondary` |
 | The restricted mean was biased by early or tied events | -2.86 days was given as -2.4, and missed in 4 of 4 | 4 of 4 cover | `probes early_events` |
 | Sites with short follow-up were dropped, even from the hazard ratio | Five sites of six were lost, or the study failed with a false cause | Every site counts | `probes early_stopping late_horizon` |
+| A site's sums overflowed in a survival study with no loss to follow-up | `TooLarge` in 1 of 24 draws of 30,000 rows, and 1 of 4 of 100,000 | Both draws run | `probes five_days` |
 | A laboratory test that some sites never order widened the arms | About twice the pooled width | 1.16 times | `coverage new_members` |
 | Attrition by criterion lost small sites' counts | 22 too many of 23,000 | Off by 4 | `omop_check` |
 | The share of a cost's variance explained was noise | 0 to 24% for a true 11%, with warnings of miscoding | It is not stated | `coverage cost` |
 | Clusters were described as heavy weights | A warning in every draw | None in 2 draws | `coverage clusters` |
 
-## Faults that were open at `8ddee220`
+## Faults that were open at `8227b719`
+
+The first two and the last two were measured at that commit, and the rest shortly before it.
 
 | Fault | Size | To repeat it |
 |---|---|---|
-| The curve is scaled to end at the doubly robust risk, which seems to carry late noise into early risks | A risk of 0.040 was given as 0.031 to 0.064, each ±0.004, and missed in 3 of 4 | `probes early_stopping` |
-| The restricted mean has noise that its interval leaves out | The same rows under eight seeds gave 112 to 141 days, each ±10. It covered in 19 of 24 under heavy loss | `coverage heavy_loss` |
-| A site's sums overflow in a survival study with no loss to follow-up | `TooLarge` in 1 of 24 draws of 30,000 rows, and 1 of 4 of 100,000 | `probes five_days` |
+| The curve is scaled to end at the doubly robust risk, which seems to carry late noise into early risks | A risk of 0.040 was given as 0.029 to 0.050, each ±0.004, and missed in 3 of 4 | `probes early_stopping` |
+| The restricted mean has noise that its interval leaves out | The same rows under eight seeds gave 121 to 141 days, each ±10, for a true 123. Two missed | The design of `probes staggered_entry`, with `seed` varied |
 | A small OMOP cohort keeps confounding that the interval does not allow for | At 4,650 patients, 0.72 averaged 0.80 and covered in 26 of 30. A secondary outcome and the strongest control covered in 24. A pooled lasso with inverse weights gave 0.97 | `omop_check --patients 6000 --draws 30` |
 | A confounder's column is absent at sites with 35% of patients | -0.055 averaged -0.042, and covered in 35 of 40 | |
 | Poor overlap with no barred group is wide for the whole population | 3 times the pooled width for the headline, and 4.5 for a secondary outcome, whose risk ratio is `null` in 22 of 24 | `coverage poor_overlap_ate` |
-| `competing` must mark every death in follow-up, and not only those that ended the main outcome's | A secondary outcome's risk of 0.314 was given as 0.331 (0.324 to 0.338) | |
-| A secondary outcome that is not in `follow_up.times` takes the main outcome's time | A hazard ratio of 1 was given as 1.035 (1.000 to 1.071) | |
+| `competing` must mark every death in follow-up, and not only those that ended the main outcome's | A secondary outcome's risk of 0.314 was given as 0.333 (0.326 to 0.340) | |
+| A secondary outcome that is not in `follow_up.times` takes the main outcome's time | A hazard ratio of 1 was given as 1.046 (1.010 to 1.083) | |
 
 Two more were seen at `bf0b9bf1`, and not tried again. A dry run called two small sites not estimable that the study then included. An OMOP site with
 no table of deaths or of procedures raised no warning.
