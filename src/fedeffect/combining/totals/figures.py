@@ -8,10 +8,10 @@ import numpy as np
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
-from fedeffect.exact.maths import floats
+from fedeffect.exact.maths import floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
-from fedeffect.messages.score.sealed import COMPETING
+from fedeffect.messages.score.sealed import COMPETING, DENOMINATORS, EVENTS, NUMERATORS
 from fedeffect.messages.sums import Total
 
 _MOST_SPENT = 0.9  # of the rows' degrees of freedom
@@ -50,6 +50,7 @@ class Pooled:
         )
         if rates is None:
             return None
+        rates = _with_counted_events(rates, measure.what.rate, *parts)
         edges = measure.edges
         scale = floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, edges)]
         return Course.of(edges, rates, self.of_endings(parts[1]), scale if measure.outcome == 0 else edges)
@@ -85,3 +86,14 @@ class Pooled:
         freedom, rows = parts
         spent = freedom.values[0] / (rows.values[0] + rows.values[1]) / self.plan.outcomes[0].recorded
         return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))
+
+
+def _with_counted_events(rates: TwoArms, centre: float, ratio: Noisy, intervals: Noisy) -> TwoArms:
+    """A ratio part gives the events as its numerator plus `centre` times its denominator. Where the rate is
+    high, the intervals' sum has less noise, so the two are averaged by their precision."""
+    noise = ratio.variances[NUMERATORS] + centre * centre * ratio.variances[DENOMINATORS]
+    share = noise / np.maximum(noise + total(intervals.variances[EVENTS]), 1e-300)
+    counted = total(intervals.values[EVENTS]) / rates.denominators
+    combined = noise * (1 - share) / np.square(rates.denominators)
+    values = rates.values + share * (counted - rates.values)
+    return replace(rates, values=values, noise=np.maximum(combined, rates.noise * (1 - share)))
