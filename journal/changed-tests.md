@@ -2,7 +2,7 @@
 
 ## Between 0.4.0 and 0.5.0
 
-A model that wrote none of the changes read the changed and deleted lines of the tests, up to commit `63d88941`, and the assertions that were added and then changed.
+A model that wrote none of the changes read the changed and deleted lines of the tests, up to commit `c19e83ab`, and the assertions that were added and then changed.
 It ran the old form of most of the estimator's changed tests on the new code. A lost check that the code meets is back. One that it does not meet is a strict expected failure.
 
 **Two loosened tests hid bugs,** and both are fixed.
@@ -22,6 +22,7 @@ It ran the old form of most of the estimator's changed tests on the new code. A 
 | A planning site's missing outcomes | The test was deleted with the vote | It passes, and is back |
 | A site with most of the patients | Its interval had to equal face value's. It now spans the others' estimate by design | Its far end must still equal face value's |
 | The learner's curvature | The tolerance on the largest entries went from 0.5% to 1.3% | 0.5% is met, and is back |
+| `test_few_treated_at_each_site` | One draw became the sum of six, and the cap on width applied only to their mean | The sum stays, as it is stricter on bias. Every draw must meet the cap, and the first is within three standard errors again |
 | Eunomia over four sites | The ulcer was named as a covariate, since history alone gave 1.23 | History alone now gives 1.17, and both studies must be within 0.1 of 1.13. With the ulcer named it is 1.226, so that check has no slack |
 | The simulator of decisions: its last wait | 40 s became 70 s | 400 schedules pass with 40 s, which is back |
 | The same: a rejoining holds | It was not checked after any restore in doubt | It is excused only if that restore came after a withdrawal, a removal or another doubt. Of 400 schedules, the first form checked 84 and failed on one, the relaxed form checked 34, and this one checks 46 |
@@ -35,6 +36,7 @@ It ran the old form of most of the estimator's changed tests on the new code. A 
 | A reversed site that planned with one other leaves an interval under 0.06 wide | It is 0.15 wide, and the estimate is -0.05 for -0.17. With no effect the limit is met | `test_site_apart` |
 | A site in units 1,000 times as large, which the checks on coding let through, does not move the others | It widens everyone's default bounds: 101 (-1,606 to 1,807) for 1.05 | `test_odd_summaries` |
 | A derived body mass index, and an outcome that the covariates nearly fix, keep narrow intervals | They are [about 2.5 times as wide](outcome-bounds.md). Their author had marked both | `test_known_neighbour`, `test_pooled_twin` |
+| The learner is within 0.6 standard errors of an oracle on a rule that no site can see | For one estimand the first draw is 0.71 away, and the worst of ten is 1.21. The test now caps their root mean square | `learner/test_rounds` |
 | Two extreme outcomes stay in the mean | Both are cut | `test_former_limits` |
 | An outcome that hardly varies needs no `outcome_bounds` | The study fails, and prints the line | `test_former_limits` |
 | With no floor, an extreme cost is read to 5% | It is 7% off, and up to 12% in six seeds. This is only a test's control | `test_former_limits` |
@@ -62,6 +64,7 @@ Three expected failures had been dropped or changed though their faults remain, 
 | Test | Why |
 |---|---|
 | Coverage with 240 patients | The first 120 seeds give 0.9125, under the old floor of 0.915. The 600 include them and give 0.948, in a band that is narrower on both sides |
+| The hazard ratio against Cox | It now leaves out the censoring weights, which the reference lacks, and its limit went from 0.005 to 0.002. With those weights the largest of 18 gaps is 0.0050. Only tests against the truth now cover them |
 | `test_wrong_disks`, two tests | Three machines vote at that point, so a write is durable on two. To ask for three was wrong. Later checks are unchanged |
 | The simulator of decisions: answers that a restore lost | No machine can learn of an answer that was sent before the restore. All later ones are checked |
 | The same: two edits that cancel out | The machine never saw the denial, so nothing acknowledged it. Withdrawals are still checked |

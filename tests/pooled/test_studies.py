@@ -121,7 +121,8 @@ def test_few_treated_at_each_site(study):
         gaps.append(estimate.effect.estimate - world.truth(study["outcome"]))
         widths.append(width(estimate.effect))
     assert abs(np.sum(gaps)) < 3 * np.linalg.norm(widths) / 3.92
-    assert np.mean(widths) < 0.15
+    assert abs(gaps[0]) < 3 * widths[0] / 3.92
+    assert max(widths) < 0.15
 
 
 def test_a_site_that_does_not_seal_takes_part_with_its_own_floor_and_noise():
