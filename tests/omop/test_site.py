@@ -150,8 +150,17 @@ async def test_a_concept_that_is_barred_during_a_study_ends_the_site_s_part(site
     write_policy(
         site.home.policy_file, replace(ALLOWED, omop=replace(ALLOWED.omop, barred_concepts=(cdm.HIV,)))
     )
-    assert (await site.script.ask("study", step, 1, pin=pin)).refusal.status == "declined"
+    refusal = (await site.script.ask("study", step, 1, pin=pin)).refusal
+    assert refusal.status == "declined" and "policy has been narrowed" in refusal.reason
     assert (await site.script.ask("again", step)).route == "summary"
+
+
+async def test_a_study_of_a_flat_table_is_told_what_the_site_holds(site):
+    site.start()
+    document = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": ["age"]}
+    flat = parse_study(document).question()
+    refusal = (await site.script.ask("study", first_step(flat))).refusal
+    assert refusal.status == "not_estimable" and "holds OMOP tables" in refusal.reason
 
 
 async def test_a_registration_has_one_size_names_no_rare_concept_and_bounds_the_cohort(site):

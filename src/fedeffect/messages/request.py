@@ -12,6 +12,7 @@ from fedeffect.dictionary.studies import entries_for
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
+from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.gaps import Gap
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.basis_plan import BasisPlan
@@ -57,6 +58,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()
     """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
+    usual_outcomes: dict[str, UsualOutcome] = {}
+    """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
     on_behalf_of: Question | None = None
     """The study that this round serves, if `question` is that of its `fit_cohort`."""
     fit_encoding: Encoding | None = None
@@ -116,6 +119,7 @@ def core_of(request: Message) -> Message:
             groups=(),
             totals=None,
             conventions=(),
+            usual_outcomes={},
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),
             unplanned=(),

@@ -16,6 +16,7 @@ from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
 from fedeffect.messages.cohort.conventions import Convention, site_mark
 from fedeffect.messages.cohort.encoding import Number, SourceColumn
 from fedeffect.messages.cohort.profile_summary import read_profile
+from fedeffect.messages.cohort.provenance import usual_outcomes
 from fedeffect.messages.learner.regressions import problem
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.proximal.terms import plan_kinds
@@ -132,6 +133,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
             read[conversion.site] = conversion.of_profile(read[conversion.site])
     unheard = [(site.rows, site.described) for site in standing.unheard]
     if question.is_omop:
+        header = replace(header, usual_outcomes=usual_outcomes(question, summaries.values()))
         question, read, unheard = with_common_measurements(question, read, summaries, unheard)
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}

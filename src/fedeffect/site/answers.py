@@ -11,6 +11,7 @@ from fedeffect.cohort.profile import dry_run, profile_round
 from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.study_table import StudyTable
+from fedeffect.cohort.vetting import unrecorded_outcomes
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.vetting.missing_codes import with_stray_codes
 from fedeffect.cohort.workspace import Workspace
@@ -36,7 +37,8 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
     if header.question.is_omop:
-        return WithBlanks(table, header.question)
+        recorded = unrecorded_outcomes.as_recorded(header, cast(CohortTable, table), limits)
+        return WithBlanks(recorded, header.question)
     stored = table
     table = StudyTable(stored, header, site, workspace)
     try:
@@ -63,15 +65,18 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     compiled = cast(CohortTable, table)
     is_described = header.step == "profile" and not header.counts_only
     offered = common_measurements(compiled, limits) if is_described else []
+    asked = request
     if offered:
         described = with_measurements(for_every_outcome(header.question), offered)
-        request = with_header(request, replace(header, question=described))
-    draft = _answer(request, site, table, limits, workspace)
-    return with_provenance(draft, header.question, compiled, limits, offered)
+        asked = with_header(request, replace(header, question=described))
+    draft = _answer(asked, site, table, limits, workspace)
+    return with_provenance(draft, request, compiled, limits, offered)
 
 
 def _answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    compiled = cast(CohortTable, table) if header_of(request).question.is_omop else None
+    compiled = None
+    if header_of(request).question.is_omop:
+        compiled = unrecorded_outcomes.as_recorded(header_of(request), cast(CohortTable, table), limits)
     table = vetted(request, site, table, limits, workspace)
     if header_of(request).step in SHARED_STEPS:
         request = core_of(request)

@@ -2,18 +2,24 @@
 
 from dataclasses import replace
 from itertools import compress
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes
 from fedeffect.disclosure.decisions import are_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort import provenance
+from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
-from fedeffect.study.model import Question
+from fedeffect.messages.request import Header, header_of
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.events import HISTORY_DOMAINS, CohortTable
+from fedeffect.study.omop.design import outcomes_of
+from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, CohortTable, Provenance
 
 _PERCENT_STEP = 10
 
@@ -34,8 +40,10 @@ def _nameable(table: CohortTable, limits: Limits) -> list[str]:
 
 
 def with_provenance(
-    draft: Draft, question: Question, table: CohortTable, limits: Limits, measurements: list[str]
+    draft: Draft, request: Message, table: CohortTable, limits: Limits, measurements: list[str]
 ) -> Draft:
+    header = header_of(request)
+    question = header.question
     stated = table.provenance
     sets = sorted(question.concepts or ())
     arrays = layout.zeros(provenance.shapes(question, bool(measurements)))
@@ -51,7 +59,40 @@ def with_provenance(
     arrays["omop_measurements"][:] = np.reshape(
         [columns.measured(name) or () for name in measurements], (-1, 2)
     )
+    _state_outcomes(arrays, header, stated, limits)
+    _state_sight(arrays, SparseModel.of(request), stated, limits)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, **arrays}))
+
+
+def _state_outcomes(
+    arrays: dict[str, NDArray[Any]], header: Header, stated: Provenance, limits: Limits
+) -> None:
+    """A share is a noisy count, to within a factor of two. A rare outcome has none, and no domain."""
+    common = are_common(stated, limits)
+    unrecorded = unrecorded_outcomes(header, stated, limits)
+    for at, name in enumerate(outcomes_of(header.question)):
+        patients, domain = stated.outcomes[name]
+        share = 0.0
+        if common[name] and domain:
+            (noisy,) = raised(np.array([patients]), limits, "outcome", stated.set_hashes[name])
+            share = noisy / max(stated.people, 1)
+            arrays["omop_outcome_domains"][at] = DOMAINS.index(domain)
+        arrays["omop_outcome_shares"][at] = halvings(share)
+        arrays["omop_unrecorded"][at] = name in unrecorded
+
+
+def _state_sight(
+    arrays: dict[str, NDArray[Any]], model: SparseModel | None, stated: Provenance, limits: Limits
+) -> None:
+    """Whether a bar matters is told by the request's cells, so no barred record has a say in it."""
+    counts = (stated.unmapped.get(domain, (0, 0)) for domain in HISTORY_DOMAINS)
+    mapped = [patients - unmapped for unmapped, patients in counts]
+    arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains")
+    arrays["omop_domains"][:] = [domain in stated.domains for domain in DOMAINS]
+    arrays["omop_has_deaths"][:] = stated.has_deaths
+    if model:
+        barred = [each >> (64 - model.histories.bits) for each in stated.barred_hashes]
+        arrays["omop_bars_history"][:] = np.isin(barred, model.histories.listed).any()
 
 
 def _unmapped_percent(table: CohortTable, limits: Limits) -> list[int]:

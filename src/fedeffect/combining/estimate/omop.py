@@ -64,7 +64,7 @@ def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict
         )
         for name, site in sites.items()
     }
-    return sources, [*_of_sets(question, sites, sources), *_of_unmapped(sources)]
+    return sources, [*_of_sets(question, sites, sources), *_of_unrecorded(sites), *_of_unmapped(sources)]
 
 
 def adjustment_warning(question: Question) -> str:
@@ -111,6 +111,23 @@ def _of_sets(
 def _by_set(sites: Mapping[str, list[str]]) -> str:
     listed = (f"{name} (at {some_of(where, _MOST_NAMED)})" for name, where in sites.items() if where)
     return some_of(listed, _MOST_NAMED, "; ")
+
+
+def _of_unrecorded(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
+    outcomes = sorted(set().union(*(its.unrecorded_outcomes for its in sites.values())))
+    if outcomes:
+        where = {
+            name: [site for site in sites if name in sites[site].unrecorded_outcomes] for name in outcomes
+        }
+        yield (
+            "Some sites' whole databases have next to no record of an outcome that others record, so they "
+            f"are left out of it: {_by_set(where)}."
+        )
+    if deathless := [site for site, its in sites.items() if not its.has_deaths]:
+        yield (
+            f"The death table is absent or empty at {some_of(deathless, _MOST_NAMED)}. Nobody counts as "
+            "having died there, so death does not compete with the outcome, and risks may be misstated."
+        )
 
 
 def _of_unmapped(sources: Mapping[str, OmopSource]) -> Iterator[str]:

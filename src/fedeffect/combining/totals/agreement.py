@@ -14,6 +14,7 @@ from fedeffect.combining.estimate.apart import lying_apart
 from fedeffect.combining.estimate.discordance import MARGIN, judge
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.reading import Reading
+from fedeffect.combining.totals.unseen_history import unseen_history
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
 from fedeffect.exact.maths import Floats, floats
@@ -55,6 +56,8 @@ class Agreement:
     """The covariates that each site lacks, if any, and that may have guided its treatment."""
     unmeasured: dict[str, tuple[int, ...]]
     """Those that the dictionary says that it never measures, which guided nobody."""
+    unseen: dict[str, tuple[str, ...]]
+    """What each site of OMOP tables cannot see, if anything, of all that other sites adjust for."""
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
@@ -78,9 +81,12 @@ class Agreement:
                 unmeasured[site] = never
             if others := tuple(at for at in gap if at not in never):
                 gaps[site] = others
-        standing: dict[str, Standing] = {site: "lacking" if site in gaps else "agreeing" for site in filled}
+        unseen = unseen_history(request.question, summaries) if request.question.is_omop else {}
+        standing: dict[str, Standing] = {
+            site: "lacking" if site in gaps or site in unseen else "agreeing" for site in filled
+        }
         if not own:
-            return cls((), (), np.zeros(0), None, standing, True, gaps, unmeasured)
+            return cls((), (), np.zeros(0), None, standing, True, gaps, unmeasured, unseen)
 
         expected = floats([_expected(reading) for reading in own.values()])
         levels = [_level(reading, mean) for reading, mean in zip(own.values(), expected, strict=True)]
@@ -103,7 +109,11 @@ class Agreement:
             found.has_majority,
             gaps,
             unmeasured,
+            unseen,
         )
+
+    def is_lacking(self, site: str) -> bool:
+        return site in self.gaps or site in self.unseen
 
     def sites(self, standing: Standing) -> list[str]:
         return [site for site, its in self.standing.items() if its == standing]

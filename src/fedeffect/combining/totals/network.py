@@ -68,7 +68,7 @@ class Network:
     @cached_property
     def lacking(self) -> list[str]:
         """The contributing sites that lack a covariate which may have guided their treatment."""
-        return [site for site in self.sites if site in self.agreement.gaps]
+        return [site for site in self.sites if self.agreement.is_lacking(site)]
 
     @cached_property
     def measuring(self) -> Measuring | None:
@@ -78,6 +78,8 @@ class Network:
         reading = self._without([*self.lacking, *self.standing("discordant")])
         if reading.headline is None:
             return None
+        if any(site in self.agreement.unseen for site in self.lacking):
+            return Measuring(reading, may_confound=True)  # no table shows the balance of what they miss
         covariates = self.request.question.covariates
         return Measuring.of(
             reading, {covariates[at] for site in self.lacking for at in self.agreement.gaps[site]}

@@ -65,7 +65,7 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
     reading = agreement.own[place].with_bias_of(network.everyone)
-    if entry.site in agreement.gaps:
+    if agreement.is_lacking(entry.site):
         reading = allowing_for(network.measuring, reading)
     own = reading.headline
     assert borrowing is not None and own is not None

@@ -91,8 +91,11 @@ def _lacking(network: Network) -> Iterator[str]:
         )
     if not network.lacking:
         return
+    unseen = network.agreement.unseen
     if network.measuring is None:
         meaning = "Too few sites have all the covariates, so the bias that this may leave is not allowed for."
+    elif unseen:
+        meaning = "The estimate may be confounded there, so every interval allows for the effect at the rest."
     elif network.measuring.may_confound:
         meaning = (
             "Every interval allows for the effect at the sites that have all the covariates. If a site never "
@@ -103,6 +106,10 @@ def _lacking(network: Network) -> Iterator[str]:
             "The arms are alike in that elsewhere, so an interval is widened only if the other sites clearly "
             "differ."
         )
+    if unseen:
+        listed = (f"{site!r} ({', '.join(unseen[site])})" for site in network.lacking)
+        yield f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}. {meaning}"
+        return
     gaps = {site: network.agreement.gaps[site] for site in network.lacking}
     yield f"There are next to no values of {described(gaps)}. {meaning}"
 

@@ -6,11 +6,13 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import opening, records, sources, vocabulary
+from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.history import concept_hashes
 from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.tables import Tables
@@ -50,6 +52,11 @@ def compile_cohort(
             set_patients=records.set_patients(engine, design),
             measurement_names=_measurement_names(engine, tables, sparse),
             unmapped=records.unmapped(engine),
+            people=records.people(engine, tables),
+            outcomes=records.outcome_patients(engine, tables, design, resolved),
+            domains=tuple(each for each in access.domains if tables.has_rows(cdm.EVENTS[each])),
+            has_deaths=tables.has_rows(cdm.DEATH),
+            barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
         )
     checked.write(folder / "members", resolved.members.values())
     edges = accumulate(map(len, resolved.members.values()), initial=0)

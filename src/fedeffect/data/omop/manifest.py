@@ -8,7 +8,7 @@ from msgspec import Struct
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
 
-FORMAT = 1
+FORMAT = 2
 """Raise it when the same tables and design would compile to other files."""
 
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])

@@ -78,6 +78,11 @@ class SchemaStore:
             batch = self._engine.watched(lambda: next(reader, None), self._cursor.adbc_cancel)
         return copy
 
+    def has_rows(self, table: cdm.CdmTable) -> bool:
+        query = f"SELECT 1 AS one FROM {self._names[table.name]} LIMIT 1"
+        self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
+        return bool(self._cursor.fetchall())
+
     def _list(self, schema: str, tables: list[cdm.CdmTable]) -> None:
         self._cursor.execute(_CATALOGUE, (schema,))
         wanted = {table.name for table in tables}

@@ -102,6 +102,32 @@ def set_patients(engine: Engine, design: Design) -> dict[str, int]:
     return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
 
 
+def outcome_patients(
+    engine: Engine, tables: Tables, design: Design, resolved: Resolved
+) -> dict[str, tuple[int, Domain | None]]:
+    """Over the whole database, for `Provenance.outcomes`. It needs the table that `sparse_columns` leaves."""
+    wanted = "SELECT concept FROM members JOIN outcomes USING (place)"
+    engine.run("CREATE TEMP TABLE struck (place INTEGER, person BIGINT, domain UTINYINT)")
+    for domain in sorted(set().union(*(resolved.domains.get(name, ()) for name in design.outcomes))):
+        engine.run(
+            f"""INSERT INTO struck SELECT DISTINCT place, person, $domain
+            FROM {tables.read(cdm.EVENTS[domain], Among("concept", wanted))}
+                JOIN (FROM members JOIN outcomes USING (place)) USING (concept)
+            WHERE day IS NOT NULL""",
+            domain=DOMAINS.index(domain),
+        )
+    patients = dict(engine.rows("SELECT place, count(DISTINCT person) FROM struck GROUP BY place"))
+    commonest_last = engine.rows("SELECT place, domain FROM struck GROUP BY ALL ORDER BY count(*), domain")
+    domains = {place: DOMAINS[domain] for place, domain in commonest_last}
+    engine.run("DROP TABLE struck")
+    places = {name: list(design.concepts).index(name) for name in design.outcomes}
+    return {name: (patients.get(place, 0), domains.get(place)) for name, place in places.items()}
+
+
+def people(engine: Engine, tables: Tables) -> int:
+    return int(engine.rows(f"SELECT count(DISTINCT person) FROM {tables.read(cdm.PERSON)}")[0][0])
+
+
 def unmapped(engine: Engine) -> dict[Domain, tuple[int, int]]:
     found = engine.rows(
         """SELECT domain, sum(percent) // 100, count(*) FROM (

@@ -32,6 +32,8 @@ class Store(Protocol):
 
     def relation(self, table: CdmTable, among: Among | None) -> str: ...
 
+    def has_rows(self, table: CdmTable) -> bool: ...
+
 
 class Tables:
     def __init__(self, store: Store) -> None:
@@ -40,6 +42,9 @@ class Tables:
     def has(self, table: CdmTable, field: str | None = None) -> bool:
         types = self._store.types(table)
         return types is not None and (field is None or table.fields[field].column in types)
+
+    def has_rows(self, table: CdmTable) -> bool:
+        return self.has(table) and self._store.has_rows(table)
 
     def fields(self, table: CdmTable) -> str:
         """The list that selects them. Raises TableError if the table lacks a column that it must have."""
@@ -99,6 +104,9 @@ class FileStore:
 
     def relation(self, table: CdmTable, among: Among | None) -> str:
         return f"stored_{table.name}"
+
+    def has_rows(self, table: CdmTable) -> bool:
+        return bool(self._engine.rows(f"SELECT 1 FROM stored_{table.name} LIMIT 1"))
 
     def _scan(self, table: CdmTable) -> str:
         alike: dict[str, list[Path]] = defaultdict(list)

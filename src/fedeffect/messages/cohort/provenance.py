@@ -3,17 +3,22 @@
 A site makes these arrays safe to send as they are, so they get no further noise.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import compress
 from typing import Any
 
+from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
+from fedeffect.messages.gaps import shares_of
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.events import HISTORY_DOMAINS, Domain
+from fedeffect.study.omop.design import outcomes_of
+from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
 
 VERSION_BYTES = 48
 NAME_BYTES = 112
@@ -33,6 +38,24 @@ class SiteProvenance:
     unmapped_percent: dict[Domain, int]
     measurement_names: dict[str, str]
     """For those among the covariates of which enough patients have a value."""
+    domains: set[Domain]
+    """Those that it allows, and whose table has a row."""
+    used_domains: set[Domain]
+    """Those in which enough of its cohort have a history with standard concepts."""
+    has_deaths: bool
+    bars_history: bool
+    """In Score: its policy bars a concept that the sparse model reads."""
+    outcomes: dict[str, tuple[float, Domain]]
+    """For those that enough of its people have: a lower bound on their share, and the usual domain."""
+    unrecorded_outcomes: set[str]
+    """In Score: those that it is left out of."""
+
+
+class UsualOutcome(Struct, frozen=True):
+    """How the sites that record an outcome do so, in their whole databases."""
+
+    least_share: float
+    domains: tuple[Domain, ...]
 
 
 def shapes(question: Question, describes: bool) -> layout.Shapes:
@@ -40,7 +63,15 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
     if not question.is_omop:
         return {}
     sets = len(question.concepts or ())
+    outcomes = len(outcomes_of(question))
     return {
+        "omop_domains": ("uint8", (len(DOMAINS),)),
+        "omop_used_domains": ("uint8", (len(HISTORY_DOMAINS),)),
+        "omop_has_deaths": ("uint8", (1,)),
+        "omop_bars_history": ("uint8", (1,)),
+        "omop_outcome_shares": ("uint8", (outcomes,)),  # as `halvings`
+        "omop_outcome_domains": ("uint8", (outcomes,)),
+        "omop_unrecorded": ("uint8", (outcomes,)),
         "omop_versions": ("uint8", (2, VERSION_BYTES)),
         "omop_set_hashes": ("int64", (sets,)),
         "omop_recorded_sets": ("uint8", (sets,)),
@@ -53,7 +84,9 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
 def check(summary: Message) -> None:
     layout.check_range(summary, "omop_versions", ord(" "), ord("~"))
     layout.check_range(summary, "omop_names", ord(" "), ord("~"))
-    layout.check_range(summary, "omop_recorded_sets", 0, 1)
+    for name in ("recorded_sets", "domains", "used_domains", "has_deaths", "bars_history", "unrecorded"):
+        layout.check_range(summary, f"omop_{name}", 0, 1)
+    layout.check_range(summary, "omop_outcome_domains", 0, len(DOMAINS) - 1)
     layout.check_range(summary, "omop_unmapped_percent", 0, 100)
     layout.check_range(summary, "omop_measurements", 0, columns.LARGEST_ID)
 
@@ -63,6 +96,9 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
     vocabulary, release = (each.tobytes().decode().strip() for each in arrays["omop_versions"])
     sets = sorted(question.concepts or ())
     names = (each.tobytes().decode().strip() for each in arrays["omop_names"])
+    outcomes = outcomes_of(question)
+    shares = (shares_of(arrays["omop_outcome_shares"]) / 2).tolist()
+    recorded = zip(outcomes, shares, arrays["omop_outcome_domains"].tolist(), strict=True)
     return SiteProvenance(
         vocabulary,
         release,
@@ -70,7 +106,24 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         {name for name, is_recorded in zip(sets, arrays["omop_recorded_sets"], strict=True) if is_recorded},
         dict(zip(HISTORY_DOMAINS, arrays["omop_unmapped_percent"].tolist(), strict=True)),
         {column: name for column, name in zip(measurements_of(question), names, strict=True) if name},
+        domains=set(compress(DOMAINS, arrays["omop_domains"])),
+        used_domains=set(compress(HISTORY_DOMAINS, arrays["omop_used_domains"])),
+        has_deaths=bool(arrays["omop_has_deaths"][0]),
+        bars_history=bool(arrays["omop_bars_history"][0]),
+        outcomes={name: (share, DOMAINS[domain]) for name, share, domain in recorded if share},
+        unrecorded_outcomes=set(compress(outcomes, arrays["omop_unrecorded"])),
     )
+
+
+def usual_outcomes(question: Question, summaries: Iterable[Message]) -> dict[str, UsualOutcome]:
+    """For the outcomes that some site records."""
+    sites = [read_provenance(question, summary).outcomes for summary in summaries]
+    usual = {}
+    for name in outcomes_of(question):
+        if stated := [site[name] for site in sites if name in site]:
+            shares, domains = zip(*stated, strict=True)
+            usual[name] = UsualOutcome(min(shares), tuple(sorted({*domains})))
+    return usual
 
 
 def measurements_of(question: Question) -> list[str]:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import FORMAT, Access, Allowance
+from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, Problem, Unusable
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import canonical_json, sha256
@@ -175,6 +175,13 @@ class DesignCohorts:
         if cohort is None or cohort.manifest.design != self.design:
             return None
         return cohort if self.policy.omop_access().allows(cohort.manifest.access) else None
+
+    def check_allowed(self, version: str) -> None:
+        """Raises `Unusable` if that cohort is here, but holds what the policy no longer allows."""
+        cohort = self.cohorts.open(version)
+        if cohort and not self.policy.omop_access().allows(cohort.manifest.access):
+            reason = "The site's policy has been narrowed since this study began. Submit it again."
+            raise Unusable(Problem(reason, is_denied=True))
 
     def current(self, aside: Aside = nullcontext) -> StoredCohort:
         with aside(), checkpoints.watched(self.checkpoint, checkpoints.room_bytes):

@@ -95,8 +95,10 @@ def _echoed(tables: Snapshots | DesignCohorts, task: Task, site_secret: bytes, a
         """With `release.site_secret` or without, since the policy may have changed."""
         return any(token(task.study, key) == task.pin for key in (version, secret_key(version, site_secret)))
 
-    for version in tables.versions():
-        if is_pinned(version) and (found := tables.open(version)):
+    for version in filter(is_pinned, tables.versions()):
+        if isinstance(tables, DesignCohorts):
+            tables.check_allowed(version)
+        if found := tables.open(version):
             return found
     found = tables.current(aside)
     if not is_pinned(found.version):

@@ -221,6 +221,8 @@ class Responder:
             request = Message.decode(body)
             with aside():
                 question = _study_of(request)
+            if not (task.pin or question.is_omop) and self._is_omop():  # so no rule for columns applies
+                raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
             if reason := denied_use(question, policy):
                 return ProposedRefusal(task, pin, "declined", reason, question)
             if self.approvals.is_rejected(task.study):
@@ -331,9 +333,7 @@ class Responder:
         self, task: site_api.Task, question: Question, policy: Policy, wanted: Callable[[], bool]
     ) -> DesignCohorts | None:
         """None for a study of flat tables. One that has begun keeps its table, whatever the source now is."""
-        if not task.pin and question.is_omop != self._is_omop():
-            if not question.is_omop:
-                raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
+        if not task.pin and question.is_omop and not self._is_omop():
             self._snapshots.recent()  # a source that is away is waited for
             raise StudyError("The site holds a flat table, and the study needs OMOP tables.")
         if not question.is_omop:

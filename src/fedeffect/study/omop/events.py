@@ -63,6 +63,16 @@ class Provenance(Struct, frozen=True):
     unmapped: dict[Domain, tuple[int, int]]
     """Over the patients with a record in the covariates' windows: the sum of each one's share of records
     that have no standard concept, and their number."""
+    people: int
+    """In the whole database."""
+    outcomes: dict[str, tuple[int, Domain | None]]
+    """The people in the whole database with a record of each, and the domain that holds most of them."""
+    domains: tuple[Domain, ...]
+    """Those that the policy allows, and whose table has a row."""
+    has_deaths: bool
+    """Whether their table has a row."""
+    barred_hashes: tuple[int, ...]
+    """Of the concepts that the policy lists as barred. The first bits of each are its cell."""
 
 
 class CohortTable(Table, Protocol):

@@ -1,0 +1,63 @@
+"""Finds the outcomes that a site's OMOP tables do not record, though other sites' tables do.
+
+It judges by the whole database, so a cohort that happens to have no event is never left out.
+"""
+
+from collections.abc import Collection
+from typing import Any, cast
+
+from fedeffect.disclosure.decisions import always_enough, are_enough
+from fedeffect.messages.cohort.conventions import SURELY_EXPECTED
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.request import Header
+from fedeffect.study.omop.events import CohortTable, Events, Provenance
+
+
+def are_common(stated: Provenance, limits: Limits) -> dict[str, bool]:
+    """For each outcome, whether enough people in the whole database have a record of it."""
+    return {
+        name: bool(are_enough([patients], limits, "outcome", stated.set_hashes.get(name, 0))[0])
+        for name, (patients, _) in stated.outcomes.items()
+    }
+
+
+def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> dict[str, str]:
+    """Each with its cause."""
+    least = max(SURELY_EXPECTED, 2 * always_enough(limits))
+    common = are_common(stated, limits)
+    causes = {}
+    for name, usual in header.usual_outcomes.items():
+        if common[name] or name not in stated.set_hashes:
+            continue
+        if not {*usual.domains} & {*stated.domains}:
+            causes[name] = (
+                f"other sites hold it among their {' or '.join(usual.domains)} records, and that table is "
+                "absent, empty or not allowed by the site's policy"
+            )
+        elif usual.least_share * stated.people >= least:
+            causes[name] = (
+                "next to nobody in its whole database has a record of it, though many would at the other "
+                "sites' lowest rate. Check how the site codes it"
+            )
+    return causes
+
+
+def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTable:
+    """The table without those outcomes. Raises NotEstimable if the main one is among them."""
+    causes = unrecorded_outcomes(header, table.provenance, limits)
+    main = header.question.outcome
+    if main in causes:
+        raise NotEstimable(f"The site does not record the outcome {main!r}: {causes[main]}.")
+    return cast(CohortTable, _WithoutOutcomes(table, causes)) if causes else table
+
+
+class _WithoutOutcomes:
+    def __init__(self, table: CohortTable, outcomes: Collection[str]) -> None:
+        self._table = table
+        self.kinds = {column: kind for column, kind in table.kinds.items() if column not in outcomes}
+
+    def events(self, outcome: str, start: int, stop: int) -> Events | None:
+        return self._table.events(outcome, start, stop) if outcome in self.kinds else None
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._table, name)
