@@ -1,0 +1,90 @@
+# One learner, on the network's totals
+
+The code is in the three `stages` packages, of `messages/learner`, `learner/planning` and `learner/site`.
+`python -m benchmarks.accuracy.learner` gives the figures. [Noise](noise-in-fitting.md) and [the rule for bias](bias-rule.md) have their own entries.
+
+## The problem
+
+In 0.4.0 each site searched, withheld and added noise alone. The same 4,500 rows gave 4.1 times the oracle's width at 30 sites, and 1.4 at one.
+A prototype reached 1.13 on exact totals, in floating point and with every row in memory. From 250,000 rows it lost to 0.4.0's search.
+
+## The design
+
+The prototype's stages are kept: mixed models, a search on pooled residuals, and weights that balance random Fourier features. These differ.
+
+- **Terms are 0.4.0's,** with its 8-bit features and integer kernels. So what a large site's own search finds, and a neural network's outputs, are
+  offers like any other, and one stepwise selection judges them all. Size only decides whether those two stages run.
+- **A site keeps nothing between rounds.** It refits its own effects from zero each time, which is about a third of its work.
+- **The weight's root is rounded into each feature,** so the Gram matrix is exactly positive, and so is what is left once a site's effects are profiled out.
+- **A site's own terms stay out of the balancing rounds.** It takes their part out of the shared correction afterwards, so nothing is corrected twice.
+
+## Results
+
+These are whole studies with default noise, on seeds from 1,000, which were not used in tuning. Errors are in the oracle's standard errors and
+widths are over its width. The gap is from the oracle's estimate on the same rows. Rounds include Profile, Census and Score. Core-seconds
+are for all sites in one process, on a machine that was overloaded threefold.
+
+| Worlds | Rows × sites | Draws | Gap | Error | Width | Coverage | Rounds | Largest answer | Core-seconds |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Ordinary | 4,500 × 30 | 150 | 0.52 | 1.10 | 1.15 | 95 | 15 | 225 kB | 12 |
+| | 60,000 × 12 | 40 | 0.29 | 0.91 | 1.07 | 98 | 15 | 274 kB | 7 |
+| | 250,000 × 12 | 10 | 0.33 | 1.13 | 1.29 | 9 of 10 | 14 | 714 kB | 13 |
+| | 1M × 40 | 10 | 0.32 | 1.14 | 1.08 | 9 of 10 | 14 | 1.2 MB | 39 |
+| Harsh | 4,500 × 30 | 110 | 0.98 | 1.35 | 1.57 | 99 | 17 | 230 kB | 14 |
+| | 60,000 × 12 | 44 | 0.87 | 1.29 | 1.56 | 98 | 18 | 309 kB | 10 |
+| | 250,000 × 12 | 11 | 1.09 | 1.40 | 1.62 | 11 of 11 | 17 | 879 kB | 23 |
+| | 1M × 40 | 11 | 1.70 | 1.81 | 1.63 | 11 of 11 | 17 | 1.6 MB | 74 |
+| Blind | 4,500 × 30 | 70 | 1.46 | 1.67 | 1.62 | 99 | 19 | 276 kB | 19 |
+| | 60,000 × 12 | 28 | 2.12 | 2.29 | 1.88 | 93 | 19 | 397 kB | 14 |
+| | 250,000 × 12 | 7 | 2.13 | 2.54 | 1.81 | 6 of 7 | 19 | 1.1 MB | 38 |
+
+No world covered under 13 of 15 or 9 of 10 at 4,500 rows. These are too few draws to judge a world at the other sizes. The 1.29 at 250,000 rows is
+mostly one draw of `habits`, in which the largest site was found discordant. The table predates the last changes to trust and to the level.
+
+At 2M rows and 12 sites the neural network runs, and took `layers` to 0.2 standard errors. Nothing larger was tried.
+
+## What was tried
+
+Gaps are for harsh worlds at 4,500 rows, on 44 tuning draws.
+
+| Change | Result |
+|---|---|
+| A term must earn a χ² of 11, not 16 | 1.10 to 0.95. With 8, ordinary worlds took four more rounds for nothing. It is 10 |
+| 5, at 250,000 rows | No gain in eight hard worlds, and up to twice the terms |
+| Five cycles of the search, not three | 1.10 to 0.95. So up to five run, and stop when one gains under 10 + 0.15 √rows |
+| Four steps of the solver, not two | 1.10 to 1.12 |
+| A prior variance of 16 for the balanced functions, not 4 | 1.10 to 1.09 |
+| Cauchy's tails on the coefficients' prior | A band that is never treated went from a median chance of 0.06 to 0.025 |
+| Fourier features compiled from arrays, not as terms | They had been over half of a small site's time |
+| Proposals as the open part of the first fit | It saved a round, but the large sites looked like stragglers beside the others' quick sums, and were left out |
+
+## Corrupt groups
+
+A group's score statistic is taken at the median of the groups' own Newton steps, and its trust falls from 1 to 0 between 3 and 9 times the usual.
+
+- That alone caught a site with swapped arms only in the first fit. Its own effects then absorbed the fault, and inflated everyone's variances. The
+  honest sites' risks were off by 0.06, against 0.04 without it.
+- **Making distrust last was wrong.** The first fit is of a straight model, which every large site's mix of patients bends differently. At 2M rows, honest
+  sites with up to 27% of the rows lost their say for good.
+- Now each fit judges afresh, also by the size of a lone site's own effects. The risks are off by 0.04 again, and in four large honest networks nobody was in doubt by the last fit.
+  A site whose multiple of the shared predictor is negative sends zeros, so it needs no majority against it.
+- The median knows nothing of a diagnosis that only one batch has, and that batch was outvoted. A term now counts only as far as the other groups share it.
+
+## Survival
+
+Hazards were first implied by logistic models, as a chance of each ending over the mean follow-up. Where the sicker were lost sooner, the treated risk
+was 6.5 standard errors off at 800,000 rows. I expected Poisson regressions to mend that. They mended a study that adjusts for the year of entry (4.5 to 2.4),
+but left this one at 6.2. The cause was the network's time scale: its hazard falls as the sickest leave, and that fall was being applied to each patient.
+Dividing it by the mean modelled hazard of those at risk gave 1.9.
+
+## A barred kind of patient, or a thin tail
+
+With noise of 4 on a count, a thin tail with 7 treated patients looks empty, and Manski's bound made intervals in `friedman` six times too wide. The two differ in
+shape. A barred group has about 0.8 of the patients under a chance of 0.1 also under 0.05, and a smooth tail 0.35 to 0.5. With a bar at 0.6, the band was named in 24 of 24
+networks, and none of nine draws with thin tails was widened.
+
+## The outside cases
+
+With every study sent this way, all nine of `pooled` pass on two seeds: `balance_contradicts_itself`, `contraindication_at_small_sites`, `covariate_order_moves_estimate`,
+`event_counts_mislead`, `few_treated_at_each_site`, `index_year_ruins_survival`, `rare_flags_widen`, `rare_harm_missed` and `table_one_counts_are_noise`. With 300 flags the
+interval is 1.03 times the pooled one.
