@@ -80,6 +80,9 @@ The first two and the last two were measured at that commit, and the rest shortl
 Two more were seen at `bf0b9bf1`, and not tried again. A dry run called two small sites not estimable that the study then included. An OMOP site with
 no table of deaths or of procedures raised no warning.
 
+The first two were then fixed, as `summary-format.md` tells. The early risk covered in 4 draws of 4, and the eight seeds gave 122 to 127 days. The manual
+now says how to code `competing`, and a dry run says that the study will include such sites.
+
 ## Wrong guesses
 
 - A secondary outcome's rows seemed to include patients who had had it before. The independent count was wrong: it left out those with a

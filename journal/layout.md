@@ -109,3 +109,25 @@ tells an old Score summary by the arrays that it holds, and `estimation/messages
 | `Network`, `Part` and `Sample`, three of each | `Contributors`, `NeuralNetwork`; `SiteEffects`, `PartSize`, `RowRange`; `PatientSample`, `FitSample`. The public one keeps its name |
 
 A few names still belong to two classes, such as `Site` and `Study` in `synth`, where one of the two is public and they rarely meet.
+
+## For 0.5.0: packages by stage, and two paths for a time
+
+`estimation/` was split by who runs the code, so `estimation/site` came to hold the cohort, the checks, the learner and the scores. A second source of rows and a
+second learner would both have landed there. The packages are now stages: `data`, `cohort`, `learner`, `scoring`, `disclosure`, `planning` and `combining`. The
+import contracts still keep code that reads rows away from coordinators. Two types were settled first, so that the work on each side could go on apart:
+`cohort/rows.py` and `messages/sums.py`. Old methods no longer branch in the live code; see [frozen methods](frozen-methods.md).
+
+The estimate from totals was built beside the one from each site's summary, and `Question.is_pooled` chooses. Switching every study at once was the other option.
+It would have left proxies, shared models in a series and several allowances without a home, and broken most statistical tests in one step. The cost is two estimators for now.
+
+To see how far the switch is, we forced it and ran the outside cases `pooled` and `estimates`. That run and the first outside use found the faults in
+[summary-format](summary-format.md), and these, which were then fixed:
+
+| Case | Error | Cause |
+|---|---|---|
+| `survival_sicker_lost_sooner`, `survival_year_as_covariate` | 6.5 and 4.5 standard errors | Hazards were implied by two logistic models. They are now Poisson regressions |
+| `diagnosis_only_at_small_sites` | 8 standard errors at those sites | The learner distrusted what only one batch saw |
+| `lacking_site_has_other_mix` | 17 standard errors at that site | A site's own interval had no allowance for what it lacked |
+| Three runs of about 40 hung | | A node was forked while OpenSSL held a lock |
+
+Still needed before the older path can go: proxies, `fit_cohort`, two sites with one table, and the shapes of families of sites.

@@ -82,6 +82,7 @@ Without noise, at 20,000 rows, the log ratio is within 0.0025 of that fit (root 
 | An outcome that is never recorded for some kind of patient | No sum counted them | Two counts an arm, and Manski's bound | 47 standard errors off; covered |
 | Early points of a curve, where few are followed to its end | The whole curve was scaled to end at the doubly robust risk, so late noise reached them | No scaling | Missed in 3 of 4 draws; covered in 4 |
 | The restricted mean's interval | It left out the noise on competing events, which a study without any had too | That noise is counted, or dropped. The gap from the headline then takes out the part of the noise that it shows | Missed in 4 of 8; covered in 77 of 80, before the last step |
+| The restricted mean where nearly all have the event early | The events were read off a ratio that is centred on the rate, which multiplies its denominator's noise | They are averaged with the intervals' sum, by precision | A standard error of 0.33; 0.13, on a true -3.4 |
 | Sites with short follow-up were refused | A rule that suits estimates by site | The rule now applies to the network's total | 5 of 6 sites lost; none |
 
 The noise's scale still follows usual weights, so the cap binds early where overlap is poor. A Census round that carried the models could measure the true ones.

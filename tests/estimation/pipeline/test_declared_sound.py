@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.estimation.pipeline.declaring import settled
+from tests.estimation.pipeline.declaring import declaring, questions, settled
 from tests.estimation.pipeline.test_coding import treated_a_day_early
 from tests.estimation.pipeline.wards import BINARY, run, wards
 
@@ -21,6 +21,15 @@ def test_hospitals_that_often_give_no_dose_stay_in():
         given = random.random(len(site["age"])) > 0.25 * (at < 4)
         site["days"] = np.rint(random.gamma(8, 8, len(given))) * given
     assert settled(sites).effect
+
+
+def test_an_outcome_of_ones_and_blanks_is_not_reversed_once_a_blank_is_declared_zero():
+    sites = wards(*[3000] * 4)
+    for site in sites.values():
+        site["died"] *= np.arange(3000) % 2
+    sites["site_0"]["died"] = np.where(sites["site_0"]["died"], 1.0, np.nan)
+    assert "site_0" in questions(sites, **BINARY)
+    assert not run(sites, declaring('columns.died.blank = "zero"'), **BINARY).non_contributors
 
 
 def test_an_infants_hospital_is_not_told_that_its_ages_are_in_other_units():

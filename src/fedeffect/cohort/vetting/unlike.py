@@ -62,6 +62,8 @@ def _doubt(inquiry: Inquiry, convention: Convention) -> str | None:
         return None
     if inquiry.is_checked_here(column) or inquiry.table.kinds[column] == "blank":
         return None
+    if isinstance(convention, Majority) and inquiry.entry(column).blank == "zero":
+        return None  # its shares are of the filled rows, and the blanks are the declared other value
     if isinstance(convention, Clock):
         return convention.doubt(inquiry.stored.kinds[column])
     if isinstance(convention, Units):
