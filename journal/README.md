@@ -29,6 +29,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [listed-columns](listed-columns.md) | What is the least work between a file and its first round? |
 | [small-runs](small-runs.md) | When does a second thread help a short pass? |
 | [one-site-figures](one-site-figures.md) | What does a study cost one site on a quiet machine, and where does it miss its targets? |
+| [frozen-methods](frozen-methods.md) | How do old estimates recompute bit for bit while the live code changes? |
 
 ## The statistics
 
@@ -59,6 +60,14 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [methods](methods.md) | How can the statistics change while old estimates still audit? |
 | [censoring](censoring.md) | How do censored outcomes fit into the same rounds? |
 | [proximal-bridges](proximal-bridges.md) | How are bridges for a hidden confounder fitted from sums? |
+| [summary-format](summary-format.md) | What form must sums have to be sealed, and to give hazard ratios and many outcomes? |
+| [bias-rule](bias-rule.md) | Which one rule for bias covers, and widens only on evidence? |
+| [sparse-covariates](sparse-covariates.md) | How is a propensity model on whole histories fitted from sealed sums? |
+| [pooled-profiles](pooled-profiles.md) | How is the effect for kinds of patients learned from totals? |
+| [lacking-from-totals](lacking-from-totals.md) | What should a site that lacks a covariate do to an estimate from totals? |
+| [a-site-apart](a-site-apart.md) | How does one odd site among a few widen the headline? |
+| [outcome-bounds](outcome-bounds.md) | How is a continuous outcome's noise scaled without reading private rows? |
+| [clusters](clusters.md) | How are clusters and seasons allowed for? |
 
 ## Sites
 
@@ -78,6 +87,12 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [privacy-budget](privacy-budget.md) | How is a campaign against one patient told from a busy week? |
 | [budget-disguises](budget-disguises.md) | Which disguised campaigns did the budget miss, and which still pass it? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
+| [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
+| [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |
+| [decision-log](decision-log.md) | How do a hospital's decisions hold through standbys, old disks and restores? |
+| [sealed-sums](sealed-sums.md) | How can coordinators open a total, and no site's own sums? |
+| [sealed-sums-review](sealed-sums-review.md) | What did a review of the sealed sums find? |
+| [remaining-leaks](remaining-leaks.md) | Which leaks could be closed, and why not the rest? |
 
 ## Coordinators
 
@@ -102,6 +117,8 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [large-estimates](large-estimates.md) | How does an estimate stay linear in its sites? |
 | [upgrades](upgrades.md) | What happens while nodes run different releases? |
 | [certificates](certificates.md) | Why two roots, and revocation in the ledger? |
+| [etcd-timing](etcd-timing.md) | How long should etcd wait before an election? |
+| [dependencies](dependencies.md) | What had we wrongly assumed of our dependencies? |
 
 ## Using and checking it
 
@@ -116,5 +133,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
-| [changed-tests](changed-tests.md) | Which tests were weakened between 0.3.0 and 0.4.0? |
+| [changed-tests](changed-tests.md) | Which tests were weakened between releases? |
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
+| [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
+| [first-use-of-totals](first-use-of-totals.md) | What did an analyst's first use of estimates from totals find? |
