@@ -41,6 +41,19 @@ are for all sites in one process, on a machine that was overloaded threefold.
 No world covered under 13 of 15 or 9 of 10 at 4,500 rows. These are too few draws to judge a world at the other sizes. The 1.29 at 250,000 rows is
 mostly one draw of `habits`, in which the largest site was found discordant. The table predates the last changes to trust and to the level.
 
+Beside the prototype, which has no noise, and release 0.4.0. Cells are error / width / coverage.
+
+| Worlds | Rows × sites | Now | Prototype | 0.4.0 |
+|---|---|---|---|---|
+| Ordinary | 4,500 × 30 | 1.10 / 1.15 / 95 | 1.14 / 1.15 / 95 | 1.44 / 4.09 / 100, as the prototype's notes give it |
+| Harsh | 4,500 × 30 | 1.35 / 1.57 / 99 | 1.27 / 1.32 / 95 | 3.51 / 3.46 / 94, likewise |
+| Blind | 4,500 × 30 | 1.67 / 1.62 / 99 | 1.42 / 1.24 / 89 | |
+| Ordinary | 1M × 40 | 1.14 / 1.08 / 90 | | 0.95 / 1.17 / 100 |
+| Harsh | 1M × 40 | 1.81 / 1.63 / 100 | | 2.06 / 2.21 / 100 |
+
+The prototype ran on the first ten seeds, and 0.4.0 at 1M rows on the same draws. On one tuning draw of four blind worlds at 1M rows, 0.4.0 was nearer the
+oracle in two (1.1 against 2.8, and 3.0 against 4.4), and level in two. It keeps up to 1,000 terms, and this keeps 280.
+
 At 2M rows and 12 sites the neural network runs, and took `layers` to 0.2 standard errors. Nothing larger was tried.
 
 ## What was tried
@@ -68,7 +81,9 @@ A group's score statistic is taken at the median of the groups' own Newton steps
   sites with up to 27% of the rows lost their say for good.
 - Now each fit judges afresh, also by the size of a lone site's own effects. The risks are off by 0.04 again, and in four large honest networks nobody was in doubt by the last fit.
   A site whose multiple of the shared predictor is negative sends zeros, so it needs no majority against it.
-- The median knows nothing of a diagnosis that only one batch has, and that batch was outvoted. A term now counts only as far as the other groups share it.
+- The median knows nothing of a diagnosis that only one batch has, and that batch was outvoted. The statistic now leaves such a
+  coefficient free. A ridge on it was not enough, since the other levels of its category still showed the difference; that passed one seed and failed the next.
+- The solver's products are not compared between groups. A batch's differ from a lone site's by thousands of times the usual, and rightly, since a large site's own effects absorb more.
 
 ## Survival
 
@@ -85,6 +100,6 @@ networks, and none of nine draws with thin tails was widened.
 
 ## The outside cases
 
-With every study sent this way, all nine of `pooled` pass on two seeds: `balance_contradicts_itself`, `contraindication_at_small_sites`, `covariate_order_moves_estimate`,
+With every study sent this way, all nine of `pooled` passed on three seeds: `balance_contradicts_itself`, `contraindication_at_small_sites`, `covariate_order_moves_estimate`,
 `event_counts_mislead`, `few_treated_at_each_site`, `index_year_ruins_survival`, `rare_flags_widen`, `rare_harm_missed` and `table_one_counts_are_noise`. With 300 flags the
 interval is 1.03 times the pooled one.

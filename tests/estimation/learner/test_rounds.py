@@ -17,7 +17,7 @@ from fedeffect.learner.site.stages.answers import answer
 from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.local.learning import fitted_network, learn
 from fedeffect.messages.learner.bias_rule import further_move
-from fedeffect.messages.learner.problem import Model
+from fedeffect.messages.learner.problem import Covariate, Model
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -248,13 +248,15 @@ def test_a_band_that_is_never_treated_gets_next_to_no_chance(seed):
     assert np.median(np.concatenate(chances)) < 0.05
 
 
-def test_a_flag_that_only_one_batch_has_is_learned_and_not_taken_for_corruption():
+def test_a_level_that_only_one_batch_has_is_learned_and_not_taken_for_corruption():
     """The outside case diagnosis_only_at_small_sites."""
-    sites = studies.network([6000] * 4 + [300] * 20, rule=0.0)
+    sites = studies.network([9000] * 6 + [800] * 30, rule=0.0)
     for at, (name, cohort) in enumerate(sites.items()):
         rng, rows = np.random.default_rng(at), cohort.whole
-        flag = (rng.random(cohort.rows) < 0.3) & (cohort.rows < 1000)
-        treated, died = rng.random((2, cohort.rows)) < expit(rows.codes[:2] / 1024 + 2 * flag - 1)
-        codes = np.vstack([rows.codes[:3], flag]).astype(np.int16)
+        level = rng.integers(3 + (cohort.rows < 1000), size=cohort.rows)
+        treated, died = rng.random((2, cohort.rows)) < expit(rows.codes[:2] / 1024 + 2 * (level == 3) - 1)
+        codes = np.vstack([rows.codes[:3], level]).astype(np.int16)
         sites[name] = cohort.changed(codes=codes, treated=treated, labels=np.array([treated, died], float))
-    np.testing.assert_allclose(learned(sites).coefficients[:, 5], 2, atol=0.4)
+    problem = studies.problem(covariates=(*studies.COVARIATES[:3], Covariate(levels=4)))
+    levels = learned(sites, problem).coefficients[:, 5:9]
+    np.testing.assert_allclose(levels[:, 3] - levels[:, 0], 2, atol=0.4)

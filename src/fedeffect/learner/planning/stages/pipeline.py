@@ -100,7 +100,7 @@ def advance(state: State, totals: Sequence[Total], open_parts: Mapping[str, Mess
     elif request.stage == "imbalance" and groups.trusted_rows:
         state = replace(state, solver=Solver.of(models, groups.agreeing_on("imbalance")))
     elif request.stage == "multiply" and groups.trusted_rows and state.solver:
-        state = replace(state, solver=state.solver.given(request.directions, groups.agreeing_on("products")))
+        state = replace(state, solver=state.solver.given(request.directions, groups))
     return _next(state, models)
 
 

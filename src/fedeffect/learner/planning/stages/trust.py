@@ -11,6 +11,7 @@ import numpy as np
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.sums import ARMS, Total
 
 _DOUBTED, _REJECTED = 3.0, 9.0
@@ -108,14 +109,17 @@ def agreement(at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridge
     if not factors:
         return trust
     step = median(np.array([linalg.solve_factored(factors[group], gradients[group]) for group in factors]))
-    diagonals = np.array([linalg.diagonal(curvatures[group]).clip(0) + ridges[group] for group in factors])
+    diagonals = np.array([linalg.diagonal(curvatures[group]).clip(1e-9) for group in factors])
     sizes = total(diagonals)
+    shares = diagonals / sizes[:, None]
     # The median is no guide to a term that few other groups have, such as a diagnosis seen only in this one.
-    unshared = np.maximum(diagonals / median(diagonals) - 2 * _chance(sizes)[:, None], 0.0)
+    # So the statistic allows such a coefficient a variance of 1.
+    unshared = shares > _REJECTED * median(shares)
     statistics = []
     signals = []
-    for group, allowance in zip(factors, unshared * diagonals, strict=True):
-        factor = linalg.cholesky(curvatures[group] + np.diag(ridges[group] + allowance))
+    for group, is_free in zip(factors, unshared, strict=True):
+        free = curvatures[group][:, is_free]
+        factor = factorise(curvatures[group] + linalg.matmul(free, free.T), ridges[group])
         pulls = linalg.matmul(curvatures[group], np.column_stack([step, at + step]))
         pulls[:, 0] -= gradients[group]
         statistic, signal = total(np.square(linalg.solve_lower(factor, pulls)), axis=0)
