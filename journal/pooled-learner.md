@@ -45,13 +45,13 @@ Beside the prototype, which has no noise, and release 0.4.0. Cells are error / w
 
 | Worlds | Rows × sites | Now | Prototype | 0.4.0 |
 |---|---|---|---|---|
-| Ordinary | 4,500 × 30 | 1.10 / 1.15 / 95 | 1.14 / 1.15 / 95 | 1.44 / 4.09 / 100, as the prototype's notes give it |
-| Harsh | 4,500 × 30 | 1.35 / 1.57 / 99 | 1.27 / 1.32 / 95 | 3.51 / 3.46 / 94, likewise |
-| Blind | 4,500 × 30 | 1.67 / 1.62 / 99 | 1.42 / 1.24 / 89 | |
+| Ordinary | 4,500 × 30 | 1.10 / 1.15 / 95 | 1.14 / 1.15 / 95 | 1.39 / 4.15 / 100 |
+| Harsh | 4,500 × 30 | 1.35 / 1.57 / 99 | 1.27 / 1.32 / 95 | 3.27 / 3.25 / 91 |
+| Blind | 4,500 × 30 | 1.67 / 1.62 / 99 | 1.42 / 1.24 / 89 | 3.03 / 3.66 / 100 |
 | Ordinary | 1M × 40 | 1.14 / 1.08 / 90 | | 0.95 / 1.17 / 100 |
 | Harsh | 1M × 40 | 1.81 / 1.63 / 100 | | 2.06 / 2.21 / 100 |
 
-The prototype ran on the first ten seeds, and 0.4.0 at 1M rows on the same draws. On one tuning draw of four blind worlds at 1M rows, 0.4.0 was nearer the
+The prototype ran on the first ten seeds, and 0.4.0 on the first two at 4,500 rows and on the same draws at 1M. On one tuning draw of four blind worlds at 1M rows, 0.4.0 was nearer the
 oracle in two (1.1 against 2.8, and 3.0 against 4.4), and level in two. It keeps up to 1,000 terms, and this keeps 280.
 
 At 2M rows and 12 sites the neural network runs, and took `layers` to 0.2 standard errors. Nothing larger was tried.
