@@ -1,13 +1,18 @@
 """The test of the residuals, in small studies that do not search for terms."""
 
+import zipfile
+from pathlib import Path
+
 import numpy as np
 from scipy.special import expit
 
-from fedeffect.combining.estimate.assemble import combine
 from fedeffect.combining.sums.decoding import read_summary
+from fedeffect.frozen.combining.estimate.assemble import combine
+from fedeffect.frozen.exact.message import Message
 from fedeffect.messages.request import ScoreRequest
-from tests.estimation.pipeline.wards import EXACT, check, run, wards
+from tests.estimation.pipeline.wards import EXACT, check, run
 
+SMALL_STUDIES = Path(__file__).parents[2] / "fixtures" / "small_studies-0.4.0.zip"
 STUDY = {"outcome": "y", "covariates": ["a", "b", "c"], "features": 6}  # too few to search for more
 
 
@@ -58,16 +63,22 @@ def test_a_default_study_of_the_same_sites_finds_it_and_covers():
 
 
 def test_method_3_says_that_a_small_study_may_miss_bias_and_warns_if_its_finding_hangs_on_that():
-    def said(effect, treats):
-        sites = wards(1500, 1000, 800)
-        for at, columns in enumerate(sites.values()):
-            random = np.random.default_rng(at)
-            columns["treated"] = 1.0 * (random.random(len(columns["risk"])) < expit(treats * columns["risk"]))
-            columns["days"] = random.normal(columns["risk"] + effect * columns["treated"])
-        done = run(sites, features=None)
-        estimate = combine(done.request, done.summaries, (), 3)
+    """Method 3 is frozen and reads no newer request, so release 0.4.0 ran these three studies.
+
+    They have 3,300 rows at three sites. The effect is 0.15, or 1 in `large`. Two are confounded.
+    """
+
+    def said(name):
+        folder = zipfile.Path(SMALL_STUDIES) / name
+        request = Message.decode((folder / "request").read_bytes())
+        summaries = {
+            each.name: Message.decode(each.read_bytes()) for each in (folder / "summaries").iterdir()
+        }
+        estimate = combine(request, summaries, (), 3)
         return [
             "too small" in text for text in (check(estimate, "model_bias").sentence, str(estimate.warnings))
         ]
 
-    assert [said(0.15, 1), said(1, 1), said(0.15, 0)] == [[True, True], [True, False], [False, False]]
+    assert said("slight") == [True, True]
+    assert said("large") == [True, False]
+    assert said("randomised") == [False, False]
