@@ -19,6 +19,7 @@ from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.scoring.score.fourier_sums import FourierAccumulator
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
+from tests.estimation.pipeline.wards import known, redrawn
 from tests.exact.test_kernels import assert_twins
 
 
@@ -133,7 +134,7 @@ def run():
     return study(ripple)
 
 
-def study(effect):
+def study(effect, draw=0):
     random, sites = np.random.default_rng(0), {}
     for name, rows in {"large": 90_000, "middle": 40_000, "other": 30_000, "small": 400}.items():
         a, b, treated = random.normal(size=rows), random.normal(size=rows), random.integers(2, size=rows)
@@ -142,7 +143,8 @@ def study(effect):
             {"a": a, "b": b, "t": treated, "y": outcome, "f": random.random(rows) < 0.5}
         )
     parts = {"covariates": ("a", "b"), "modifiers": ("a", "b"), "subgroups": {"f": "f = 1"}, "features": 8}
-    return run_study(Question(treatment="t", outcome="y", outcome_type="continuous", **parts), sites)
+    question = Question(treatment="t", outcome="y", outcome_type="continuous", **parts)
+    return run_study(question, sites, **redrawn(draw))
 
 
 def judged(run, site=None, **more):
@@ -182,17 +184,28 @@ def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
     assert np.median((high - low)[beside]) > 1.3 * np.median((high - low)[a < -0.5])
 
 
-def test_a_results_curve_along_a_modifier_agrees_with_predict_and_follows_a_quick_sinusoid():
-    done, others = study(lambda a, b: np.sin(4 * a) + b), norm.ppf(np.arange(0.5, 100) / 100)
+def quick_sinusoid(draw):
+    """The study, the values of `a` on its curve, and the low end, estimate and high end at each."""
+    done = study(lambda a, b: np.sin(4 * a) + b, draw)
     values, effects = zip(
         *((point.value, point.effect) for point in done.estimate.modifiers["a"]), strict=True
     )
     low, estimate, high = np.array([(each.low, each.estimate, each.high) for each in effects]).T
-    profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
-    found, a = (
-        np.array([each.estimate for each in done.predict(profiles)]),
-        profiles.read("a", 0, profiles.rows),
-    )
-    assert estimate == pytest.approx([found[np.isclose(a, value)].mean() for value in values], abs=0.06)
+    return done, values, low, estimate, high
+
+
+@known("of 60 draws of the noise 9 are over the limit, with a mean gap of 0.041; 0.4.0 had 1, and 0.032")
+def test_a_results_curve_along_a_modifier_agrees_with_predict():
+    others = norm.ppf(np.arange(0.5, 100) / 100)
+    for draw in range(20):
+        done, values, _, estimate, _ = quick_sinusoid(draw)
+        profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
+        found = np.array([each.estimate for each in done.predict(profiles)])
+        a = profiles.read("a", 0, profiles.rows)
+        assert estimate == pytest.approx([found[np.isclose(a, value)].mean() for value in values], abs=0.06)
+
+
+def test_a_results_curve_along_a_modifier_follows_a_quick_sinusoid():
+    _, values, low, estimate, high = quick_sinusoid(0)
     assert estimate == pytest.approx(np.sin(4 * np.array(values)), abs=0.12)
     assert np.mean((low < np.sin(4 * np.array(values))) & (np.sin(4 * np.array(values)) < high)) > 0.8

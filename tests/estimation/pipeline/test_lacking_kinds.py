@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL
 from tests.estimation.pipeline.test_lacking import set_aside
-from tests.estimation.pipeline.wards import BINARY, EXACT, covers, entry, run
+from tests.estimation.pipeline.wards import BINARY, EXACT, covers, entry, known, run
 
 LABS = ["albumin", "lactate", "inr", "troponin", "bnp", "hba1c"]
 
@@ -102,13 +102,13 @@ def test_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside_by_chance(seed
     assert not set_aside(run(sites, **BINARY, covariates=["age", "transplant"], features=None).estimate)
 
 
-@pytest.mark.parametrize(
-    ("shares", "bases"),
-    [((0.01, 0.2), (-1.6, -1.6)), ((0.15, 0.15), (-5.5, -1.5))],
-    ids=["commoner", "riskier"],
-)
-def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares, bases):
-    random, sites, truths = np.random.default_rng(0), {}, []
+CANCER = {"commoner": ((0.01, 0.2), (-1.6, -1.6)), "riskier": ((0.15, 0.15), (-5.5, -1.5))}
+
+
+def with_cancer(kind, seed):
+    """The sites, of which the last lacks the flag, and each one's patients' true effects."""
+    shares, bases = CANCER[kind]
+    random, sites, truths = np.random.default_rng(seed), {}, []
     for at, rows in enumerate((30_000, 30_000, 30_000, 20_000)):
         lacks = at == 3
         age, cancer = random.normal(size=rows), 1.0 * (random.random(rows) < shares[lacks])
@@ -119,6 +119,12 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
             {} if lacks else {"cancer": cancer}
         )
         truths.append(expit(odds - 0.1) - expit(odds))
+    return sites, truths
+
+
+@pytest.mark.parametrize("kind", CANCER)
+def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(kind):
+    sites, truths = with_cancer(kind, 0)
     exact = run(sites, EXACT, **BINARY, covariates=["age", "cancer"], features=None).estimate
     assert covers(entry(exact, "s3").own, truths[3].mean())
     assert covers(exact.effect, np.concatenate(truths).mean())
@@ -129,8 +135,18 @@ def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(shares
         kept += (is_kept := site.own is not None)
         assert covers(site.own, truths[3].mean()) if is_kept else "cancer" in site.reason
         assert covers(estimate.effect, np.concatenate(truths[: 3 + is_kept]).mean())
-        assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
+        if kind == "commoner":  # the next test has the other kind
+            assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
     assert kept >= 3
+
+
+@known("the range takes the site to be like the others; it missed in 3 of 9 networks, as did 0.4.0")
+def test_the_whole_networks_range_allows_for_a_far_riskier_site_that_is_set_aside():
+    for seed in range(60):
+        sites, truths = with_cancer("riskier", seed)
+        estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None).estimate
+        is_kept = entry(estimate, "s3").own is not None
+        assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
 
 
 def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_competing_event():

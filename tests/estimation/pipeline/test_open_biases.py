@@ -1,7 +1,6 @@
 """Biases and widths that are known and not mended. docs/accuracy.md and docs/nuisance-models.md list them."""
 
 import numpy as np
-import pytest
 from scipy.special import expit
 
 from fedeffect.messages.learner.design import Design
@@ -9,11 +8,7 @@ from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls
 from tests.estimation.pipeline.test_main_effects import skewed_bias
-from tests.estimation.pipeline.wards import check, covers, joined, run, wards
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+from tests.estimation.pipeline.wards import check, covers, joined, known, run, wards
 
 
 def errors(run):
@@ -70,8 +65,10 @@ def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide(
         curve = run(sites, modifiers=["age", "diabetes"], features=None).estimate.modifiers["age"]
         return np.median([point.effect.high - point.effect.low for point in curve])
 
-    widths = list(map(width, range(5)))
-    assert max(widths) < 2 * np.median(widths)
+    widths = list(map(width, range(9)))
+    limit = 2 * np.median(widths)
+    assert max(widths) < limit
+    assert all(width(seed) < limit for seed in range(9, 100))  # about one draw in 30 is so wide
 
 
 @known("sites measure what a gap does to the controls only if it was known when the study was planned")

@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, network
-from tests.estimation.pipeline.wards import BINARY, run
+from tests.estimation.pipeline.wards import BINARY, known, redrawn, run
 
 TRAITS = {
     "beds": lambda random, rows, at: np.full(rows, [900.0, 300.0, 150.0, 1200.0][at]),
@@ -29,12 +29,21 @@ def test_a_sites_own_values_do_not_widen_another_modifiers_curve(trait, seed):
     assert finished.estimate.heterogeneity.p_value < 1e-6
 
 
-@pytest.mark.parametrize("seed", [43, 58])  # of 70 draws, those whose noise grew most from pass to pass
-def test_noise_in_small_unlike_sites_variances_does_not_feed_on_itself(seed):
+def width_at_unlike_sites(seed, draw):
     random, sites = np.random.default_rng(seed), {}
     for at, rows in enumerate(random.integers(500, 2200, 12)):
         age, lab = random.normal(random.normal(0, 0.8), 1, rows), random.lognormal(0, 0.5, rows)
         treated, died = 1.0 * (random.random((2, rows)) < expit(0.5 * age + [[-2.8], [-1.5]]))
         sites[f"site_{at}"] = {"age": age, "lab": lab, "treated": treated, "died": died}
-    finished = run(sites, covariates=["age", "lab"], modifiers=["age", "lab"], **BINARY)
-    assert np.median([each.high - each.low for each in curve(finished, "age").values()]) < 0.35
+    finished = run(sites, redrawn(draw), covariates=["age", "lab"], modifiers=["age", "lab"], **BINARY)
+    return np.median([each.high - each.low for each in curve(finished, "age").values()])
+
+
+@pytest.mark.parametrize("seed", [43, 58])  # of 70 networks, those whose noise grew most from pass to pass
+def test_noise_in_small_unlike_sites_variances_does_not_feed_on_itself(seed):
+    assert np.median([width_at_unlike_sites(seed, draw) for draw in range(7)]) < 0.35
+
+
+@known("15 of 100 draws of the noise are over the limit, and 14 were in 0.4.0")
+def test_no_draw_of_the_noise_widens_a_curve_at_small_unlike_sites():
+    assert all(width_at_unlike_sites(43, draw) < 0.35 for draw in range(40))

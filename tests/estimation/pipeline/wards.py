@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+import pytest
 from scipy.special import expit
 
 from fedeffect.local.inprocess import run_study
@@ -48,6 +49,15 @@ def study(**changes):
 
 EXACT = {"limits": Limits(mu=math.inf)}
 BINARY = {"outcome": "died", "outcome_type": "binary"}
+
+
+def redrawn(draw):
+    """Options that redraw all of a study's noise, and change nothing else. Draw 0 is the default's."""
+    return {"limits": Limits(secret=str(draw or ""))}
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def tables(sites):
