@@ -68,6 +68,8 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [a-site-apart](a-site-apart.md) | How does one odd site among a few widen the headline? |
 | [outcome-bounds](outcome-bounds.md) | How is a continuous outcome's noise scaled without reading private rows? |
 | [clusters](clusters.md) | How are clusters and seasons allowed for? |
+| [pooled-learner](pooled-learner.md) | How do all sites learn the models together, and how near the oracle does that come? |
+| [noise-in-fitting](noise-in-fitting.md) | What does noise in the fitting rounds cost, and what does it hide? |
 
 ## Sites
 
@@ -137,3 +139,5 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
 | [first-use-of-totals](first-use-of-totals.md) | What did an analyst's first use of estimates from totals find? |
+| [first-operation-of-sealing](first-operation-of-sealing.md) | What did an operator's first use of sealing, decisions and OMOP sites find? |
+| [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |

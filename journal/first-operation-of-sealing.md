@@ -1,5 +1,8 @@
 # A first operation of sealed sums, decisions and OMOP sites
 
+The faults below are in the state that they had at `5d0da663`. Since then, OMOP sites that do not record the outcome or cannot see a confounder are dealt with
+(`bugs/omop-unrecorded-outcome.md`, `bugs/omop-unseen-confounders.md`), and a declared blank settles an outcome of ones.
+
 ## The question
 
 Sealed sums, the log of decisions, the data dictionary, OMOP sites and the frozen methods had been tested only by their authors.

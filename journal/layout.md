@@ -131,3 +131,16 @@ To see how far the switch is, we forced it and ran the outside cases `pooled` an
 | Three runs of about 40 hung | | A node was forked while OpenSSL held a lock |
 
 Still needed before the older path can go: proxies, `fit_cohort`, two sites with one table, and the shapes of families of sites.
+
+### What the two paths cost
+
+`fedeffect run` on `synth demo` with new seeds, three coordinators, on an idle machine of 32 cores. Releases were timed alternately, three times each. These are
+the median seconds and their range, at `81f2d05e`. Every interval held the truth.
+
+| Rows | 0.4.0 | From each site's summary | From totals |
+|---|--:|--:|--:|
+| 120,000 | 5.4 (5.3 to 5.5) | 5.6 (5.6 to 5.7) | 8.6 (8.6 to 8.8) |
+| 1,200,000 | 6.0 (5.8 to 6.4) | 6.4 (6.2 to 6.9) | 28.5 (27.6 to 31.0) |
+
+The path from totals has had no work on speed. It has 14 to 19 rounds, and its Score pass is in NumPy. The live Python source grew from 66,900 lines to 85,000,
+not counting `frozen/`, since the older path is still there.

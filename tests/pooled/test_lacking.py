@@ -21,13 +21,15 @@ def without(column, seed, sizes, **settings):
 
 def test_a_lacking_sites_own_effects_allow_for_its_bias():
     """The outside case lacking_site_has_other_mix."""
-    world = without("age", 1, [40_000] * 4)
+    world = without("age", 1, [40_000] * 4, risk=0.35)
     estimate = world.run(BINARY).estimate
-    lacking = estimate.sites[0]
-    truth = world.columns["site_00"]["_ill"].mean()
     assert holds(estimate.effect, world.truth("ill"))
-    assert abs(lacking.own.estimate - truth) > 0.025
-    assert all(holds(each, truth) for each in (lacking.own, lacking.effect, lacking.borrowed))
+    biases = []
+    for lacking in estimate.sites[:2]:
+        truth = world.columns[lacking.site]["_ill"].mean()
+        biases.append(lacking.own.estimate - truth)
+        assert all(holds(each, truth) for each in (lacking.own, lacking.effect, lacking.borrowed))
+    assert abs(np.mean(biases)) > 0.025
 
 
 def test_a_covariate_in_which_the_arms_are_alike_widens_nothing():
