@@ -166,3 +166,7 @@ Nobody but the one who changed them has read these, or those in [tests on one dr
 | `test_sites_too_small_to_see_a_rule...` | The root mean square over ten seeds, under the same 0.6 | One draw has a deviation of 0.37 |
 | `test_the_models_recover_both_hazards` | Four times the rows, at the same tolerance | A redraw crossed it |
 | `benchmarks/promises` | A study with `unsealed` sites is exempt from the rule of one digest | Such sites add noise of their own |
+| `test_a_suspect_column_is_named`, for 999 | Its other values are modulo 89, and not 90 | Modulo 90 they fixed two other columns, so the new check of repeated patients rightly found them too |
+| `test_a_policy_that_was_kept_without_the_table...` | It kills the coordinator once | It killed it twice, and failed whenever `up` had reaped it in between |
+| `test_a_home_restarts_with_its_studies...` | It edits the policy's `[release]`, and does not add a second | A new policy has that section. The mistake made `up` wait for ever, which is fixed and now tested |
+| `test_nor_does_she_in_table_1` | Its expected failure is not strict | It passes on some draws of the noise, though the leak is open |

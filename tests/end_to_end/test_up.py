@@ -62,7 +62,11 @@ def test_a_home_restarts_with_its_studies_and_policies_even_if_its_port_was_take
         second = fedeffect("up", "--sites", sites, "--home", network.home, expect=2)
         assert "already running" in second.stderr
     policy = network.home_of("north") / "policy.toml"
-    policy.write_text(edited := policy.read_text() + "\n[release]\nmin_cell = 20\n")
+    original = policy.read_text()
+    policy.write_text(original + "\n[release]\n")
+    assert "not valid TOML" in fedeffect("up", "--sites", sites, "--home", network.home, expect=2).stderr
+    policy.write_text(edited := original.replace("[release]\n", "[release]\nmin_cell = 20\n"))
+    assert edited != original
     with socket.create_server(("127.0.0.1", Home(network.home).network().coordinators[0].port)), network:
         assert network.json("show", before["study"]) == before
         assert policy.read_text() == edited

@@ -29,7 +29,11 @@ def known(reason):
 
 PREDICTIONS = known("The floor on a numerator's noise allows for predictions within a half of the mean.")
 CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
-TABLE = known("Table 1 takes weights that are limited for the headline's noise, which is larger.")
+TABLE = pytest.mark.xfail(
+    strict=False,  # the fitted models decide how heavy her weight is, and they follow the noise
+    raises=AssertionError,
+    reason="Table 1 takes weights that are limited for the headline's noise, which is larger.",
+)
 
 
 def beyond_the_limit(layout, without, with_her):

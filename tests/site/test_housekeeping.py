@@ -69,7 +69,7 @@ def test_many_rows_of_a_few_patients_are_too_few(check):
         (np.full(len(N), np.nan), "blank"),
         (np.ones(len(N)), "one value"),
         (1 + N % 2, "1 and 2"),
-        (np.where(N % 50, N % 90, 999), "999"),
+        (np.where(N % 50, N % 89, 999), "999"),  # modulo 90, it would fix the drug and the ward
         (N + 10**6, "record number"),
         ([f"name {n}" for n in N], "a name"),
     ],

@@ -279,7 +279,12 @@ def backed_up(network, file="backup"):
 
 
 def restore(network, backup):
-    network.kill(name := network.names("coordinator")[0])
+    name = network.names("coordinator")[0]
+    network.kill(name)
+    restore_stopped(network, name, backup)
+
+
+def restore_stopped(network, name, backup):
     shutil.rmtree(network.home_of(name) / "data")
     fedeffect("coordinator", "restore", backup, "--home", network.home_of(name))
     network.restart(name)
@@ -295,14 +300,15 @@ def losing_records(network):
 
 def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(network, tmp_path):
     home = network.home_of("county")
-    with losing_records(network):
-        (network.sites / "county.csv").rename(tmp_path / "away")
-        eventually(lambda: state_of_county(network) == "stuck")
-        (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
-        until_policy_is_kept(home)
-        network.kill(coordinator := network.names("coordinator")[0])
-        for file in (kept := network.home_of(coordinator) / "record" / "decisions").glob("*.json"):
-            file.unlink()
+    backup = backed_up(network)
+    (network.sites / "county.csv").rename(tmp_path / "away")
+    eventually(lambda: state_of_county(network) == "stuck")
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    until_policy_is_kept(home)
+    network.kill(coordinator := network.names("coordinator")[0])
+    for file in (kept := network.home_of(coordinator) / "record" / "decisions").glob("*.json"):
+        file.unlink()
+    restore_stopped(network, coordinator, backup)
     (policy,) = BookStore(SiteHome(home)).read().log.standing("policy")
     eventually(lambda: any(policy.name in file.read_text() for file in kept.glob("*.json")))
 

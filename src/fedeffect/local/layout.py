@@ -152,6 +152,8 @@ def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
         home.policy_file.write_bytes(policy.read_bytes())
     elif not home.policy_file.exists():
         write_policy(home.policy_file, open_policy())
+    else:
+        home.policy()  # a site with a mistake in it would never register
 
 
 def _node(name: str, role: Role, folder: Path, serve: Callable[[Path], object]) -> NodeProcess:
