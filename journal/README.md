@@ -138,6 +138,6 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [changed-tests](changed-tests.md) | Which tests were weakened between releases? |
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
-| [first-use-of-totals](first-use-of-totals.md) | What did an analyst's first use of estimates from totals find? |
-| [first-operation-of-sealing](first-operation-of-sealing.md) | What did an operator's first use of sealing, decisions and OMOP sites find? |
+| [first-use-of-totals](first-use-of-totals.md) | What went wrong when a model first used estimates from totals as an analyst would? |
+| [first-operation-of-sealing](first-operation-of-sealing.md) | What went wrong when a model first operated sealing, decisions and OMOP sites? |
 | [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |

@@ -170,3 +170,5 @@ Nobody but the one who changed them has read these, or those in [tests on one dr
 | `test_a_policy_that_was_kept_without_the_table...` | It kills the coordinator once | It killed it twice, and failed whenever `up` had reaped it in between |
 | `test_a_home_restarts_with_its_studies...` | It edits the policy's `[release]`, and does not add a second | A new policy has that section. The mistake made `up` wait for ever, which is fixed and now tested |
 | `test_nor_does_she_in_table_1` | Its expected failure is not strict | It passes on some draws of the noise, though the leak is open |
+| `test_held_studies_wait_for_the_hospital` | It posts the second study once the first is held | It expects them in order, but two that arrive together are vetted by two threads. It failed once |
+| `test_a_view_is_read_as_its_plain_type` | It is left out of the run with the lowest dependencies | pyarrow 18 cannot write the file that it reads |

@@ -120,7 +120,7 @@ import contracts still keep code that reads rows away from coordinators. Two typ
 The estimate from totals was built beside the one from each site's summary, and `Question.is_pooled` chooses. Switching every study at once was the other option.
 It would have left proxies, shared models in a series and several allowances without a home, and broken most statistical tests in one step. The cost is two estimators for now.
 
-To see how far the switch is, we forced it and ran the outside cases `pooled` and `estimates`. That run and the first outside use found the faults in
+To see how far the switch is, we forced it and ran the outside cases `pooled` and `estimates`. That run and a model's independent use found the faults in
 [summary-format](summary-format.md), and these, which were then fixed:
 
 | Case | Error | Cause |
@@ -144,3 +144,19 @@ the median seconds and their range, at `81f2d05e`. Every interval held the truth
 
 The path from totals has had no work on speed. It has 14 to 19 rounds, and its Score pass is in NumPy. The live Python source grew from 66,900 lines to 85,000,
 not counting `frozen/`, since the older path is still there.
+
+### The outside cases
+
+| Cases | Commit | Result |
+|---|---|---|
+| `known`, on three seeds, and its controls | `81f2d05e` | 20 of 20 each time |
+| The eight older folders | `38f5c455` | 212 of 216. The other four were skipped: one needs `faketime`, and three need release 0.2.0. None needed a line of the dictionary. Their controls were not run |
+| `pooled` | `38f5c455` | 1 of 9, since its studies take the older path |
+| `pooled`, `estimates` and `privacy`, with every study forced to totals | `38f5c455` | 63 of 66, with all nine of `pooled` |
+
+Of those three failures, one came of our replacing the program while it ran, and passed when run again. The other two were faults, which we fixed:
+
+- `attrition_of_one_patient`: the sealed count of lost rows had a patient's noise, so one patient's 148 rows showed. A loss of few patients now counts as those patients.
+- `survival_site_short_of_horizon`: a site counted as short of the horizon only if it had lost half its patients, and this one's had mostly had the event. The share is now 5%.
+  Its patients' later risk is still the models' extrapolation. In 40 draws of such a world the headline was one standard error off, and covered in 33. The likely cause, not
+  tested, is that the network's time scale is marginal, and falls as the frail have their events.

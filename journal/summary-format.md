@@ -70,7 +70,7 @@ Without noise, at 20,000 rows, the log ratio is within 0.0025 of that fit (root 
 - **I shrank noisy sums of squares towards a fixed guess.** For a heavy tail the guess can be 25 times too small. Its weight now gives
   way where the sums are further from it than noise can explain.
 
-## What the first outside use changed
+## What the first independent use changed
 
 `first-use-of-totals.md` has the worlds. Each of these was a wrong answer.
 

@@ -96,3 +96,15 @@ def test_attrition_counts_what_small_sites_lose_to_a_criterion():
     sites = {f"site_{at}": {name: each[at:4000:40] for name, each in columns.items()} for at in range(40)}
     estimate = Hospitals(sites).run(STUDY | {"cohort": "risk < 1.5 AND frail = 0"}).estimate
     assert abs(estimate.criteria[0].failed - (columns["risk"][:4000] >= 1.5).sum()) < 15
+
+
+def test_attrition_does_not_show_one_patients_many_rows():
+    """The outside case attrition_of_one_patient."""
+    _, columns = cohort(8)
+    is_hers = np.isin(np.arange(ROWS), np.arange(0, 1200, 4))
+    columns["patient_id"] = np.where(is_hers, 0, np.arange(ROWS))
+    columns["treated"] = np.where(is_hers & (np.arange(ROWS) < 600), np.nan, columns["treated"])
+    columns["visitor"] = (is_hers & (np.arange(ROWS) >= 600)) * 1
+    estimate = run(columns, cohort="visitor = 0 AND risk < 2")
+    assert estimate.criteria[0].failed < 15
+    assert all((step.lost or 0) < 15 for step in estimate.attrition if "treatment" in step.step)

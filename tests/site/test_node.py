@@ -252,6 +252,7 @@ async def test_held_studies_wait_for_the_hospital(site):
     site.home.policy_file.write_text(ALLOW_ALL + '[approval]\nhold = true\ntrusted = ["tess"]')
     site.start()
     site.script.post("yes", PROFILE, title="Wanted")
+    await until(lambda: any(b'"held"' in poll.body for poll in site.script.sent("poll")))
     site.script.post("no", PROFILE)
     assert (await site.script.ask("trusted", PROFILE, owner="tess")).route == "summary"
     await until(lambda: site.script.sent("poll")[-1].body.count(b'"held"') == 2)

@@ -15,7 +15,6 @@ from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.own_part import stated_rows
-from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.history import CohortHistory
@@ -39,8 +38,6 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
 from fedeffect.study.table import Table
-
-_UNMASKED = Limits(min_cell=1)  # for small counts that the totals' noise hides
 
 
 @dataclass(frozen=True)
@@ -121,7 +118,11 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         ("site fit", key), lambda: fit_site(SharedModels.of(request), cohort)
     )
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
-    losses = Losses(floats(census.lost[:-1]), excluded_rows(question, cohort.table, _UNMASKED), cut)
+    losses = Losses(
+        census.attrition_for_total(limits)[:-1],
+        excluded_rows(question, cohort.table, limits, for_total=True),
+        cut,
+    )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
     vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features)

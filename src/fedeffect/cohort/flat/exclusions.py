@@ -23,10 +23,11 @@ def with_excluded(draft: Draft, question: Question, table: Table, limits: Limits
     return replace(draft, summary=Message({}, arrays))
 
 
-def excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
+def excluded_rows(question: Question, table: Table, limits: Limits, *, for_total: bool = False) -> Floats:
     """For each criterion: the rows that fail it, and those for which a blank leaves it unknown.
 
-    A count that covers too few patients is given as none, however many rows they have.
+    A count that covers too few patients is given as none, however many rows they have. For a total,
+    whose noise hides a few patients, it is given as those patients.
     """
     masks, plenty = [condition_masks(text, table) for text in criteria(question)], always_enough(limits)
     rows, patients = np.zeros((len(masks), 2)), [[set[int](), set[int]()] for _ in masks]
@@ -45,4 +46,4 @@ def excluded_rows(question: Question, table: Table, limits: Limits) -> Floats:
                         break
             left &= holds
     counts = np.reshape([[len(seen) for seen in pair] for pair in patients], (-1, 2))
-    return rows * are_enough(counts, limits, "excluded", counted_by(question))
+    return np.where(are_enough(counts, limits, "excluded", counted_by(question)), rows, counts * for_total)

@@ -15,7 +15,7 @@ from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.table.masks import Masks
 from fedeffect.disclosure.decisions import are_enough, is_enough, is_out_of_reach, leeway
 from fedeffect.disclosure.small_cells import is_small, rounded
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.random import Keys
 from fedeffect.exact.rows import unpack
 from fedeffect.messages.cohort.criteria import MOST_CRITERIA
@@ -68,6 +68,11 @@ class Census(Struct, frozen=True):
         lost = [int(rounded(self.lost[0], limits)), *self.lost[1:]]
         is_few = ~are_enough(self.lost_patients, limits, "lost", self.about) & np.greater(self.lost, 0)
         return np.where(is_few, MASKED, lost).astype(np.int64)
+
+    def attrition_for_total(self, limits: Limits) -> Floats:
+        """The rows lost at each step, or the patients where they are few, so that one's rows cannot show."""
+        is_many = are_enough(self.lost_patients, limits, "lost", self.about)
+        return floats(np.where(is_many, self.lost, self.lost_patients))
 
     def unknown_by_arm(self, limits: Limits) -> NDArray[np.int64]:
         return rounded(self.unknown, limits)

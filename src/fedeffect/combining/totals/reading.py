@@ -124,7 +124,9 @@ class Reading:
         if followed is None or not self.totals.plan.is_survival:
             return False
         noise = _SURE * np.sqrt(followed.variances[sealed.REACHED])
-        is_many = followed.values[sealed.UNKNOWN] > np.maximum(_MANY_NOISES * noise, self.rows / 2)
+        is_many = followed.values[sealed.UNKNOWN] > np.maximum(
+            _MANY_NOISES * noise, MOST_WITHOUT_CHOICE * self.rows
+        )
         return bool((is_many & (followed.values[sealed.REACHED] <= noise + 0.5)).any())
 
     @cached_property
