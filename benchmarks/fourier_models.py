@@ -15,15 +15,15 @@ from pathlib import Path
 import click
 import numpy as np
 import threadpoolctl
+from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
+from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
 from fedeffect.cohort.model_rows import LOTS, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.learner.planning import rounds
-from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
 from fedeffect.learner.site import correction, map_and_fit
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
 from fedeffect.messages.protocol import Limits
 

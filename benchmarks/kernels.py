@@ -11,6 +11,7 @@ from typing import Any
 
 import click
 import numpy as np
+from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
@@ -18,7 +19,6 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native, whole
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.rows import look_up
-from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
 from fedeffect.messages.learner.problem import Covariate
 from fedeffect.messages.learner.terms import DesignColumns
 

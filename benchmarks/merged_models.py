@@ -22,7 +22,7 @@ from fedeffect.learner.site import correction
 from fedeffect.messages.learner.plan import FIT_ROWS
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.study.parse import parse_study
 

@@ -18,15 +18,15 @@ from unittest.mock import patch
 import click
 import numpy as np
 import threadpoolctl
+from fedeffect.learner.site.predictor import Predictor
 
 from fedeffect import synth
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import Message
 from fedeffect.learner.site import correction
-from fedeffect.learner.site.predictor import Predictor
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study

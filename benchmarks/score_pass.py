@@ -16,14 +16,14 @@ from typing import Any
 
 import click
 import threadpoolctl
+from fedeffect.learner.site.predictor import Predictor
+from fedeffect.scoring.score.fourier_sums import FourierAccumulator
+from fedeffect.scoring.score.row_sums import RowSums
 from site_rounds import CASES, Bench, answer, cpu_seconds, warm  # type: ignore[import-not-found]
 
 from fedeffect.cohort.flat.encoded import EncodedCohort
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.site.predictor import Predictor
 from fedeffect.scoring.score import scoring
-from fedeffect.scoring.score.fourier_sums import FourierAccumulator
-from fedeffect.scoring.score.row_sums import RowSums
 from fedeffect.site.tasks import memory
 
 STEPS = {

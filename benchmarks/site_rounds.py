@@ -29,7 +29,7 @@ from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.messages.protocol import Limits
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks import memory

@@ -12,6 +12,7 @@ from pathlib import Path
 import click
 import numpy as np
 import threadpoolctl
+from fedeffect.messages.learner.design import Design
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace
@@ -20,7 +21,6 @@ from fedeffect.exact.maths import Floats, expit
 from fedeffect.learner.planning import neural_averaging
 from fedeffect.learner.planning.sizing import make_plan
 from fedeffect.learner.site import map_and_fit
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.neural_features import Reader
 from fedeffect.messages.learner.neural_network import NeuralNetwork
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem

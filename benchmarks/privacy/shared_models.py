@@ -15,10 +15,10 @@ from typing import Any
 import click
 import numpy as np
 import threadpoolctl
+from fedeffect.messages.learner.design import Design
 
 from fedeffect.exact.maths import Floats
 from fedeffect.local.inprocess import run_study
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.access.policy import (
     Approval,

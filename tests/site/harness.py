@@ -17,7 +17,7 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.home import SiteHome
 from fedeffect.study.model import Question

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, patients, question, until
 

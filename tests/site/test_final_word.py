@@ -14,7 +14,7 @@ from click.testing import CliRunner
 
 from fedeffect.cli.site import held
 from fedeffect.identity.addresses import HomeError
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks

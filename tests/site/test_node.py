@@ -11,7 +11,7 @@ import pytest
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import write_toml
 from fedeffect.local.ports import Ports
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.home import SiteSettings
 from fedeffect.wire import api, site_api

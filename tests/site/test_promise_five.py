@@ -6,7 +6,7 @@ import struct
 import numpy as np
 import pytest
 
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from tests.site.harness import Hospital, patients, question
 
 TEXT, NUMBER, IDENTIFIER = "zq-planted-marker", 987654.3125, 777_000_111_222

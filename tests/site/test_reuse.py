@@ -1,7 +1,7 @@
 """Studies that differ only in subgroups or modifiers share every round but Score, and its fitted models."""
 
 from fedeffect.messages import request
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from tests.site.harness import Hospital, patients, question
 
 NOTES_EACH_ROUND = """

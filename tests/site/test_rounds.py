@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedeffect.messages.cohort.conventions import Units
 from fedeffect.messages.cohort.encoding import Typical
 from fedeffect.messages.request import header_of, with_header
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.wire import site_api
 from tests.site.harness import Hospital, patients, question, until

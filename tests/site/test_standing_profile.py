@@ -8,7 +8,7 @@ import pytest
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import catalogue
 from fedeffect.study.memory import MemoryTable
 from tests.site.harness import Hospital, patients, question, until

@@ -6,7 +6,7 @@ import msgspec
 
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.encoding import Category, Number
-from fedeffect.messages.request import ScoreRequest
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.codes import are_spelt_numbers, is_numeral
 from fedeffect.study.roles import every_test, operands, reads
 
@@ -23,12 +23,12 @@ class ProfileColumns(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, request: Message, looks_like_a_date: str) -> "ProfileColumns":
-        asked = ScoreRequest.read(request)
+        asked = PooledScore.read(request)
         needed = {name for role, name in reads(asked.question) if role in ("modifier", "subgroup")}
         return cls(needed, _coded(asked, looks_like_a_date), _worded(asked))
 
 
-def _coded(request: ScoreRequest, looks_like_a_date: str) -> set[str]:
+def _coded(request: PooledScore, looks_like_a_date: str) -> set[str]:
     question, columns = request.question, request.encoding.columns
     quoted = {
         test.column
@@ -46,7 +46,7 @@ def _coded(request: ScoreRequest, looks_like_a_date: str) -> set[str]:
     }
 
 
-def _worded(request: ScoreRequest) -> set[str]:
+def _worded(request: PooledScore) -> set[str]:
     tested = [(test.column, test.constants) for _, test in every_test(request.question)]
     seen = [(each.name, each.levels) for each in request.encoding.columns if isinstance(each, Category)]
     return {name for name, words in (*tested, *seen) if not FLAG_WORDS.keys().isdisjoint(words)}

@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.disclosure.noise import Noise, Noisy, Share
-from fedeffect.disclosure.scales import Scales
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import SMALLEST_CELL, Limits
@@ -17,9 +16,7 @@ EVENTS = Share(0.03, reads_outcome=True)
 CRITERIA = Share(0.02)
 """A patient is excluded by one criterion at most, so all of their counts share this."""
 SUBGROUP_EVENTS, SUBGROUP_ARMS = Share(0.02, reads_outcome=True), Share(0.01)
-TIME_AT_RISK, FURTHER_EVENTS = Share(0.01, reads_outcome=True), Share(0.01, reads_outcome=True)
 
-CUT = Share(0.06, reads_outcome=True)  # a patient is in two of these counts at most
 
 _LEAST_DEVIATIONS = 2.5
 """Standard deviations of noise that a count must exceed to be shown; a judgement, between invented and hidden
@@ -51,33 +48,3 @@ def excluded(noise: Noise, exact: Message, limits: Limits) -> dict[str, NDArray[
         "excluded": sent(noise, CRITERIA, exact.arrays["excluded"], 1.0, limits).astype(np.int64),
         "excluded_noise": noise.variance(CRITERIA, [1.0]),
     }
-
-
-def subgroup_tallies(
-    noise: Noise, exact: Message, site: Scales, events: Noisy | None, n_events: float
-) -> dict[str, Floats]:
-    """Each subgroup's events by arm, and its treated rows, with noise.
-
-    The noise is added to their differences from half of the site's counts. A patient moves each difference by
-    a half, and would move the count itself by 1, so this halves the noise.
-    """
-    arrays, tallies = exact.arrays, np.zeros_like(exact.arrays["tallies"])
-    held, variance = arrays["tallies"][:, 2] > 0, 0.0
-    inside, bound = arrays["tallies"][held], math.sqrt(np.count_nonzero(held)) / 2
-    tallies[held, 2] = noise.add(SUBGROUP_ARMS, inside[:, 2] - arrays["rows"][1] / 2, bound).values
-    tallies[held, 2] += site.rows[1] / 2
-    if events is not None and held.any():
-        departures = noise.add(SUBGROUP_EVENTS, inside[:, :2] - arrays["events"] / 2, bound, n_events / 20)
-        tallies[held, :2] = departures.values + events.values / 2
-        variance = float(departures.variance[0, 0] + events.variance[0] / 4)
-    return {"tallies": np.rint(tallies), "tally_noise": np.array([variance])}
-
-
-def at_risk(noise: Noise, exact: Message, site: Scales, n_events: float, limits: Limits) -> Floats:
-    """By arm: the time at risk, in follow-up periods; its noise's variance; and events after a first one."""
-    arrays, rows_a_patient = exact.arrays, site.rows_each
-    time = noise.add(
-        TIME_AT_RISK, arrays["time at risk"] / arrays["rows"] * site.rows, rows_a_patient, n_events / 20
-    )
-    further = sent(noise, FURTHER_EVENTS, arrays["further events"], 1.0, limits)
-    return np.array([time.values, time.variance, further])

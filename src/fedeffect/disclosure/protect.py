@@ -4,19 +4,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import numpy as np
-
 from fedeffect.disclosure import own_part
-from fedeffect.disclosure.decisions import counted_by
-from fedeffect.disclosure.effects import CONTROLS, free_subgroups
 from fedeffect.disclosure.noise import Noise, for_study
 from fedeffect.disclosure.profile import noisy_dry_run, noisy_profile
-from fedeffect.disclosure.score import noisy_summary
-from fedeffect.disclosure.table_one import spent_on_a_column
-from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest, essence, header_of
+from fedeffect.messages.request import essence, header_of
 
 
 class Cell(NamedTuple):
@@ -66,15 +60,4 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
         return Protected(noisy_profile(noise, exact, limits), noise.spent)
     if step != "score":
         return Protected(exact)
-    if header.question.is_pooled:
-        return _with_own_part(PooledScore.read(request), site, exact, limits)
-    noise = Noise(limits, site.encode(), request.encode(), exact.encode())
-    summary = noisy_summary(noise, asked := ScoreRequest.read(request), exact, limits)
-    question, free = asked.question, free_subgroups(asked, exact)
-    control = noise.allowed(CONTROLS) if question.negative_controls and not noise.is_off else 0.0
-    about = repr(limits), counted_by(question), question.derived or {}
-    texts = [question.subgroups[name] for name in sorted(question.subgroups)]
-    cells = (Cell(texts[at], bool(arm), not side) for at, arm, side in np.argwhere(exact.arrays["close"]))
-    close = {sha256(canonical_json([about, cell])): cell for cell in cells}
-    formula = spent_on_a_column(noise, asked.encoding, summary, question.derived or ())
-    return Protected(summary, noise.spent, noise.spent_on_outcome, False, free, control, close, formula)
+    return _with_own_part(PooledScore.read(request), site, exact, limits)

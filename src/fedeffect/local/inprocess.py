@@ -22,7 +22,7 @@ from fedeffect.messages.protocol import Limits, NonContributor, NotEstimable
 from fedeffect.messages.summaries import check_summary
 from fedeffect.planning.cohort.bound import bounding_columns
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
 from fedeffect.site import answers
 from fedeffect.site.access.policy import Release

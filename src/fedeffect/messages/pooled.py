@@ -82,10 +82,6 @@ def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
     return EffectFeatures(terms, header.encoding, rows, header.question.seed) if terms else None
 
 
-def is_pooled_round(header: Header) -> bool:
-    return header.question.is_pooled and header.step != "profile"
-
-
 @lru_cache(maxsize=4)
 def learner_request(request: Message) -> Request | sparse.Request:
     return sparse.Request.of(request) or Request.of(request)

@@ -1,6 +1,5 @@
 """What a request says, apart from the nuisance models' own part of it."""
 
-from dataclasses import dataclass
 from functools import lru_cache
 from typing import Literal
 
@@ -14,23 +13,21 @@ from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.gaps import Gap
-from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.basis_plan import BasisPlan
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import without_unused
-from fedeffect.support.caching import cached_property
 
 CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
-SHARED_STEPS = ("profile", "map", "fit", "learn")
+SHARED_STEPS = ("profile", "learn")
 """The rounds whose answers are computed from the request's core alone."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """A request's fields. Each round adds to those of the round before it."""
 
-    step: Literal["profile", "map", "fit", "bridge", "learn", "census", "score"]
+    step: Literal["profile", "learn", "census", "score"]
     question: Question
     conventions: tuple[Convention, ...] = ()
     dictionary: Dictionary = NOTHING_DECLARED
@@ -43,31 +40,20 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     basis: BasisPlan | None = None
     source_columns: tuple[SourceColumn, ...] = ()
     """For judging profiles."""
-    sure: tuple[int, ...] = ()
-    """The shared models that surely predict their labels, so that a site may be checked against them."""
-    opposed: dict[str, int] = {}
-    """The `site_mark` of each site whose own fit runs against the others', with the model that shows it."""
-    by_two: bool = False
-    """Only two sites shaped those models. Neither can outvote the other, but together they can a third."""
-    disputing: tuple[str, ...] = ()
-    """The `site_mark` of both of those, if their outcomes follow the covariates in opposite ways."""
     unplanned: tuple[str, ...] = ()
     """The `site_mark` of each site that Profile lacked or a later round asked in vain, so that the models may
     know nothing of what confounds there."""
     features: int = 0
-    bridge_kinds: int = 0
     gaps: tuple[Gap, ...] = ()
     """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
     usual_outcomes: dict[str, UsualOutcome] = {}
     """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
     on_behalf_of: Question | None = None
     """The study that this round serves, if `question` is that of its `fit_cohort`."""
-    fit_encoding: Encoding | None = None
-    """In Score: that cohort's encoding, if sites are to use their models of it too."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
     totals: ScorePlan | None = None
-    """In Score, for a study that is estimated from totals: what fixes their layout and their noise."""
+    """In Score: what fixes the totals' layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
 
@@ -92,7 +78,7 @@ def question_of(request: Message) -> Question:
 
 
 def essence(request: Message) -> str | None:
-    """A hash of all that a Profile, Map or Fit answer is computed from, or None for another round."""
+    """A hash of all that a Profile or Learn answer is computed from, or None for another round."""
     return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
 
 
@@ -106,9 +92,7 @@ def core_of(request: Message) -> Message:
     question = replace(header.question, subgroups={}, modifiers=(), sites=msgspec.UNSET)
     if not header.dry_run:
         question = replace(question, noise=msgspec.UNSET)
-    question = (
-        modelled(question) if header.step != "profile" and question.is_pooled else without_unused(question)
-    )
+    question = without_unused(question) if header.step == "profile" else modelled(question)
     return with_header(
         request,
         replace(
@@ -126,41 +110,3 @@ def core_of(request: Message) -> Message:
             on_behalf_of=None,
         ),
     )
-
-
-@dataclass(frozen=True, eq=False)
-class ScoreRequest:
-    message: Message
-    question: Question
-    encoding: Encoding
-    basis: Basis
-    features: int
-    gaps: tuple[Gap, ...]
-
-    @staticmethod
-    @lru_cache(maxsize=4)
-    def read(message: Message) -> "ScoreRequest":
-        header = header_of(message)
-        if header.encoding is None or header.basis is None:
-            raise ValueError("This is not the request of a Score round.")
-        basis = Basis(header.basis, header.question, header.encoding)
-        return ScoreRequest(message, header.question, header.encoding, basis, header.features, header.gaps)
-
-    @property
-    def times(self) -> tuple[float, ...]:
-        """Where survival curves are estimated: evenly from the landmark, or zero, up to the horizon."""
-        if (plan := self.question.follow_up) is None:
-            return ()
-        origin = plan.landmark or 0.0
-        inner = (origin + (plan.horizon - origin) * step / CURVE_POINTS for step in range(1, CURVE_POINTS))
-        return (*inner, plan.horizon)
-
-    @cached_property
-    def effects(self) -> tuple[str, ...]:
-        """The comparisons in a summary, in order."""
-        names = ["everyone", "treated", "overlap"]
-        names += [f"subgroup {index}" for index in range(len(self.question.subgroups))]
-        names += [f"control {index}" for index in range(len(self.question.negative_controls))]
-        if self.times:
-            names += ["restricted mean", "time lost", *(f"curve {index}" for index in range(CURVE_POINTS))]
-        return tuple(names)

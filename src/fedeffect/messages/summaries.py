@@ -1,16 +1,11 @@
 """The shape and size of each round's summary, and what makes one well formed."""
 
-from functools import lru_cache
-
 from msgspec.structs import replace
 
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout, pooled, sealed
 from fedeffect.messages.cohort import dry_run_summary, profile_summary, provenance
-from fedeffect.messages.learner import fit_summary
-from fedeffect.messages.proximal import bridge_summary
-from fedeffect.messages.request import ScoreRequest, header_of
-from fedeffect.messages.score import summary as score_summary
+from fedeffect.messages.request import header_of
 from fedeffect.messages.sums import Layout
 
 
@@ -19,7 +14,7 @@ def sealed_layout(request: Message) -> Layout | None:
 
     Where answers are shared between studies, it must follow from the request's core alone.
     """
-    return pooled.sums_layout(request) if pooled.is_pooled_round(header_of(request)) else None
+    return None if header_of(request).step == "profile" else pooled.sums_layout(request)
 
 
 def _shapes(request: Message, site: str) -> layout.Shapes:
@@ -34,19 +29,8 @@ def _open_shapes(request: Message, site: str) -> layout.Shapes:
         stated = provenance.shapes(header.question, not header.counts_only)
         described = replace(header, question=provenance.with_room_for_measurements(header.question))
         return {**profile_summary.shapes(described), **further, **stated}
-    if pooled.is_pooled_round(header):
-        stated = provenance.shapes(header.question, False) if header.step == "score" else {}
-        return {**pooled.open_shapes(request, site), **stated}
-    if header.step == "score":
-        return _score_shapes(request)
-    if header.step == "bridge":
-        return bridge_summary.shapes(request)
-    return fit_summary.shapes(request, site)
-
-
-@lru_cache(maxsize=4)
-def _score_shapes(request: Message) -> layout.Shapes:
-    return score_summary.shapes(ScoreRequest.read(request))
+    stated = provenance.shapes(header.question, False) if header.step == "score" else {}
+    return {**pooled.open_shapes(request, site), **stated}
 
 
 def summary_bytes(request: Message, site: str) -> int:
@@ -66,14 +50,8 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
         profile_summary.check(summary)
         if header_of(request).dry_run:
             dry_run_summary.check(summary)
-    elif pooled.is_pooled_round(header_of(request)):
-        pooled.check_open(request, summary)
-    elif step == "score":
-        score_summary.check(ScoreRequest.read(request), summary)
-    elif step == "bridge":
-        bridge_summary.check(summary)
     else:
-        fit_summary.check(request, site, summary)
+        pooled.check_open(request, summary)
 
 
 def cohort_rows(summary: Message) -> int:

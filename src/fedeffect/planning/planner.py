@@ -1,7 +1,4 @@
-"""The order of a study's rounds: Profile, then those that the nuisance models ask for, then Score.
-
-A study with proxies has a Bridge round before Score.
-"""
+"""The order of a study's rounds: Profile, the learner's, Census and Score."""
 
 from collections.abc import Mapping
 
@@ -9,19 +6,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.exact.message import Message
-from fedeffect.learner.planning import rounds
-from fedeffect.learner.planning.certainty import are_two, disputing_sites, sure_models
-from fedeffect.learner.planning.reversed_flags import opposed_sites
-from fedeffect.learner.planning.rounds import NuisanceRound, SharedModels
 from fedeffect.messages.cohort.conventions import Convention, site_mark
 from fedeffect.messages.cohort.encoding import Number, SourceColumn
 from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.cohort.provenance import usual_outcomes
-from fedeffect.messages.learner.regressions import problem
-from fedeffect.messages.methods import METHOD
-from fedeffect.messages.proximal.terms import plan_kinds
 from fedeffect.messages.request import Header, header_of
-from fedeffect.planning import bridge_pooling, pooled
+from fedeffect.planning import pooled
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
 from fedeffect.planning.cohort.consensus import AgreedColumns
 from fedeffect.planning.cohort.dated import dated_covariates
@@ -32,7 +22,7 @@ from fedeffect.planning.cohort.secondary_bounds import agree_secondary
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.planning.step import Step
-from fedeffect.study.model import Question
+from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import profile_sources
 
 
@@ -51,6 +41,8 @@ class _Standing(msgspec.Struct, frozen=True):
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
     """The Profile round. Raises StudyError if the sites' codings conflict."""
+    if question.proxies:
+        raise StudyError("Proxies are being moved to the estimate from totals.")
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
     if question.is_omop:  # its table is compiled for it, so no site has registered a word about it
@@ -86,22 +78,6 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     """The round after `step`. Any of the sites asked may be missing from `summaries`, or all of them."""
     if step.final:
         raise ValueError("No round follows the Score round.")
-    if header_of(step.request).question.is_pooled:
-        return _pooled(step, summaries)
-    header = _with_unplanned(step, summaries)
-    if header.step == "bridge":
-        return _score(header, bridge_pooling.pooled(step.request, summaries))
-    if header.encoding is not None:
-        if not header.sure and (sure := sure_models(step.request, step.memo)):
-            header = replace(header, sure=sure, by_two=are_two(step.memo))
-        header = replace(header, disputing=header.disputing or disputing_sites(step.memo))
-        header = replace(header, opposed=header.opposed | opposed_sites(step.request, summaries))
-        summaries = {site: each for site, each in summaries.items() if site_mark(site) not in header.opposed}
-        return _step(header, rounds.advance(step.request, step.memo, summaries))
-    return begin(*profiled(step, summaries))
-
-
-def _pooled(step: Step, summaries: Mapping[str, Message]) -> Step:
     if header_of(step.request).step != "profile":
         return pooled.advance(step, summaries)
     header, sizes = profiled(step, summaries)
@@ -151,25 +127,4 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     header = replace(header, unplanned=tuple(sorted(unplanned)))
     header = replace(header, source_columns=standing.source_columns)
     header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
-    header = replace(header, bridge_kinds=plan_kinds(header.question, encoding, list(sizes.values())))
     return header, sizes
-
-
-def begin(header: Header, sizes: Mapping[str, int]) -> Step:
-    assert header.encoding is not None
-    return _step(header, rounds.begin(problem(header.question, header.encoding), sizes))
-
-
-def _step(header: Header, models: NuisanceRound | SharedModels) -> Step:
-    if isinstance(models, NuisanceRound):
-        return Step(
-            models.name, replace(header, step=models.name).request(models.request), models.asked, models.memo
-        )
-    header = replace(header, features=models.features)
-    if header.question.proxies:
-        return Step("bridge", replace(header, step="bridge").request(models.message))
-    return _score(header, models.message)
-
-
-def _score(header: Header, models: Message) -> Step:
-    return Step("score", replace(header, step="score", method=METHOD).request(models), final=True)

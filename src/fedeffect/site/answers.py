@@ -4,9 +4,6 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from fedeffect.cohort.flat.encoded import encoded_cohort
-from fedeffect.cohort.flat.exclusions import with_excluded
-from fedeffect.cohort.flat.extremes import with_cut
 from fedeffect.cohort.profile import dry_run, profile_round
 from fedeffect.cohort.profile.provenance import common_measurements, with_provenance
 from fedeffect.cohort.table.absent_columns import WithBlanks
@@ -17,15 +14,9 @@ from fedeffect.cohort.vetting.missing_codes import with_stray_codes
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
-from fedeffect.learner.site import map_and_fit
-from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.cohort.provenance import with_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import SHARED_STEPS, ScoreRequest, core_of, header_of, with_header
-from fedeffect.scoring import direction
-from fedeffect.scoring.proximal import bridge_round
-from fedeffect.scoring.score import scoring
-from fedeffect.scoring.score.site_models import site_models
+from fedeffect.messages.request import SHARED_STEPS, core_of, header_of, with_header
 from fedeffect.site import pooled_answers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
@@ -45,7 +36,6 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
         vet(
             replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
         )
-        direction.check_named(header, site, table, limits)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
     dictionary = with_stray_codes(header.dictionary, header.question, table, workspace.memo)
@@ -85,19 +75,6 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
         if header.encoding is None:
             first_round = dry_run.answer if header.dry_run else profile_round.answer
             return first_round(header, table, limits, workspace)
-        if header.question.is_pooled:
-            return pooled_answers.answer(request, site, table, compiled, limits, workspace)
-        with encoded_cohort(header, table, limits, workspace) as cohort:
-            if header.step == "score":
-                is_unplanned = site_mark(site) in header.unplanned
-                if is_unplanned or not header.by_two or site_mark(site) in header.opposed:
-                    direction.check(request, site, cohort, table, limits)
-                models = site_models(request, cohort, table, limits, workspace, is_unplanned)
-                draft = scoring.answer(ScoreRequest.read(request), cohort, models, limits, workspace)
-                draft = with_cut(draft, header.question, header.encoding, table, workspace)
-                return with_excluded(draft, header.question, table, limits)
-            if header.step == "bridge":
-                return bridge_round.answer(request, cohort, limits)
-            return map_and_fit.answer(request, site, cohort, limits)
+        return pooled_answers.answer(request, site, table, compiled, limits, workspace)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error

@@ -15,8 +15,6 @@ IDENTIFIER = "patient_id"
 OutcomeType = Literal["binary", "continuous", "survival"]
 Estimand = Literal["ate", "att", "overlap"]
 
-MOST_MODELLED_CONTROLS = 64
-
 
 class StudyError(ValueError):
     """A study that cannot be run as written. The message names the cause."""
@@ -103,16 +101,6 @@ class Question(_Section, frozen=True, kw_only=True):
     @property
     def whom(self) -> Estimand:
         return self.estimand or "ate"
-
-    @property
-    def is_pooled(self) -> bool:
-        """Whether its models and figures come from the network's sealed totals, and not from each site's
-        sums."""
-        if self.proxies:
-            return False
-        has_many = bool(self.secondary_outcomes) or len(self.negative_controls) > MOST_MODELLED_CONTROLS
-        has_times = bool(self.follow_up and self.follow_up.times)
-        return self.is_omop or bool(self.estimand) or bool(self.cluster) or has_many or has_times
 
     @property
     def noise_factor(self) -> int:

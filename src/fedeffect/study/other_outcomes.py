@@ -43,9 +43,7 @@ def columns_of(other: Other) -> tuple[str, ...]:
 
 
 def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
-    """A pooled question without the other outcomes that need a column in which a site has no value."""
-    if not question.is_pooled:
-        return question
+    """The question without the other outcomes that need a column in which a site has no value."""
     others = other_outcomes(question)
     kept = {other.text for other in others if all(kinds[name] != "blank" for name in columns_of(other))}
     follow_up = question.follow_up
@@ -54,7 +52,6 @@ def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
         follow_up = replace(follow_up, times=times or UNSET)
     recorded = replace(
         question,
-        estimand=question.whom,
         secondary_outcomes=tuple(text for text in question.secondary_outcomes or () if text in kept) or UNSET,
         negative_controls=tuple(text for text in question.negative_controls if text in kept),
         follow_up=follow_up,

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from fedeffect.planning.fit_cohort import WIDER_SCORE
 from msgspec import Raw
 from msgspec.structs import replace
 
@@ -10,7 +11,6 @@ from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteMembership
 from fedeffect.exact.message import canonical_json
-from fedeffect.planning.fit_cohort import WIDER_SCORE
 from fedeffect.study.model import StudyError
 from fedeffect.wire import site_api, study_api
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT, ONE_ARM

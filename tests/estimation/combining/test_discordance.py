@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-
 from fedeffect.combining.estimate.contributors import Contributors
+
 from fedeffect.combining.estimate.discordance import OUTLIER
 from fedeffect.combining.transfer.outliers import outlier_chances
 from fedeffect.combining.transfer.posterior import borrow

@@ -4,9 +4,9 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from fedeffect.combining.estimate.monotone import non_decreasing
 from scipy.optimize import isotonic_regression
 
-from fedeffect.combining.estimate.monotone import non_decreasing
 from tests.estimation.pipeline.wards import run, wards
 
 

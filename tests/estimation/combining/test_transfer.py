@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-
 from fedeffect.combining.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
+
 from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
 from fedeffect.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
 from fedeffect.combining.transfer.family_prior import family_priors

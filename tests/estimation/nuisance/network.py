@@ -4,14 +4,14 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
+from fedeffect.learner.planning.rounds import SharedModels, advance, begin
+from fedeffect.learner.site.bias import remaining_bias
 from scipy.special import expit
 
 from fedeffect.cohort.model_rows import LOTS, ModelRows, dense_fields
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import Message
-from fedeffect.learner.planning.rounds import SharedModels, advance, begin
 from fedeffect.learner.site import correction, map_and_fit
-from fedeffect.learner.site.bias import remaining_bias
 from fedeffect.messages.learner import fit_summary
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model, NuisanceProblem
 from fedeffect.messages.protocol import Limits

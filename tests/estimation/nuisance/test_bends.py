@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
+from fedeffect.learner.site.constant import or_constant
 from scipy.special import expit
 
 from fedeffect.learner.site import bends
-from fedeffect.learner.site.constant import or_constant
 from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.learner.site.likelihood import Likelihood
 from fedeffect.messages.learner.terms import DesignColumns

@@ -4,14 +4,14 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from msgspec import structs
-
-from fedeffect.exact.message import Message
-from fedeffect.learner.planning import rounds
 from fedeffect.learner.planning.fourier_fit import normal_curvature
 from fedeffect.learner.planning.rounds import NuisanceRound
 from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
+from msgspec import structs
+
+from fedeffect.exact.message import Message
+from fedeffect.learner.planning import rounds
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.messages.protocol import Limits

@@ -4,11 +4,11 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from fedeffect.learner.site.merging import for_rows, pruned
 from msgspec import structs
 
 from fedeffect.learner.planning import sizing
 from fedeffect.learner.site import correction
-from fedeffect.learner.site.merging import for_rows, pruned
 from fedeffect.messages.learner import plan
 from tests.estimation.nuisance import network
 

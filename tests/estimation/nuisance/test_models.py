@@ -2,9 +2,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.problem import CODE_UNIT
 from fedeffect.messages.learner.quadratic import Prior, Quadratic
 from fedeffect.messages.learner.terms import directions_of

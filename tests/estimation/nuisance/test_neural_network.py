@@ -5,13 +5,13 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
+from fedeffect.learner.planning.rounds import NuisanceRound
+from fedeffect.messages.learner.design import Design
 
 from fedeffect.cohort.model_rows import dense_fields
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message, sha256
 from fedeffect.learner.planning import neural_averaging, rounds
-from fedeffect.learner.planning.rounds import NuisanceRound
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.problem import Covariate
 from fedeffect.messages.learner.terms import Atom, column, pack, unit
 from fedeffect.messages.protocol import Limits

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
+from fedeffect.messages.learner.design import NO_RIVAL, Design
 
 from fedeffect.exact.features import INDICATOR, Shape
 from fedeffect.learner.planning.sizing import make_plan
-from fedeffect.messages.learner.design import NO_RIVAL, Design
 from fedeffect.messages.learner.terms import Atom, column, unit
 from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance import network

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-
 from fedeffect.learner.site.small_overlaps import Crossing, safe_factor
-from fedeffect.messages.learner import packed_curvature
 from fedeffect.messages.learner.design import Design
+
+from fedeffect.messages.learner import packed_curvature
 from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance.network import checked_answer, make_site, make_sites, problem, rounds
 

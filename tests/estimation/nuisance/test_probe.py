@@ -6,16 +6,16 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from scipy.special import expit
-
-from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.site import correction, probe
 from fedeffect.learner.site.bias import remaining_bias
 from fedeffect.learner.site.linearisation import linearise
 from fedeffect.learner.site.predictor import Predictions
 from fedeffect.messages.learner.design import Design
-from fedeffect.messages.learner.problem import CODE_UNIT, Model
 from fedeffect.messages.score.bias_evidence import SIZES
+from scipy.special import expit
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site import correction, probe
+from fedeffect.messages.learner.problem import CODE_UNIT, Model
 from tests.estimation.nuisance import network
 from tests.estimation.nuisance.network import make_site, make_sites, problem, share
 from tests.estimation.nuisance.test_neural_network import (

@@ -2,13 +2,13 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from fedeffect.learner.planning.rounds import NuisanceRound, advance
+from fedeffect.messages.learner.design import Design
 
 from fedeffect.exact.features import Shape
-from fedeffect.learner.planning.rounds import NuisanceRound, advance
 from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.learner.site.small_cells import WITHHELD, view
 from fedeffect.messages.learner import fit_summary
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.terms import REACH, Atom, DesignColumns, column, opposite, product
 from fedeffect.messages.protocol import BadSummary, Limits
 from tests.estimation.nuisance.network import (

@@ -1,12 +1,12 @@
 """The first pooled fit rests on few rows and a rounded curvature, and the exact step mends it."""
 
 import numpy as np
-
 from fedeffect.disclosure.pooled_gradient import GradientNoise
+from fedeffect.messages.learner.design import Design
+
 from fedeffect.learner.planning import pooling
 from fedeffect.learner.site import map_and_fit
 from fedeffect.messages.learner import packed_curvature
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.quadratic import MAIN, Prior
 from tests.estimation.nuisance.network import make_sites, problem, rule, share
 

@@ -5,6 +5,7 @@ from itertools import chain
 
 import numpy as np
 import pytest
+from fedeffect.messages.learner.design import Design
 from msgspec import structs
 
 from fedeffect.cohort.workspace import Workspace
@@ -19,7 +20,6 @@ from fedeffect.learner.search.narrowing import narrowed
 from fedeffect.learner.search.offers import Scope
 from fedeffect.learner.site import correction
 from fedeffect.learner.site.fit_sample import FitSample
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.learner.fixed_terms import ladder_terms
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
 from fedeffect.messages.learner.terms import (

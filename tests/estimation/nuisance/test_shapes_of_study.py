@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-
 from fedeffect.messages.learner.design import Design
+
 from fedeffect.messages.learner.problem import BLANK, Covariate, Model, NuisanceProblem
 from fedeffect.messages.protocol import Limits
 from tests.estimation.nuisance import network

@@ -12,7 +12,7 @@ from fedeffect.combining.estimate.types import Criterion
 from fedeffect.disclosure.protect import protect
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.summaries import check_summary, summary_bytes
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from tests.estimation.pipeline.wards import BINARY, EXACT, joined, run, study, tables, wards
 

@@ -4,10 +4,10 @@ import math
 
 import numpy as np
 import pytest
+from fedeffect.disclosure.score import VERDICTS
 
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.disclosure.noise import Noise
-from fedeffect.disclosure.score import VERDICTS
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import BINARY, covers, entry, rows_of, run, ward, wards

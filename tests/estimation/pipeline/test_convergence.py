@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
+from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
 from fedeffect.learner.site import newton
-from fedeffect.messages.learner.design import Design
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.site.access.policy import Release
 from fedeffect.site.release.gate import ProposedRefusal, _safe_reason

@@ -13,7 +13,7 @@ from fedeffect.combining.bundle import Bundle
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.cohort.bound import bounding_columns, most_rows
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study

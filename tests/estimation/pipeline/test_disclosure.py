@@ -13,7 +13,7 @@ from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.summaries import check_summary, summary_bytes
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.scoring.score import survey
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable

@@ -7,7 +7,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import run, study, wards

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from fedeffect.planning.fit_cohort import WIDER_SCORE, first_step, next_step
 from msgspec.structs import replace
 
 from fedeffect.cohort.workspace import Workspace
@@ -12,7 +13,6 @@ from fedeffect.local.inprocess import run_study, standing_of
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import essence, header_of, with_header
 from fedeffect.planning.cohort.registered import RegisteredSites
-from fedeffect.planning.fit_cohort import WIDER_SCORE, first_step, next_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study

@@ -5,9 +5,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from fedeffect.combining.transfer.population import matching
+from fedeffect.scoring.score.fourier_sums import FourierAccumulator
 from scipy.stats import norm
 
-from fedeffect.combining.transfer.population import matching
 from fedeffect.exact.grids import CELLS, tally
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
@@ -16,7 +17,6 @@ from fedeffect.messages.learner.problem import BLANK
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score.modifier_features import ModifierFeatures
 from fedeffect.planning.effect_basis import plan_basis
-from fedeffect.scoring.score.fourier_sums import FourierAccumulator
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from tests.estimation.pipeline.wards import known, redrawn

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from fedeffect.scoring.score.fixed_point import product
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -15,7 +16,6 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.protect import protect
 from fedeffect.messages.protocol import Limits
-from fedeffect.scoring.score.fixed_point import product
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward, wards

@@ -7,13 +7,13 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 import pytest
+from fedeffect.disclosure.score import VERDICTS
+from fedeffect.disclosure.sketch import sketch
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.disclosure.noise import Noise, Share
 from fedeffect.disclosure.protect import protect
-from fedeffect.disclosure.score import VERDICTS
-from fedeffect.disclosure.sketch import sketch
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest

@@ -1,9 +1,9 @@
 """Biases and widths that are known and not mended. docs/accuracy.md and docs/nuisance-models.md list them."""
 
 import numpy as np
+from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
-from fedeffect.messages.learner.design import Design
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-
 from fedeffect.learner.planning.pooled_offers import subject
 from fedeffect.messages.learner.design import Design
+
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 
 

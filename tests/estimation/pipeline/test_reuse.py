@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from fedeffect.learner.site.predictor import Predictor
 from msgspec import structs
 
 from fedeffect.cohort import blocks
@@ -11,10 +12,9 @@ from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.protect import protect
-from fedeffect.learner.site.predictor import Predictor
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.scoring.score import kept_predictions, row_pass, sampled_figures, scoring
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-
 from fedeffect.combining.estimate.same_patients import copies
+
 from tests.estimation.pipeline.wards import BINARY, run, ward
 
 

@@ -12,7 +12,7 @@ from fedeffect.cohort.table import cache, distinct, masks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.rows import unpack
 from fedeffect.messages.protocol import Limits
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question

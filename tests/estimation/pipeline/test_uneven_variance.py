@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-
 from fedeffect.combining.transfer.curve import Pooled, pooled_curve
+
 from fedeffect.messages.score.basis import UNIT
 from fedeffect.scoring.score import sampled_figures
 from fedeffect.study.memory import MemoryTable

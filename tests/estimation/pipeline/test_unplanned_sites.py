@@ -9,7 +9,7 @@ from scipy.special import expit
 from fedeffect.local import inprocess
 from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.request import header_of
-from fedeffect.planning.fit_cohort import next_step
+from fedeffect.planning.planner import next_step
 from tests.estimation.pipeline.test_late_sites import EFFECT, errors
 from tests.estimation.pipeline.wards import entry, run
 

@@ -3,7 +3,7 @@
 from click.testing import CliRunner
 
 from fedeffect.cli.site import log, reject
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, question, until
 

@@ -16,7 +16,7 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import Codes
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.protocol import Limits
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.site.access.policy import ColumnRules, Policy, open_policy
 from fedeffect.site.catalogue import offer

@@ -11,7 +11,7 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.messages import sealed, summaries
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sums import Layout, Part
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.site.access import budget
 from fedeffect.site.access.policy import open_policy

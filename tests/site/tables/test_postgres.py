@@ -13,7 +13,7 @@ import pytest
 
 from fedeffect.data.sources.postgres import _with_timeouts
 from fedeffect.data.sources.source import Source, TableError
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site.tables import snapshots as building
 from fedeffect.site.tables.snapshots import Snapshots
 from tests.site.harness import Hospital, question, until

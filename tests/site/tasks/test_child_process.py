@@ -8,7 +8,7 @@ import pytest
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tables.snapshots import Snapshots

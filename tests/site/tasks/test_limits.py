@@ -12,7 +12,7 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.identity.addresses import HomeError
 from fedeffect.learner.site.likelihood import Gram
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site.events import Events
 from fedeffect.study.grammar import parse_condition
 from fedeffect.support import checkpoints

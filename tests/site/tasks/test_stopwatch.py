@@ -6,7 +6,7 @@ import signal
 import msgspec
 import pytest
 
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.tasks.scheduler import Scheduler
 from fedeffect.site.tasks.stopwatch import LONGEST_TICK_S, Stopwatch, coarse_s

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from fedeffect.planning.fit_cohort import first_step
+from fedeffect.planning.planner import first_step
 from tests.site.harness import Hospital, question, until
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core works on one task")

@@ -1,7 +1,6 @@
 """Counts the patients whose continuous outcome lies far out. Each counts once, by their furthest row."""
 
 from collections.abc import Iterator
-from dataclasses import replace
 
 import numpy as np
 from msgspec import structs
@@ -10,9 +9,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat.selection import first_rows, select
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.message import Message
 from fedeffect.messages.cohort import distances
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.study.model import Question
@@ -40,15 +37,6 @@ def cut_counts(question: Question, encoding: Encoding, table: Table, workspace: 
         for lowest, highest in _patients_ends(column, question, table, workspace):
             row += distances.cut_counts(np.maximum(low - lowest, highest - high) / width)
     return cut
-
-
-def with_cut(
-    draft: Draft, question: Question, encoding: Encoding, table: Table, workspace: Workspace
-) -> Draft:
-    if question.outcome_type != "continuous":
-        return draft
-    (cut,) = cut_counts(question, encoding, table, workspace)
-    return replace(draft, summary=Message({}, {**draft.summary.arrays, "cut": cut}))
 
 
 def _patients_ends(

@@ -95,7 +95,6 @@ class CohortMembership:
             census,
             followed=self._followed() if is_short else (),
             about=canonical_json(about).decode(),
-            is_pooled=asked.is_pooled,
         )
 
     def _followed(self) -> tuple[Followed, ...]:

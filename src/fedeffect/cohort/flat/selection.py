@@ -57,8 +57,6 @@ class Census(Struct, frozen=True):
     followed: tuple[Followed, ...] = ()  # each arm and then both, if most were censored in either
     about: str = ""  # all in the question that decides these counts, which keys the decisions on them
 
-    is_pooled: bool = False  # the study asks for sums that a site can seal
-
     def attrition(self, limits: Limits) -> NDArray[np.int64]:
         """The rows lost at each step, with small counts masked.
 
@@ -79,11 +77,11 @@ class Census(Struct, frozen=True):
 
     def cells(self, limits: Limits) -> dict[str, list[int]]:
         shown = [count for count in self.lost_patients if not is_small(count, limits)]
-        arms = [self.eligible_patients] if self._joins_a_total(limits) else list(self.patients)
+        arms = [self.eligible_patients] if limits.seals else list(self.patients)
         return {"arms": arms, "attrition": shown}
 
     def check(self, limits: Limits) -> None:
-        """Raises NotEstimable if the cohort is too small, or its follow-up too short.
+        """Raises NotEstimable if the cohort is too small.
 
         It reads whether outcomes were recorded or could be, so that sites are not selected by their effect.
         """
@@ -93,22 +91,12 @@ class Census(Struct, frozen=True):
             raise NotEstimable(f"The site has no eligible patients, or too few. {few}", 0, is_foregone)
         if not self._has_both_arms(limits):
             reason = "The site has only one arm, or too few patients with a recorded outcome in an arm."
-            raise NotEstimable(reason if self._joins_a_total(limits) else f"{reason} {few}", sum(self.rows))
-        if self.is_pooled:  # its patients count for as long as they were followed
-            return
-        if any(each.stops_short(limits, arms, self.about) for arms, each in enumerate(self.followed)):
-            reason = (
-                "Its follow-up stops short of the horizon in an arm. An earlier horizon would include it."
-            )
-            raise NotEstimable(reason, sum(self.rows))
-
-    def _joins_a_total(self, limits: Limits) -> bool:
-        return self.is_pooled and limits.seals
+            raise NotEstimable(reason if limits.seals else f"{reason} {few}", sum(self.rows))
 
     def _has_both_arms(self, limits: Limits) -> bool:
         """Where the floor applies to the network's total, a site is left out only for all but lacking an
         arm."""
-        if not self._joins_a_total(limits):
+        if not limits.seals:
             return bool(are_enough(self.patients, limits, "arms", self.about).all())
         if not is_enough(self.eligible_patients, limits, "both arms", self.about, least=_SHOWS_AN_EMPTY_ARM):
             return True

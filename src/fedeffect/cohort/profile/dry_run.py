@@ -30,7 +30,7 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
         draft = profile_round.answer(header, table, unsealed, workspace)
     except NotEstimable as refusal:
         CohortMembership(header.question, table).census().check(limits)
-        if header.question.is_pooled and limits.seals and refusal.cohort_rows:
+        if limits.seals and refusal.cohort_rows:
             raise NotEstimable(_ONLY_IN_TOTALS, refusal.cohort_rows) from refusal
         raise
     return _added_to(draft, header.question, table, unsealed, workspace)

@@ -7,20 +7,11 @@ import numpy as np
 
 from fedeffect.combining.estimate.estimands import least_shown
 from fedeffect.combining.estimate.types import Attrition, Criterion
-from fedeffect.combining.sums.types import Excluded, SiteSums
+from fedeffect.combining.sums.types import Excluded
 from fedeffect.messages.cohort.criteria import STEPS, criteria
 from fedeffect.study.model import Question
 
 _LANDMARK = 2  # the index in STEPS of the step that is shown only if it loses rows
-
-
-def attrition(sites: Sequence[SiteSums]) -> tuple[Attrition, ...]:
-    return steps(sum(site.rows for site in sites), [site.checks.lost for site in sites])
-
-
-def unassigned(site: SiteSums) -> int:
-    """The rows of the cohort whose treatment is blank. A masked count is taken as none."""
-    return dict(zip(STEPS, site.checks.lost, strict=False)).get("treatment unknown") or 0
 
 
 def by_criterion(

@@ -5,19 +5,17 @@ are meant to cut next to none. If they surely cut more, every interval allows fo
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from fedeffect.combining.estimate.types import OutcomeBounds
-from fedeffect.combining.sums.types import SiteSums
 from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.cohort.distances import FAR_EDGES, FAR_STEP
 from fedeffect.messages.cohort.encoding import Outcome
-from fedeffect.messages.request import ScoreRequest
 
 _TO_SHOW, _TO_ALLOW, _TO_ALLOW_FAR = 2.0, 3.0, 4.5
 """Standard deviations of a count's noise. The more that a false alarm costs, the more it takes."""
@@ -30,13 +28,6 @@ class Cut:
     outcome: Outcome
     counts: Floats
     variance: float
-
-    @classmethod
-    def at_sites(cls, request: ScoreRequest, sites: Sequence[SiteSums]) -> "Cut | None":
-        """None unless the outcome is continuous."""
-        counts = [site.cut for site in sites if site.cut is not None]
-        variance = math.fsum(site.cut_noise for site in sites)
-        return cls(request.encoding.outcome, total(counts, 0), variance) if counts else None
 
     def allowance(self, rows: float) -> float:
         """How far cutting could move the mean of so many rows, were all the values at their bins' ends."""

@@ -6,39 +6,17 @@ effect by at most sigma nu r / sqrt(1 - r).
 """
 
 import math
-from functools import reduce
-from operator import add
 
 import numpy as np
 
-from fedeffect.combining.estimate.contributors import Contributors, Pick
-from fedeffect.combining.estimate.diagnostics import can_show_bias
-from fedeffect.combining.estimate.estimands import CONTROL, TREATED, everyone, log_risk_ratio
-from fedeffect.combining.estimate.intervals import around
-from fedeffect.combining.estimate.omissions import holds_much
 from fedeffect.combining.estimate.types import Bound, Interval, Range, Sensitivity
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
-from fedeffect.messages.score.moments import Effect, Moments
+from fedeffect.messages.score.moments import Moments
 
 STRENGTHS = (0.01, 0.03, 0.05, 0.1)  # the shares r at which bounds are shown, by judgement
 FEWEST_CONTROLS = 5  # by judgement, fewer negative controls cannot show how their effects vary
 _NEGLIGIBLE = 1e-60
-
-
-def negative_controls(network: Contributors) -> dict[str, Interval | None]:
-    names = network.request.question.negative_controls
-    return {name: network.limited(network.state(_control(name))) for name in names}
-
-
-def sensitivity(
-    network: Contributors, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
-) -> Sensitivity:
-    if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
-        return Sensitivity(None, None, (), None, None, None)
-    parts = [site.sensitivity for site in network.agreeing if site.sensitivity is not None]
-    moments = reduce(add, parts) if parts else None
-    return of_moments(moments, headline, risk_ratio, calibrated, is_risk=network.is_risk)
 
 
 def of_moments(
@@ -102,57 +80,6 @@ def _e_values(ratio: Interval | None) -> tuple[float | None, float | None]:
         return away + math.sqrt(away) * math.sqrt(away - 1)
 
     return e_value(ratio.estimate), e_value(min(max(ratio.low, 1.0), ratio.high))
-
-
-def _control(name: str) -> Pick:
-    return lambda site: site.controls[name]
-
-
-def calibrate(network: Contributors, headline: Interval) -> Interval | None:
-    """The headline, if its bias is one more draw from the distribution of the negative controls' effects.
-
-    Outcomes of different frequencies are compared as log risk ratios; other outcomes in score SDs.
-    """
-    if network.request.question.proxies:
-        return None
-    parts = [network.part(_control(name)) for name in network.request.question.negative_controls]
-    # A control shows the bias of the sites that record it, which need not be that of the others.
-    parts = [part for part in parts if not holds_much(network, network.named(~part.released))]
-    readings = [network.readings(part) for part in parts]
-    controls = [found[0] for found in readings if found and can_show_bias(found[0])]
-    main = network.readings(network.part(everyone))[0]
-    if len(controls) < FEWEST_CONTROLS:
-        return None
-    # The allowance for a lacking covariate, in standard errors. It does not average out over the controls.
-    allowed = [each.allowance / each.standard_error for each in controls]
-    common = float(total(allowed)) / len(allowed)
-    ratios = [found for found in map(log_risk_ratio, controls) if found is not None]
-    own = log_risk_ratio(main) if network.is_risk else None
-    if own is not None and len(ratios) >= FEWEST_CONTROLS:
-        bias, doubt = systematic_error(*np.array(ratios).T, common=common)
-        sampling = own[1] * (headline.high - headline.low) / (2 * main.standard_error)
-        found = around(own[0] - bias, math.sqrt(sampling * sampling + doubt * doubt))
-        ratio = exp(np.clip([found.estimate, found.low, found.high], -50, 50))
-        untreated = main.arms[CONTROL] * np.ones(3)
-        # Confounding hides only what the treated would have had without treatment.
-        untreated += _untreated_risk_of_treated(network, main) * (exp(own[0]) / ratio - 1)
-        ends = untreated * (ratio - 1)
-        return network.possible(Interval(*(ends + headline.estimate - main.estimate).tolist()))
-    standardised = np.array([(e.estimate / _score_sd(e), e.standard_error / _score_sd(e)) for e in controls])
-    bias, doubt = (_score_sd(main) * value for value in systematic_error(*standardised.T, common=common))
-    sampling = (headline.high - headline.low) / 2
-    return network.possible(around(headline.estimate - bias, math.sqrt(sampling * sampling + doubt * doubt)))
-
-
-def _untreated_risk_of_treated(network: Contributors, main: Effect) -> float:
-    """The treated patients' part of the control arm's risk."""
-    treated = next(iter(network.readings(network.part(lambda site: site.treated))), main)
-    share = sum(site.arm_rows[TREATED] for site in network.agreeing) / sum(s.rows for s in network.agreeing)
-    return float(np.clip(share * treated.arms[CONTROL], 0.0, main.arms[CONTROL]))
-
-
-def _score_sd(effect: Effect) -> float:
-    return effect.standard_error * math.sqrt(effect.rows)
 
 
 def systematic_error(effects: Floats, errors: Floats, *, common: float) -> tuple[float, float]:

@@ -1,63 +1,10 @@
 """Each site's entry in an estimate."""
 
-from collections.abc import Mapping, Sequence
-
-import numpy as np
-
-from fedeffect.combining.estimate.attrition import attrition
-from fedeffect.combining.estimate.contributors import Contributors
-from fedeffect.combining.estimate.diagnostics import site_diagnostics
-from fedeffect.combining.estimate.intervals import UPPER_95, around, reaches, spanning, with_bias
-from fedeffect.combining.estimate.rare_values import floored
-from fedeffect.combining.estimate.types import Interval, Site
-from fedeffect.combining.transfer.posterior import LowRank
-from fedeffect.exact.linalg import matmul
-from fedeffect.exact.maths import Z_95, Floats, total
-from fedeffect.messages.protocol import NonContributor
+from fedeffect.combining.estimate.types import Interval
 
 QUANTILES = (0.973, 0.997)
 """The near and far quantiles of `leaning`, for a 97% interval. A borrowed interval that is cut to it then
 still covers: journal/sharp-intervals.md."""
-
-
-def site_entries(
-    network: Contributors,
-    weights: Floats | LowRank,
-    files: Mapping[str, tuple[str, int]],
-    non_contributors: Sequence[NonContributor],
-) -> tuple[Site, ...]:
-    """Every site in the study, by name. `files` holds each summary's hash and size."""
-    borrowing = network.borrowing
-    bias = np.array([site.everyone.bias / site.everyone.weight for site in network.sums])
-    lent = weights.times(bias) if isinstance(weights, LowRank) else matmul(weights, bias)
-    margins = with_bias(Z_95, np.sqrt(borrowing.variance), total(np.abs(lent)))
-    effects = floored(network.request, network.sums)
-    usual, near, far = (reaches(effects, quantile).tolist() for quantile in (UPPER_95, *QUANTILES))
-    entries = [Site(b.site, b.status, b.reason, expected_rows=b.rows) for b in non_contributors]
-    for index, (name, sums) in enumerate(zip(network.names, network.sums, strict=True)):
-        own = sums.everyone.estimate
-        borrowed = around(borrowing.effect[index], margins[index])
-        alone = leaning(own, near[index], far[index], float(borrowing.expected[index]))
-        borrowed = cut(borrowed, alone)
-        valid = spanning(borrowed, alone)
-        discordant = network.discordant[index]
-        entries.append(
-            Site(
-                site=name,
-                status="discordant" if discordant else "included",
-                reason=discordance(own, borrowing.implied[index]) if discordant else None,
-                rows=sums.rows,
-                family=int(borrowing.family[index]) + 1,
-                summary=files[name][0],
-                summary_bytes=files[name][1],
-                own=network.possible(around(own, usual[index])),
-                effect=network.possible(valid),
-                borrowed=network.possible(borrowed),
-                attrition=tuple(attrition([sums])),
-                diagnostics=tuple(site_diagnostics(network.request, sums)),
-            )
-        )
-    return tuple(sorted(entries, key=lambda entry: entry.site))
 
 
 def leaning(centre: float, near: float, far: float, expected: float) -> Interval:

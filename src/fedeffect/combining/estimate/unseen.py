@@ -1,20 +1,17 @@
 """Finds the profiles for which a study has no effect, since it saw no such patients."""
 
-import math
 from collections.abc import Iterator, Sequence
-from itertools import chain
 
 import numpy as np
 
-from fedeffect.combining.estimate.contributors import Contributors
-from fedeffect.combining.transfer.evidence import choose_scaling, median
-from fedeffect.exact.maths import Floats, normal_quantile, total
+from fedeffect.combining.transfer.evidence import median
+from fedeffect.exact.maths import Floats, normal_quantile
 from fedeffect.messages.cohort.description import NORMAL_SCORES
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest, header_of
+from fedeffect.messages.request import header_of
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Mask, Test, conjuncts
 from fedeffect.study.dates import TEMPORAL
@@ -26,15 +23,12 @@ from fedeffect.study.spelling import some_of
 from fedeffect.study.table import Labels, Table, Values, is_blank, read_columns
 
 _MOST_NAMED = 12
-_NOISE_ROWS = 60
-"""A level that nobody has can seem to have up to so many rows at a site, from the noise on its mix."""
 _ALIKE = frozenset(("1", "y", "yes", "t", "true")), frozenset(("0", "n", "no", "f", "false"))
 _FOR_BLANK = frozenset(("none", "nil", "nat", "<na>", "missing", "-", "--", "?", "0"))
 _TAIL = 8
 """A skewed source may lie so many times beyond its known range, since sites hide their extremes. A judgement:
 codes for unknown and most other units lie further."""
 
-Asked = ScoreRequest | PooledScore
 Findings = Iterator[tuple[Mask, str]]
 
 
@@ -42,14 +36,7 @@ class PredictionError(ValueError):
     """The profiles or the site do not fit the study."""
 
 
-def unseen(network: Contributors, profiles: Table, psi: Floats, gram: Floats) -> list[str | None]:
-    """For each profile, why it has no effect, or None. `gram` is the sum of psi psi' behind the effects."""
-    unlike = unlike_any_patient(network.request, profiles, [site.rows for site in network.sums])
-    findings = chain(unlike, _terms(network.request, psi, gram), _references(network, psi))
-    return first_causes(profiles.rows, findings)
-
-
-def unlike_any_patient(request: Asked, profiles: Table, site_rows: Sequence[float]) -> Findings:
+def unlike_any_patient(request: PooledScore, profiles: Table, site_rows: Sequence[float]) -> Findings:
     """The profiles that the request alone shows to be outside the study."""
     margin = _margin(site_rows)
     yield from _values(request, profiles, margin)
@@ -66,14 +53,6 @@ def first_causes(profiles: int, findings: Findings) -> list[str | None]:
     return causes
 
 
-def are_seen(network: Contributors, psi: Floats, gram: Floats) -> Mask:
-    """Which points of a modifier's curve have an effect."""
-    seen = np.ones(len(psi), bool)
-    for rows, _ in (*_terms(network.request, psi, gram), *_references(network, psi)):
-        seen &= ~rows
-    return seen
-
-
 def _margin(site_rows: Sequence[float]) -> int:
     """How far a profile may lie beyond a column's known range, in codes.
 
@@ -85,7 +64,7 @@ def _margin(site_rows: Sequence[float]) -> int:
     return CODE_LIMIT - round(CODE_UNIT * min(known, NORMAL_SCORES[-1]))
 
 
-def _values(request: Asked, profiles: Table, margin: int) -> Findings:
+def _values(request: PooledScore, profiles: Table, margin: int) -> Findings:
     question = request.question
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
     sources = {each.values.name: each for each in header_of(request.message).source_columns}
@@ -135,7 +114,7 @@ def _about(value: float) -> str:
     return f"{value:.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.3g}"
 
 
-def _spellings(request: Asked, profiles: Table) -> Findings:
+def _spellings(request: PooledScore, profiles: Table) -> Findings:
     """The profiles that spell yes or no unlike the study's tests, which would take it for the opposite."""
     tested: dict[str, set[object]] = {}
     for role, test in every_test(request.question):
@@ -156,7 +135,7 @@ def _spellings(request: Asked, profiles: Table) -> Findings:
                 yield np.isin(values.codes, others), cause
 
 
-def _sources(request: Asked, profiles: Table, margin: int) -> Findings:
+def _sources(request: PooledScore, profiles: Table, margin: int) -> Findings:
     """The profiles whose modifier or subgroup would be worked out from a value unlike any patient's.
 
     A blank is left to the formula. A date may be any date, since new patients come after the study.
@@ -223,7 +202,7 @@ def _is_moment(text: str, kind: str) -> bool:
     return True
 
 
-def _cohort(request: Asked, profiles: Table) -> Findings:
+def _cohort(request: PooledScore, profiles: Table) -> Findings:
     """The profiles that fail one of the cohort's conditions, of those that read the modifiers alone."""
     question = request.question
     if (text := question.cohort) is None:
@@ -245,35 +224,3 @@ def _given_by(modifiers: tuple[str, ...], derived: Formulas) -> dict[str, set[st
         if given.keys() >= set(read := names(formula)):
             given.setdefault(name, {modifier for each in read for modifier in given[each]})
     return given
-
-
-def _terms(request: ScoreRequest, psi: Floats, gram: Floats) -> Findings:
-    """The profiles that differ on a term with no slope: one that all sites withheld, or that never varies.
-
-    A tiny network is exempt. Such terms are common there, and its intervals are as wide as the effect's whole
-    spread in any case.
-    """
-    if request.basis.by_arm:
-        return
-    scaling, terms = choose_scaling(gram, 1.0), request.basis.names
-    for column in range(1, 1 + len(request.basis.terms)):
-        if scaling.scale[column] == 0:
-            differs = np.abs(psi[:, column] - scaling.centre[column]) > 0.5
-            yield differs, f"No site could release how the effect varies with {terms[column]!r}."
-
-
-def _references(network: Contributors, psi: Floats) -> Findings:
-    """The profiles with a category's first level, if the others account for everyone.
-
-    That level has no term. It is the commonest where the codes were agreed, which may be a wider cohort.
-    """
-    basis, mixes = network.request.basis, [site.basis.mix for site in network.sums if site.basis is not None]
-    mix = total(np.array(mixes), 0)
-    for source, rest in basis.rests.items():
-        columns, column = [*basis.levels(source).values(), rest], network.request.encoding.columns[source]
-        least = min(_NOISE_ROWS * math.sqrt(len(mixes)), mix[0] / (2 * len(columns) + 2))
-        if isinstance(column, Category) and mix[0] - total(mix[columns]) < least:
-            cause = (
-                f"Column {column.name!r} is {column.levels[0]!r}, as it was for next to nobody in the study."
-            )
-            yield total(psi[:, columns]) == 0, cause

@@ -2,18 +2,12 @@
 
 import numpy as np
 
-from fedeffect.combining.estimate.contributors import Contributors
 from fedeffect.combining.estimate.types import Factors, Transfer, rounded_rows
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.maths import Floats
 
 MOST_IN_FULL = 200  # sites, by judgement: the full matrix is simpler to read, but grows with their square
 _LARGEST = 99_999  # factors are five-digit integers, good to 0.0002 in a weight (journal/large-estimates.md)
-
-
-def weights_of(network: Contributors) -> Floats | LowRank:
-    factored = len(network.names) > MOST_IN_FULL
-    return network.borrowing.low_rank() if factored else network.borrowing.weights()
 
 
 def published(names: tuple[str, ...], weights: Floats | LowRank) -> Transfer:

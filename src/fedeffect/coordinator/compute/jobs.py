@@ -22,7 +22,7 @@ from fedeffect.messages.protocol import NonContributor, NotEstimable
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
-from fedeffect.planning.fit_cohort import first_step, next_step
+from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
 from fedeffect.study.model import Question, StudyError
 from fedeffect.support.faults import follows_a_shortage, is_inherent

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from fedeffect.coordinator.compute.interface import Compute, ComputeError, EncodedStep, WorkersKeepDying
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
-from fedeffect.coordinator.scheduling.shared_models import wider_stage
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
 from fedeffect.coordinator.state.records import (
@@ -34,7 +33,6 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.planning.cohort.registered import RegisteredSites
-from fedeffect.planning.fit_cohort import WIDER_SCORE
 from fedeffect.study.model import StudyError
 from fedeffect.wire.api import PROTOCOL
 from fedeffect.wire.study_api import SiteCount
@@ -138,15 +136,8 @@ class Stages:
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
-                wider = None
                 if round.step == "profile" or active.stage.first_plan:
                     participants = rounds.with_unfit(round, participants)
-                if round.step == "profile" and not active.stage.replanned:
-                    wider = await wider_stage(self._ledger, active, participants)
-                if wider and wider.round:
-                    files[WIDER_SCORE] = wider.round.request
-                    missed.update(wider.missed_planning)
-                    unsealed = rounds.unsealed(wider.unsealed, participants)
                 opening = await self._opener.open(active, round, participants)
                 plan = self._compute.next(round, files, opening)
                 listed, planned = await asyncio.gather(self._put_participant_list(participants), plan)

@@ -9,7 +9,6 @@ Constants that name no source are judgements, with no recorded tuning.
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from itertools import combinations
 
 from fedeffect.messages.learner.terms import Source, Term
 
@@ -19,30 +18,6 @@ Proposal = Sequence[tuple[Term, int]]
 _GUESS_VOTE = 2
 """A guess counts as a term with a Wald statistic of 2 or 3."""
 _MOST_VOTE = 16  # so that no one site's term outweighs many sites' agreement
-_QUORUM = 3  # sites that must support a guess in a small study
-
-
-def seconded(proposals: Sequence[Proposal]) -> list[Proposal]:
-    """The proposals, less each guess unless three sites propose a term that shares a pair of its covariates.
-
-    A small study cannot afford other guesses, since they are fitted to much the same rows that chose them.
-    """
-    quorum = min(len(proposals), _QUORUM)
-    named = Counter(
-        pair for proposal in proposals for pair in {p for term, _ in proposal for p in _pairs(term)}
-    )
-    return [
-        [
-            (term, worth)
-            for term, worth in proposal
-            if worth or any(named[pair] >= quorum for pair in _pairs(term))
-        ]
-        for proposal in proposals
-    ]
-
-
-def _pairs(term: Term) -> list[tuple[Source, ...]]:
-    return list(combinations((atom.source for atom in term), min(len(term), 2)))
 
 
 def merge(proposals: Sequence[Proposal]) -> dict[Term, int]:

@@ -6,7 +6,7 @@ something, and goes past its first stage only if that removes bias: what moves t
 confounder, and to model it would only add variance. The terms never leave the site.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -17,25 +17,18 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.search.choose import renew
-from fedeffect.learner.search.cuts import sharpen
 from fedeffect.learner.search.grow import additive, by_relevance, stages
 from fedeffect.learner.search.offers import Scope
-from fedeffect.learner.search.residual_screen import screen_residuals
 from fedeffect.learner.search.state import State
-from fedeffect.learner.site.fit_sample import BLOCK_ROWS, FitSample, with_arm
-from fedeffect.learner.site.predictor import Predictor
-from fedeffect.messages.learner.design import Design
+from fedeffect.learner.site.fit_sample import BLOCK_ROWS, FitSample
 from fedeffect.messages.learner.fixed_terms import ladder_terms
-from fedeffect.messages.learner.linear import Linear
-from fedeffect.messages.learner.plan import LEAST_SEARCH_ROWS, fit_rows, search_rows
+from fedeffect.messages.learner.plan import LEAST_SEARCH_ROWS, search_rows
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate, NuisanceProblem
-from fedeffect.messages.learner.terms import LONGEST_RULE, DesignColumns, MapCapacity, Term, column, is_cut
-from fedeffect.messages.score.bias_evidence import outweighed_below
+from fedeffect.messages.learner.terms import LONGEST_RULE, DesignColumns, MapCapacity, Term, column
 
 LEAST_ROWS = LEAST_SEARCH_ROWS  # as for the map
 
 _TRIAL_ROWS = 131_072  # 40,000 were too few to find a site's own rules: journal/term-search.md
-_LEAST_SEEN = 8.5  # in the screen; sites with terms to find showed over 10: journal/fast-fits.md
 _LEAST_REMOVED = 70.0
 """Sites with terms of their own showed 141 or more, and others 55 at most: journal/term-search.md."""
 _RUNGS, _MOST_RUNGS = 3, 150
@@ -48,39 +41,6 @@ def _extended(predictors: Callable[[ModelRows], Floats], centres: Floats, rows: 
     """The codes, with the linear predictors about their centres as further covariates."""
     codes = np.rint((predictors(rows) - centres[:, None]) * _SCALE).clip(-CODE_LIMIT, CODE_LIMIT)
     return np.vstack([rows.codes, codes.astype(np.int16)])
-
-
-def _shared(design: Design) -> Callable[[ModelRows], Floats]:
-    """The guiding models' pooled predictors, midway between the arms, less the terms that are guesses."""
-    guesses = {term for term, worth in zip(design.learned, design.worth, strict=True) if not worth}
-    common = [design.columns.arm not in term and term not in guesses for term in design.terms]
-    linear = Linear(design.spread(design.candidates[0, 0])[list(design.plan.problem.guides)] * common)
-    fmap = design.columns.compile(design.terms)
-    return lambda rows: linear.of_codes(fmap, with_arm(rows, np.arange(len(rows.lots)), True))
-
-
-def own_terms(predictor: Predictor, cohort: Cohort, is_unplanned: bool = False) -> tuple[Term, ...]:
-    """Empty at a small site, and at a network's only site, on whose rows the map was made.
-
-    A site that `is_unplanned`, or that larger ones outweigh, had no say in the map. So it searches in full,
-    as it might have for that. It starts from the pooled models' sure terms, since guesses and its correction
-    can follow a rule just well enough to hide it.
-    """
-    design = predictor.design
-    predictors: Callable[[ModelRows], Floats] = predictor.guiding
-    plan, problem = design.plan, design.plan.problem
-    if cohort.rows < LEAST_ROWS or not plan.learned:
-        return ()
-    had_say = not is_unplanned and cohort.rows >= outweighed_below(design.reach)
-    if had_say and (
-        plan.rows <= min(cohort.rows, fit_rows(problem))
-        or screen_residuals(predictor, cohort, min(cohort.rows, _TRIAL_ROWS)) < _LEAST_SEEN
-    ):
-        return ()
-    if not had_say and len(design.candidates):
-        predictors = _shared(design)
-    found = terms_beyond(predictors, problem, cohort, must_remove_bias=had_say)
-    return tuple(term for term in found if term not in design.terms)
 
 
 def terms_beyond(
@@ -113,21 +73,6 @@ def terms_beyond(
     return tuple(
         tuple(a._replace(source=original.get(a.source, a.source)) for a in t) for t in found.state.learned
     )
-
-
-def with_own_cuts(terms: Sequence[Term], design: Design, cohort: Cohort) -> tuple[Term, ...]:
-    """The terms, with each cut moved where the site's rows clearly place it better than pooled sums did."""
-    problem, columns = design.plan.problem, DesignColumns(design.plan.problem.covariates)
-    cut = (atom.source for term in terms for atom in term if is_cut(atom))
-    if not (numbers := {source: 0 for source in cut if not columns.is_indicator(source)}):
-        return tuple(terms)
-    sample = FitSample(cohort, problem.guides, _TRIAL_ROWS)
-    given, models = [(), (columns.arm,)], [problem.models[m] for m in problem.guides]
-    start = np.zeros((len(models), len(given) + len(terms)))
-    state = State(columns, sample, models, given, list(terms), start, np.ones(len(models)))
-    for _ in range(2):
-        state = sharpen(state.fitted(), numbers)[0]
-    return tuple(state.learned)
 
 
 def _removed(before: State, after: State) -> float:

@@ -27,8 +27,6 @@ from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.learner.terms import Map
 from fedeffect.support import checkpoints
 
-# These are judgements, and were not tuned.
-CALIBRATION_ROWS = 16_384  # for `Likelihood.calibrate`: it trades time against noise in the intercepts
 _CLEARLY_BETTER = 4.0  # the gain in log likelihood that is taken to be more than chance
 _HELD_BLOCKS, _SHARED_TERMS = 8, range(100, 1500)
 """The blocks of features in memory at once, and the sizes of map for which matrices get two threads."""

@@ -227,8 +227,6 @@ class Prescribing(Struct, frozen=True, tag=True):
 
 Convention = Units | Clock | Codes | Majority | Prescribing | Recorded | Positive
 
-TREATMENT, OUTCOME = 0, 1  # their places among the models
-
 
 def site_mark(site: str) -> str:
     """A short hash that stands for a site's name in a request, since every site can read a request."""

@@ -3,14 +3,12 @@
 Constants that name no source are judgements, with no recorded tuning.
 """
 
-import math
 from collections.abc import Container, Sequence
 from functools import lru_cache
 
 import numpy as np
 
 from fedeffect.exact.features import Shape
-from fedeffect.exact.maths import Floats
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.problem import CODE_UNIT, Model
 from fedeffect.messages.learner.quadratic import FREE, MAIN, Prior
@@ -46,9 +44,6 @@ _SPREAD = {
 }
 """The prior standard deviation of a coefficient in each group. These are only starting values: empirical
 Bayes tunes all but FREE's in each fit."""
-_OWN_EFFECT = 0.15  # the prior standard deviation of a site's departure from the arm's pooled coefficient
-_FREE_MAIN_EFFECTS, _ROWS_PER_FREE = 8, 20
-"""More main effects than the first, or than the rows allow, share their variance, which bounds the noise."""
 
 
 def linear_terms(columns: DesignColumns) -> list[Term]:
@@ -105,44 +100,6 @@ def prior_of(
     group = np.fromiter(groups, np.intp)
     spread = np.array([_SPREAD[at] * _scale(term) for at, term in zip(group.tolist(), terms, strict=True)])
     return Prior(group, spread * spread)
-
-
-def prior_of_correction(prior: Prior, pooled: int, departure: float) -> Prior:
-    """The prior for a site's own correction.
-
-    The first `pooled` coefficients have `departure` times their pooled variance, and groups of their own.
-    """
-    corrected = (np.arange(len(prior.group)) < pooled) & (prior.group != FREE)
-    variance = prior.variance * np.where(corrected, departure, 1.0)
-    variance[1] = _OWN_EFFECT * _OWN_EFFECT
-    return Prior(prior.group + _GROUPS * corrected, variance)
-
-
-def with_free_main_effects(prior: Prior, columns: DesignColumns, shares: Floats, rows: int) -> Prior:
-    """The prior, widened so that a site's rows can set any main effect. `shares` are its indicators' means.
-
-    The pooled fit may know nothing of a covariate as it is here: every site withheld so rare a flag, or only
-    sites outside the fit have that diagnosis. An indicator's variance is for a step of one standard
-    deviation, as a number's is. A tail's line stays free, since tuning would shrink so large a coefficient.
-    """
-    count, variance, group = columns.treatment, prior.variance.copy(), prior.group.copy()
-    free = min(_FREE_MAIN_EFFECTS, count, rows // _ROWS_PER_FREE)
-    main, usual = slice(2, 2 + count), _SPREAD[MAIN] * math.sqrt(free / max(count, 1))
-    numbers = [_scale(term) for term in linear_terms(columns)[: columns.numbers]]
-    spread = np.r_[usual * np.array(numbers), usual / np.sqrt(shares * (1 - shares) + 1e-12)]
-    variance[main] = np.maximum(variance[main], np.square(spread.clip(0, _SPREAD[FREE])))
-    group[main] = np.where(group[main] == FREE, FREE, MAIN)
-    return Prior(group, variance)
-
-
-def with_freed(prior: Prior, columns: DesignColumns, terms: Sequence[Term], freed: Container[Term]) -> Prior:
-    """The prior, with a wide group for some of the terms, whatever the pooled fit made of them."""
-    variance, group = prior.variance.copy(), prior.group.copy()
-    for at, term in enumerate(terms):
-        if term in freed:
-            spread = _SPREAD[_FREED] * (1.0 if _group(columns, term) == _LINEAR else math.sqrt(_scale(term)))
-            variance[at], group[at] = spread * spread, _FREED
-    return Prior(group, variance)
 
 
 @lru_cache(maxsize=4096)

@@ -8,8 +8,6 @@ level. Either ends with a flag for a blank, if any site has blanks in it.
 from dataclasses import dataclass
 from functools import lru_cache
 
-import numpy as np
-
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Category, Encoding, Number
 from fedeffect.messages.learner.problem import CODE_LIMIT
@@ -19,9 +17,6 @@ OTHER = "(other)"
 _MOST_LEVELS, _MOST_LEVELS_IN_ALL = 64, 1024
 """Named levels, commonest first, for one category and for all. By judgement, a printed table has no use for
 more, and a summary stays small."""
-_SAMPLE_ROWS, _LEAST_ARM_ROWS = 65_536, 4096
-"""The rows that a large site describes, and the fewest in an arm. Its means are then right to about 0.006
-standard deviations, and a rare arm's to 0.016."""
 
 
 @dataclass(frozen=True)
@@ -58,13 +53,3 @@ def column_terms(encoding: Encoding) -> tuple[ColumnTerms, ...]:
             levels = (*column.levels[:most], *[OTHER] * has_other)
         found.append(ColumnTerms(column, levels, found[-1].whole.stop if found else 0))
     return tuple(found)
-
-
-def term_count(encoding: Encoding) -> int:
-    return max((terms.whole.stop for terms in column_terms(encoding)), default=0)
-
-
-def sampled_rows(rows: Floats) -> Floats:
-    """How many of each arm's rows a site describes: all, or at a large site a random sample."""
-    in_proportion = np.ceil(rows * _SAMPLE_ROWS / (rows[..., :1] + rows[..., 1:]))
-    return np.minimum(rows, np.maximum(in_proportion, _LEAST_ARM_ROWS))

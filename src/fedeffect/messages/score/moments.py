@@ -6,12 +6,11 @@ variance is written once, and pooling sites is adding their sums.
 """
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats, exp, floats, total
+from fedeffect.exact.maths import Floats, total
 from fedeffect.support.caching import cached_property
 
 
@@ -46,8 +45,6 @@ class Moments:
 ROWS, TOTALS, PRODUCTS, EXPECTED, FOURTH = 0, slice(1, 4), slice(4, 13), slice(13, 15), 15
 ONE_EVENT, NOISE, SHARED_NOISE = slice(16, 18), slice(18, 22), 22
 UNSHRUNK, BIAS = slice(23, 27), slice(27, None)  # the summary's `unshrunk`, and then the headline's squares
-
-_STEPS = (np.arange(40) + 0.5) / 40  # at which a posterior is evaluated, over five deviations each way
 
 
 class Effect:
@@ -148,66 +145,3 @@ class Effect:
     def allowance(self) -> float:
         """What to add to each side of an interval for the bias that the models leave."""
         return float(total(np.abs(self.bias))) / self.weight
-
-
-def pooled(effects: Sequence[Effect]) -> Effect:
-    """The effect over all these sites' patients. Give them in a fixed order: the sums are floats."""
-    return effects[0] if len(effects) == 1 else pooled_figures(floats([each.figures for each in effects]))
-
-
-def pooled_figures(figures: Floats) -> Effect:
-    """As `pooled`, from a row of figures for each site. `one_event` is averaged, and all else is summed."""
-    sums = np.add.accumulate(figures, 0)[-1].copy()
-    (rows, control, treated), *others = figures[:, [ROWS, ONE_EVENT.start, ONE_EVENT.start + 1]].tolist()
-    for more, first, second in others:
-        both = rows + more or 1.0
-        control, treated = (rows * control + more * first) / both, (rows * treated + more * second) / both
-        rows += more
-    sums[ONE_EVENT] = control, treated
-    return _restored(Effect(sums))
-
-
-def _restored(effect: Effect) -> Effect:
-    """The effect, with the squares that its sites' shrinking took off.
-
-    A site shrinks noisy squares towards those of its usual patient. For patients who vary more, every site
-    errs the same way, while the noise averages out. So the pooled squares get their posterior mean, under a
-    normal prior that is cut at nothing and at everyone's squares. They are never lowered.
-    """
-    (gap, noise, doubt, whole), figures = effect.figures[UNSHRUNK].tolist(), effect.figures.copy()
-    if min(noise, doubt, effect.weight) <= 0:
-        return effect
-    (control, across), (_, treated) = (effect.moments.covariance * (effect.weight * effect.weight)).tolist()
-    sent, floors = control + treated - 2 * across, effect.expected + effect.one_event
-    trust = doubt * doubt / (doubt * doubt + noise)
-    centre, spread = sent + trust * gap, max(math.sqrt(trust * noise), 1e-100)
-    low, high = np.clip([centre - 5 * spread, centre + 5 * spread], 0.0, max(whole, sent, 0.0))
-    points = low + (high - low) * _STEPS
-    distances = np.square((points - centre) / spread)
-    chances = exp((distances.min() - distances) / 2)
-    chances /= total(chances)
-    mean, before = float(total(chances * points)), max(sent, float(total(floors)))
-    if mean > before:
-        figures[PRODUCTS][[4, 8]] += (mean - sent) * floors / total(floors)
-        figures[FOURTH] *= mean / before
-    figures[FOURTH] += total(chances * np.square(points - mean))
-    figures[UNSHRUNK] = 0.0
-    return Effect(figures)
-
-
-def without(whole: Floats, part: Floats) -> Floats:
-    """The figures for everyone outside a subgroup, from rows of figures for everyone and for the subgroup.
-
-    If a patient has rows on both sides, their covariance stays in the result.
-    """
-    rest, (control, across, _, treated) = whole - part, whole[:, NOISE].T
-    rest[:, EXPECTED], rest[:, FOURTH] = rest[:, EXPECTED].clip(0.0), np.abs(rest[:, FOURTH])
-    added, shared = np.maximum(control + treated - 2 * across, 0.0), part[:, SHARED_NOISE]
-    kept = 1 - 2 * np.divide(shared, added, out=np.zeros(len(whole)), where=added > 0)
-    noise = part[:, NOISE].copy()
-    noise[:, 0] += (control - across) * kept
-    noise[:, 3] += (treated - across) * kept
-    rest[:, ONE_EVENT], rest[:, NOISE] = whole[:, ONE_EVENT], np.maximum(noise, 0.0)
-    rest[:, SHARED_NOISE] = added - shared
-    rest[:, UNSHRUNK] = whole[:, UNSHRUNK] + part[:, UNSHRUNK] * [-1.0, 1.0, 1.0, 0.0]
-    return rest
