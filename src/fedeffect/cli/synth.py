@@ -1,7 +1,7 @@
 """`synth`: synthetic hospitals with known effects."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
@@ -11,14 +11,17 @@ from fedeffect.cli.exits import BAD_INPUT, Failure
 from fedeffect.cli.terminal import note
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import plural
-from fedeffect.synth import SCENARIOS, Truth, World, make_world, write
+from fedeffect.synth import SCENARIOS, Truth, World, make_world, omop, write
 
 seed = click.option(
     "--seed", type=click.IntRange(min=0), default=0, metavar="N", help="Draws another network."
 )
 
-_WIDTH = max(map(len, SCENARIOS))
-_SCENARIOS = "\b\nScenarios:\n" + "\n".join(f"  {n:<{_WIDTH}}  {s.description}" for n, s in SCENARIOS.items())
+_DESCRIPTIONS = {name: scenario.description for name, scenario in (SCENARIOS | omop.SCENARIOS).items()}
+_WIDTH = max(map(len, _DESCRIPTIONS))
+_SCENARIOS = "\b\nScenarios:\n" + "\n".join(
+    f"  {name:<{_WIDTH}}  {text}" for name, text in _DESCRIPTIONS.items()
+)
 
 
 @click.command(epilog=_SCENARIOS)
@@ -31,9 +34,17 @@ _SCENARIOS = "\b\nScenarios:\n" + "\n".join(f"  {n:<{_WIDTH}}  {s.description}" 
 )
 def synth(scenario: str, out: Path, scale: float, seed: int, sites: Sequence[str]) -> None:
     """Write a scenario's site tables, study.toml and truth.json."""
+    if scenario not in _DESCRIPTIONS:
+        raise Failure(
+            f"No scenario is named {scenario!r}. Choose from: {', '.join(_DESCRIPTIONS)}.", BAD_INPUT
+        )
+    truth: Truth | omop.Truth
     try:
         with Steps() as steps:
-            truth = write_tables(make_world(scenario, scale, seed), out, steps, sites or None)
+            if scenario in omop.SCENARIOS:
+                truth = write_omop(omop.SCENARIOS[scenario].network(scale, seed), out, steps, sites or None)
+            else:
+                truth = write_tables(make_world(scenario, scale, seed), out, steps, sites or None)
     except ValueError as error:
         raise Failure(error, BAD_INPUT) from error
     written = plural(len(truth.sites), "hospital")
@@ -42,13 +53,25 @@ def synth(scenario: str, out: Path, scale: float, seed: int, sites: Sequence[str
 
 def write_tables(world: World, out: Path, steps: Steps, names: Sequence[str] | None = None) -> Truth:
     total = sum(site.rows for site in (map(world.site, names) if names else world.sites))
+    return write(world, out, sites=names, progress=_progress(steps, total, "rows"))
+
+
+def write_omop(
+    network: omop.Network, out: Path, steps: Steps, names: Sequence[str] | None = None
+) -> omop.Truth:
+    """Returns the truth of study.toml."""
+    total = sum(site.patients for site in network.chosen(names))
+    return omop.write(network, out, sites=names, progress=_progress(steps, total, "patients"))["study"]
+
+
+def _progress(steps: Steps, total: int, unit: str) -> Callable[[int], None]:
     done, one_at_a_time = 0, threading.Lock()
 
     def advance(rows: int) -> None:
         nonlocal done
         with one_at_a_time:
             done += rows
-            steps.show("Making hospitals", done, total, f"{done:,} of {total:,} rows")
+            steps.show("Making hospitals", done, total, f"{done:,} of {total:,} {unit}")
 
     advance(0)
-    return write(world, out, sites=names, progress=advance)
+    return advance
