@@ -15,7 +15,7 @@ from fedeffect.synth.omop.vocabulary import FAMILIES, FAMILIES_AN_ORGAN, LABS, O
 
 CONFOUNDERS = 500
 INSTRUMENTS = 40
-BASELINE_SHARE = 0.4  # of a patient's history, that falls in the year before day 0
+BASELINE_SHARE = 0.4  # of a typical patient's history, that falls in the year before day 0
 
 # The columns of `traits`.
 TRAITS = (*ORGANS, "sickness", "age", "female", "creatinine", "glucose", "anaemia", "acute", "instrument")

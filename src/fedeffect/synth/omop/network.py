@@ -60,7 +60,7 @@ def make_network(
 ) -> Network:
     """Hospitals with `sizes` patients, of whom `share` get one of `treatments`.
 
-    A patient has about `events` records of history, besides those of treatment, outcomes and labs.
+    Patients average `events` records of history, besides those of treatment, outcomes and labs.
     """
     if not treatments or not set(treatments) <= set(TREATMENTS):
         raise ValueError(f"Choose treatments from: {', '.join(TREATMENTS)}.")

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from fedeffect.synth.model import Array
 from fedeffect.synth.omop import vocabulary
-from fedeffect.synth.omop.history import BASELINE_SHARE, draw_codes
+from fedeffect.synth.omop.history import draw_codes
 from fedeffect.synth.omop.patients import NOTHING, Patients, course
 from fedeffect.synth.omop.vocabulary import DOMAINS, LABS, LANDMARK_DAYS, LOCAL_IDS, TREATMENT_IDS
 
@@ -127,7 +127,8 @@ class Chart:
     def _history(self) -> Iterator[Events]:
         """The baseline year's codes, and others from before and after it that cause nothing."""
         history = self.patients.history
-        expected = (1 - BASELINE_SHARE) * self.patients.network.events * history.use_of_care
+        lacking = max(0, self.size * self.patients.network.events - len(history.code_days))
+        expected = lacking * history.use_of_care / history.use_of_care.sum()
         others = draw_codes(self.rng, self.site, history.weak_organs, expected)
         earliest = np.minimum(self.first_day + 365, 0)
         span = (self.last_day + 1 - earliest)[others.patient]
