@@ -18,7 +18,7 @@ from benchmarks.accuracy.real import REFERENCES, estimate_of
 from fedeffect.combining.estimate.types import Characteristic, Estimate
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.score.baseline_terms import OTHER
+from fedeffect.messages.score.table_terms import OTHER
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 

@@ -2,23 +2,20 @@
 
 import io
 import zipfile
-from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.bundle import SEAL_BYTES, AuditError, audit, pack_bundle
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local import inprocess
-from fedeffect.messages import sealed, summaries
+from fedeffect.messages import sealed
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import header_of
-from fedeffect.messages.sums import Layout, Part
+from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
 from tests.estimation.networks import synthetic
-
-LAYOUT = Layout((Part("rows", (50,), 2.0**-8, 3.0),))
 
 
 @pytest.fixture(scope="module")
@@ -27,16 +24,17 @@ def network():
     return study, tables
 
 
-@pytest.fixture(autouse=True)
-def every_round_counts_rows(monkeypatch):
-    def answer(request, site, table, *rest, plain=answers.answer):
-        exact = LAYOUT.pack([table.rows / 2] * 2, {"rows": table.rows})
-        return replace(plain(request, site, table, *rest), sums=exact)
+def noise_in(total, exact):
+    """Each entry of Table 1, less its exact value, in the standard deviations that the layout states."""
+    return ((total.sums["table"] - exact.sums["table"]) / np.sqrt(total.variances["table"])).ravel()
 
-    monkeypatch.setattr(answers, "answer", answer)
-    monkeypatch.setattr(
-        summaries, "sealed_layout", lambda request: None if header_of(request).step == "profile" else LAYOUT
-    )
+
+def without_noise(request, tables, folder):
+    layout = sealed_layout(request)
+    drafts = [
+        answers.answer(request, site, tables[site], Limits(), Workspace(folder / site)) for site in tables
+    ]
+    return layout.read(sum(draft.sums for draft in drafts), tuple(tables), 0, 0.0)
 
 
 def bundle_of(run, path, opening):
@@ -57,17 +55,19 @@ def test_the_planner_is_given_each_rounds_total(network, monkeypatch):
     inprocess.run_study(*network)
     assert closed[0].totals == [] and len(closed) > 2
     for step in closed[1:]:
-        (total,) = step.totals
-        rows = sum(network[1][site].rows for site in total.sites)
-        assert total.sums["rows"] == pytest.approx(rows, abs=15)
+        for total in step.totals:
+            rows = sum(network[1][site].rows for site in total.sites)
+            assert 0.5 * rows < total.patients.sum() < rows + 15
+        assert {site for total in step.totals for site in total.sites} == set(step.asked or network[1])
 
 
 def test_a_bundle_audits_and_shows_no_sites_sums(network, tmp_path):
     run = inprocess.run_study(*network)
     bundle = audit(bundle_of(run, tmp_path / "bundle", run.opening.encode()))
     assert bundle.estimate.opening == sha256(run.opening.encode())
-    (total,) = totals_of(bundle.request, bundle.summaries, bundle.opening)
-    assert total.sums["rows"].std() == pytest.approx(3, rel=0.3)
+    total = totals_of(bundle.request, bundle.summaries, bundle.opening)[0]
+    exact = without_noise(run.request, {site: network[1][site] for site in total.sites}, tmp_path)
+    assert noise_in(total, exact).std() == pytest.approx(1, rel=0.3)
     for summary in bundle.summaries.values():
         assert np.median(np.abs(sealed.vector_of(summary) / 2**63)) > 0.2
     names = zipfile.ZipFile(io.BytesIO((tmp_path / "bundle").read_bytes()[:-SEAL_BYTES])).namelist()
@@ -89,4 +89,7 @@ def test_sites_that_do_not_seal_each_protect_their_own_sums(network, tmp_path):
     bundle = audit(bundle_of(run, tmp_path / "bundle", None))
     found = totals_of(bundle.request, bundle.summaries, None)
     assert [total.sites for total in found] == [(site,) for site in sorted(run.summaries)]
-    assert all(total.sums["rows"].std() > 2 for total in found)
+    for total in found:
+        (site,) = total.sites
+        exact = without_noise(run.request, {site: network[1][site]}, tmp_path)
+        assert noise_in(total, exact).std() > 2 / 3

@@ -1,14 +1,12 @@
-"""A coverage rule that the true counts meet, and the noisy ones do not."""
+"""A coverage rule that the true counts only just meet."""
 
 import pyarrow as pa
 import pyarrow.csv
-import pytest
 
 from tests.end_to_end.hospitals import table
 from tests.end_to_end.network import fedeffect
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal counts up to ten more patients")
 def test_a_study_publishes_if_its_sites_truly_hold_just_over_the_share_needed(tmp_path, study):
     (sites := tmp_path / "sites").mkdir()
     rows = table("st_marys")

@@ -62,10 +62,6 @@ def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path)
     widths = [each["effect"]["high"] - each["effect"]["low"] for each in (result, *later[len(RELATED) :])]
     assert max(widths[0], statistics.median(widths)) < 1.3 * 2 * 1.96 * STANDARD_ERROR
     assert {site["site"] for site in result["sites"]} == countries.keys()
-    untreated = {country: sum(p["RXHEP"] == "N" for p in patients) for country, patients in countries.items()}
-    arms = {country: min(n, len(countries[country]) - n) for country, n in untreated.items()}
-    allowed, large = ({country for country, n in arms.items() if n >= least} for least in (11, 21))
-    assert (len(countries), len(allowed), len(large)) == (36, 32, 31)
     for each in (result, *later):
-        assert large <= {site["site"] for site in each["sites"] if site["summary"]} <= allowed
+        assert {site["site"] for site in each["sites"] if site["status"] == "included"} == countries.keys()
     assert result["digest"] in fedeffect("audit", tmp_path / "bundle").stdout

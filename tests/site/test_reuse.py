@@ -1,4 +1,5 @@
-"""Studies that differ only in subgroups or modifiers share every round but Score, and its fitted models."""
+"""Studies that differ only in subgroups or modifiers share every round but Census and Score, and its fitted
+models."""
 
 from fedeffect.messages import request
 from fedeffect.planning.planner import first_step
@@ -11,9 +12,9 @@ def answer(request, *rest):
     print("computed", request.meta["step"], file=sys.stderr, flush=True)
     return real(request, *rest)
 e.answer = answer
-import fedeffect.learner.site.correction as c
-fit = c.correct
-c.correct = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
+import fedeffect.site.pooled_answers as c
+fit = c.fit_site
+c.fit_site = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
 """
 NEAR_REPEAT = question(subgroups={"old": "age > 60"}, modifiers=("lab",))
 
@@ -35,8 +36,8 @@ async def answers(folder, *questions):
 async def test_a_near_repeat_computes_only_its_scores_and_sends_the_same_bytes(tmp_path):
     cold, every_round = await answers(tmp_path / "cold", NEAR_REPEAT)
     warm, computed = await answers(tmp_path / "warm", question(), NEAR_REPEAT)
-    assert {"profile", "map", "fit", "score", "models"} <= set(every_round)
-    assert (warm, computed) == (cold, ["score"])
+    assert {"profile", "learn", "census", "score", "models"} <= set(every_round)
+    assert (warm, computed) == (cold, ["census", "score"])
 
 
 def test_any_other_change_is_a_different_request():

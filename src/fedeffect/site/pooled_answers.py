@@ -122,6 +122,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         census.attrition_for_total(limits)[:-1],
         excluded_rows(question, cohort.table, limits, for_total=True),
         cut,
+        np.flatnonzero(arrays["odd"]).tolist(),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)

@@ -16,7 +16,12 @@ def pack(estimate=None, **replaced):
     study = binary()
     summaries = {site: summary.encode() for site, summary in (study.summaries | replaced).items()}
     return pack_bundle(
-        (estimate or study.estimate).encode(), study.request.encode(), summaries, study="s1", version=2
+        (estimate or study.estimate).encode(),
+        study.request.encode(),
+        summaries,
+        study="s1",
+        version=2,
+        opening=study.opening.encode(),
     )
 
 
@@ -100,7 +105,7 @@ def test_a_forged_figure_fails_even_when_every_hash_holds(audited):
 
 def test_a_dropped_site_fails(audited):
     estimate = binary().estimate
-    with pytest.raises(AuditError, match="differs in"):
+    with pytest.raises(AuditError, match="does not list the summaries' sites"):
         audited(pack(structs.replace(estimate, sites=estimate.sites[1:])))
 
 

@@ -9,9 +9,11 @@ from tests.estimation.combining.studies import sound
 from tests.fixtures.stored_predictions import FOLDER
 
 
-def audited(folder, estimate, request, summaries):
+def audited(folder, estimate, request, summaries, opening=None):
     encoded = {site: summary.encode() for site, summary in summaries.items()}
-    write_bundle(folder / "bundle", estimate.encode(), request.encode(), encoded, study="s", version=1)
+    write_bundle(
+        folder / "bundle", estimate.encode(), request.encode(), encoded, study="s", version=1, opening=opening
+    )
     return audit(folder / "bundle").estimate
 
 
@@ -22,7 +24,13 @@ def test_a_new_study_uses_the_newest_method():
 def test_a_new_study_cannot_be_passed_off_under_an_old_method(tmp_path):
     run = sound()
     with pytest.raises(AuditError, match="not method 4"):
-        audited(tmp_path, structs.replace(run.estimate, method=4), run.request, run.summaries)
+        audited(
+            tmp_path,
+            structs.replace(run.estimate, method=4),
+            run.request,
+            run.summaries,
+            run.opening.encode(),
+        )
 
 
 def test_an_estimate_cannot_claim_a_method_that_its_request_did_not_allow(tmp_path):

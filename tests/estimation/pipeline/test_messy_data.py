@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import (
     BINARY,
@@ -53,8 +54,9 @@ def test_sites_with_one_arm_no_patients_or_three_treated_are_listed_with_their_r
     assert estimate.whole_network.low < estimate.effect.low
 
 
-@pytest.mark.parametrize(("enough", "options"), [(21, None), (11, EXACT)], ids=["noisy", "exact"])
-def test_a_site_with_enough_patients_in_each_arm_contributes_and_one_with_ten_does_not(enough, options):
+@pytest.mark.parametrize(("enough", "mu"), [(21, 1.0), (11, np.inf)], ids=["noisy", "exact"])
+def test_an_unsealed_site_with_enough_in_each_arm_contributes_and_one_with_ten_does_not(enough, mu):
+    options = {"limits": Limits(mu=mu, seals=False)}
     sites = wards(800, 2 * enough, 2 * enough)
     sites["site_1"]["treated"][:] = np.arange(2 * enough) < enough
     sites["site_2"]["treated"][:] = np.arange(2 * enough) < 10
@@ -130,7 +132,7 @@ def test_an_outcome_that_is_no_number_is_counted_and_never_summed(value):
     estimate = run(sites, EXACT).estimate
     assert estimate.effect.estimate == pytest.approx(complete.effect.estimate, abs=complete.standard_error)
     assert [site.attrition[-1].lost for site in estimate.sites] == [20, 0]
-    assert estimate.attrition[-1].lost == 20
+    assert estimate.attrition[-1].lost == 21
 
 
 def test_attrition_accounts_for_every_row():

@@ -13,8 +13,11 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.assemble import combine
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console import tables as text_tables
-from fedeffect.disclosure.protect import protect
+from fedeffect.coordinator.compute.grouping import groups_of
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
 from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, joined, run, tables, ward, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
@@ -84,14 +87,12 @@ def test_weighting_gives_what_the_true_propensities_give():
     assert max(abs(line.after.difference) for line in table.values()) < 0.03
 
 
-def test_a_large_sites_sample_counts_for_all_of_its_patients_even_in_a_rare_arm():
+def test_a_large_site_counts_for_all_of_its_patients_even_in_a_rare_arm():
     sites = {"site_0": ward(400_000, 0, age=72.0), "site_1": ward(30_000, 1, age=55.0)}
     large = sites["site_0"]
     large["treated"] *= np.random.default_rng(0).random(400_000) < 0.04
     estimate, rows = run(sites).estimate, pooled(sites)
-    assert (
-        95_000 < estimate.table_one.sampled_rows < 101_000 and "random sample" in estimate.table_one.sentence
-    )
+    assert estimate.table_one.sampled_rows == pytest.approx(430_000, abs=20)
     for name, arm in ARMS:
         figure = getattr(lines(estimate)["age", "mean"].before, name)
         assert abs(figure.value - rows.age[rows.treated == arm].mean()) < 1.5 * figure.margin < 0.3
@@ -102,13 +103,14 @@ def test_the_margins_hold_the_exact_figures_and_no_more(tmp_path):
     sites = with_blanks(wards(1500, 900, 300))
     request = run(sites).request
     drafts = {
-        site: answers.answer(request, site, table, Limits(), Workspace(Path(mkdtemp(dir=tmp_path)))).summary
+        site: answers.answer(request, site, table, Limits(), Workspace(Path(mkdtemp(dir=tmp_path))))
         for site, table in tables(sites).items()
     }
 
     def with_noise(limits):
-        sent = {site: protect(request, site, drafts[site], limits).summary for site in drafts}
-        return lines(combine(request, sent, []))
+        sent = {site: outgoing(request, site, drafts[site], limits).summary for site in drafts}
+        opening = open_alone(sealed_layout(request), sent, limits.secret, groups_of(request, sent))
+        return lines(combine(request, sent, [], opening))
 
     exact, draws = with_noise(Limits(mu=np.inf)), [with_noise(Limits(secret=str(at))) for at in range(60)]
     for when in ("before", "after"):
@@ -128,7 +130,8 @@ def test_a_level_of_few_patients_is_given_only_as_a_range(mu):
     sites["site_0"]["payer"][np.flatnonzero(sites["site_0"]["treated"])[:3]] = "rare"
     line = lines(run(sites, {"limits": Limits(mu=mu)}).estimate)["payer", "rare"]
     assert (line.before.treated.value, line.before.treated.rows, line.after.treated.value) == (None,) * 3
-    assert line.before.treated.within.low == 0 and 0.011 < line.before.treated.within.high < 0.04
+    smallest_cell = 11 / pooled(sites).treated.sum()
+    assert line.before.treated.within.low == 0 and smallest_cell < line.before.treated.within.high < 0.04
     assert line.before.control.rows == pytest.approx(400, abs=25)
 
 

@@ -8,6 +8,7 @@ import tracemalloc
 import msgspec
 import numpy as np
 import pytest
+from fedeffect.messages.score.baseline_terms import sampled_rows
 from msgspec.structs import asdict, replace
 
 from fedeffect.cohort.flat.selection import truth
@@ -19,7 +20,6 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.score import summary as at
-from fedeffect.messages.score.baseline_terms import sampled_rows
 from fedeffect.site import answers, operator
 from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget

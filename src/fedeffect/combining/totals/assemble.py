@@ -5,8 +5,9 @@ from collections.abc import Mapping, Sequence
 from msgspec import UNSET, structs
 
 from fedeffect.combining.estimate.intervals import spanning
-from fedeffect.combining.estimate.types import Diagnostic, Estimate, Heterogeneity, Omission
+from fedeffect.combining.estimate.types import Estimate, Heterogeneity, Omission
 from fedeffect.combining.totals import diagnostics, history, outcomes, sites, survival, table
+from fedeffect.combining.totals.coding import coding_check, odd_covariates
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
@@ -18,8 +19,6 @@ from fedeffect.messages.protocol import NonContributor
 from fedeffect.messages.sums import Total
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
-
-_MOST_NAMED = 5
 
 
 def combine(
@@ -40,14 +39,15 @@ def combine(
     entries = sites.site_entries(network, [each for each in non_contributors if each.site not in summaries])
     arms = outcomes.arms(network, main)
     assert arms is not None
-    table_one = table.table_one(everyone)
+    odd = odd_covariates(network, network.sites)
+    table_one = table.table_one(everyone, odd)
 
     controls = Controls.of(network)
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
     flags = history.balance(everyone, asked.sparse) if asked.sparse else None
     checks += [history.diagnostic(flags)] if flags else []
     checks += [controls.diagnostic()] * bool(question.negative_controls)
-    checks.append(_coding(network))
+    checks.append(coding_check(network, network.sites))
     risk_ratio = outcomes.risk_ratio(network, main)
     headline = network.headline
     calibrated = controls.calibrated(headline, risk_ratio)
@@ -106,7 +106,7 @@ def combine(
         rates=survival.rates(network, arms),
         sites=entries,
         transfer=sites.transfer(network),
-        omissions=omissions,
+        omissions=(*omissions, *(Omission(f"table_one.{name}", tuple(odd[name])) for name in odd)),
         site_choice=question.sites,
         outcome_bounds=cut.bounds() if cut else None,
     )
@@ -119,20 +119,3 @@ def _omissions(network: Network) -> tuple[Omission, ...]:
         measures[f"{'negative_controls' if name in controls else 'secondary_outcomes'}.{name}"] = measure
     found = (Omission(part, outcomes.omitted(network, measure)) for part, measure in measures.items())
     return tuple(omission for omission in found if omission.sites)
-
-
-def _coding(network: Network) -> Diagnostic:
-    covariates = network.request.question.covariates
-    odd = []
-    for site in network.sites:
-        flags = network.summaries[site].arrays["odd"]
-        odd += [
-            f"column {name!r} at {site!r}" for name, is_odd in zip(covariates, flags, strict=True) if is_odd
-        ]
-    if not odd:
-        return Diagnostic(
-            "coding", 0.0, "pass", "No column seems to be in other units or codes than the network's."
-        )
-    where = some_of(odd, _MOST_NAMED)
-    sentence = f"There are other units or codes than the network's in {where}. Check the mapping."
-    return Diagnostic("coding", float(len(odd)), "fail", sentence)

@@ -11,11 +11,12 @@ from fedeffect.combining.estimate import sites as intervals
 from fedeffect.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
+from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
 from fedeffect.combining.totals.lacking import allowing_for
 from fedeffect.combining.totals.network import Network, mixed
 from fedeffect.combining.totals.outcomes import hazard_ratio_in
-from fedeffect.combining.totals.table import attrition
+from fedeffect.combining.totals.table import attrition, unassigned
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, floats, t_quantile, total
@@ -93,7 +94,7 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
         effect=network.possible(_plain(spanning(borrowed, leaning))),
         borrowed=network.possible(_plain(borrowed)),
         attrition=attrition(reading),
-        diagnostics=tuple(diagnostics(reading)),
+        diagnostics=(*diagnostics(reading), coding_check(network, [entry.site])),
         hazard_ratio=hazard_ratio_in(reading, reading.totals.plan.headline)
         if network.plan.is_survival
         else UNSET,
@@ -165,6 +166,8 @@ def equal_hospitals(entries: Sequence[Site]) -> Interval | None:
 def whole_network(network: Network, headline: Interval, entries: Sequence[Site]) -> tuple[Range, str]:
     """The range, and a sentence on what it assumes. No data can check that assumption."""
     missing = sum(entry.expected_rows or 0 for entry in entries)
+    if missing == 0 and unassigned(network.everyone):
+        return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
     if missing == 0:
         return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
     share = missing / (missing + float(total(network.everyone.rows)))

@@ -1,8 +1,9 @@
 """Table 1, balance and attrition, from the network's totals."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 
@@ -23,11 +24,11 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.sums.types import Excluded
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import Z_95, Floats, total
+from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.encoding import Number
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.balance_terms import BINS
-from fedeffect.messages.score.baseline_terms import OTHER
-from fedeffect.messages.score.table_terms import SQUARE_UNIT, TableColumn, table_columns
+from fedeffect.messages.score.table_terms import OTHER, SQUARE_UNIT, TableColumn, table_columns
 from fedeffect.study.model import Question
 
 _UNKNOWN = ArmFigure(None, None, None, None, None)
@@ -45,38 +46,38 @@ class _Sum:
         return _Sum(self.values - other.values, self.noise + other.noise)
 
 
-def table_one(reading: Reading) -> TableOne | None:
+def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
+    """The `odd` covariates count as blank at the sites that have them in other units or codes."""
     part = reading.totals.part("table")
     if part is None:
         return None
     values = np.add.accumulate(part.values)
     noise = np.add.accumulate(part.variances)
     terms = [_Sum(values[..., at], noise[..., at]) for at in range(values.shape[-1])]
-    lines = [
-        line
-        for column in table_columns(reading.encoding)
-        for line in _lines(column, terms[column.terms], terms[-1])
-    ]
+    reach = sealed.table_reach(reading.totals.plan)
+    lines: list[Characteristic] = []
+    for each in table_columns(reading.encoding):
+        *filled, blank = terms[each.terms]
+        has_blanks = each.column.blanks or each.column.name in odd
+        lines += _lines(each, filled, blank if has_blanks else None, terms[-1], reach)
     control, treated = (round(each) for each in reading.rows.tolist())
     sentence = f"The table describes the whole cohort at the contributing sites, {control + treated:,} rows."
     return TableOne(treated, control, control + treated, sentence, tuple(lines))
 
 
-def _lines(table_column: TableColumn, terms: list[_Sum], everyone: _Sum) -> Iterator[Characteristic]:
+def _lines(
+    table_column: TableColumn, terms: list[_Sum], blank: _Sum | None, everyone: _Sum, reach: float
+) -> Iterator[Characteristic]:
     column = table_column.column
-    blank = terms[-1] if column.blanks and terms else None
     filled = everyone.less(blank) if blank else everyone
     if isinstance(column, Number):
-        limits = Range(*map(tidy, table_column.limits.tolist())) if column.typical else None
+        limits = Range(*map(tidy, table_column.limits(reach).tolist())) if column.typical else None
         yield Characteristic(column.name, "mean", None, *_number(column, terms[0], terms[1], filled), limits)
     elif table_column.levels:
-        later = terms[: len(table_column.levels) - 1]
-        first = filled
-        for term in later:
-            first = first.less(term)
-        levels = dict(zip(table_column.levels, (first, *later), strict=True))
-        if OTHER in table_column.levels[1:] and (levels[OTHER].values[0] < _least(levels[OTHER])).all():
+        levels = dict(zip(table_column.levels[1:], terms, strict=True))
+        if OTHER in levels and (levels[OTHER].values[0] < _least(levels[OTHER])).all():
             del levels[OTHER]
+        levels[table_column.levels[0]] = reduce(_Sum.less, levels.values(), filled)
         for level in sorted(levels, key=lambda level: (level == OTHER, level)):
             if level != "0" or {*levels} != {"0", "1"}:
                 yield Characteristic(column.name, "share", level, *_share(levels[level], filled), None)
@@ -165,6 +166,15 @@ def attrition(reading: Reading) -> tuple[Attrition, ...]:
     rows = sum(round(each) for each in reading.rows.tolist())
     *dropped, unknown = _shown(counts, noise).tolist()
     return steps(rows, [[*dropped, min(unknown, rows)]])
+
+
+def unassigned(reading: Reading) -> float:
+    """The share of the cohort whose treatment is blank."""
+    lost = reading.totals.part("lost")
+    if lost is None:
+        return 0.0
+    blank = _shown(lost.values, lost.variances)[STEPS.index("treatment unknown")]
+    return float(blank / (blank + total(reading.rows)))
 
 
 def criteria(question: Question, reading: Reading) -> tuple[Criterion, ...]:

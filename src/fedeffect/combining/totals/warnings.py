@@ -6,6 +6,7 @@ from fedeffect.combining.estimate import warnings as shared
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site
 from fedeffect.combining.estimate.warnings import names_of
 from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.table import unassigned
 from fedeffect.exact.maths import total
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.spelling import some_of
@@ -40,11 +41,13 @@ def _holds_much(network: Network, sites: Sequence[str]) -> bool:
 
 
 def _unassigned(network: Network) -> Iterator[str]:
-    lost = network.everyone.totals.part("lost")
-    assert lost is not None
-    share = lost.values[1] / (max(lost.values[1], 0.0) + total(network.everyone.rows))
-    if share > _MUCH and lost.values[1] * lost.values[1] > 9 * lost.variances[1]:
-        yield f"The treatment is blank for {share:.0%} of the cohort. No figure speaks for such patients."
+    agreement = network.agreement
+    share = unassigned(network.everyone)
+    own = zip(agreement.names, agreement.own, strict=True)
+    sites = [site for site, reading in own if unassigned(reading) > _MUCH]
+    if sites or share > _MUCH:
+        where = f", and for over a fifth at {names_of(sites)}" if sites else ""
+        yield f"The treatment is blank for {share:.1%} of the cohort{where}. No figure speaks for them."
 
 
 def _trimmed(network: Network) -> Iterator[str]:

@@ -19,6 +19,7 @@ from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.distances import CUT_COUNTS
 from fedeffect.messages.score.balance_terms import BINS
 from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, Measure, ScorePlan
+from fedeffect.messages.score.table_terms import SQUARE_UNIT
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
 
 # A ratio part's entries. Pairs run (control, treated).
@@ -187,6 +188,12 @@ def table_noise(plan: ScorePlan) -> Floats:
     spread = np.sqrt(np.where(shares < 1, shares * (1 - shares), 1.0) * patients)
     noise = np.maximum(np.minimum(fraction, _MOST_TABLE_SHARE) * spread, COUNT_NOISE) * plan.rows_each
     return np.stack([noise, noise])
+
+
+def table_reach(plan: ScorePlan) -> float:
+    """The standard deviations beyond which a number is capped, so that the noise hides even its square."""
+    of_numbers = table_noise(plan)[..., floats(plan.shares) == 1] / plan.rows_each
+    return math.sqrt(SQUARE_UNIT * FURTHEST * of_numbers.min()) if of_numbers.size else 0.0
 
 
 def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:

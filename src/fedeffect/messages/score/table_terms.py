@@ -1,8 +1,8 @@
 """The terms of Table 1, which the request's encoding alone decides.
 
 A number has its standardised value and that value's square. A category has a flag for each level but the
-first, which is what the others leave. Either has a flag for a blank, if any site has blanks in it. The last
-term is 1 for everyone.
+first, which is what the others leave. Either ends with a flag for a blank. The last term is 1 for
+everyone.
 """
 
 from dataclasses import dataclass
@@ -13,12 +13,12 @@ import numpy as np
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.messages.learner.problem import CODE_LIMIT
-from fedeffect.messages.score.baseline_terms import column_terms
 
+OTHER = "(other)"
 SQUARE_UNIT = 4.0
 """A square is sent in these units, so that a far value moves its sum little more than the value's own."""
-_FURTHEST = 8.0
-"""In standard deviations. A value beyond this counts as this, so that it cannot show."""
+_MOST_LEVELS, _MOST_LEVELS_IN_ALL = 64, 1024
+"""Named levels, commonest first, for one category and for all. A printed table has no use for more."""
 
 
 @dataclass(frozen=True)
@@ -37,34 +37,39 @@ class TableColumn:
             return codes
         return np.maximum(codes, -CODE_LIMIT - 1) + (CODE_LIMIT + 1)
 
-    @property
-    def limits(self) -> Floats:
+    def limits(self, reach: float) -> Floats:
         """A number's lowest and highest values. One beyond a limit counts as that limit."""
         assert isinstance(self.column, Number)
-        ends = np.clip(self.column.standard_values()[[0, -1]], -_FURTHEST, _FURTHEST)
+        ends = np.clip(self.column.standard_values()[[0, -1]], -reach, reach)
         return self.column.mean + self.column.scale * ends
 
-    def values(self) -> Floats:
+    def values(self, reach: float) -> Floats:
         """(terms, bins)."""
         column = self.column
         bins = np.arange(self.bins)
         if isinstance(column, Number):
-            standard = np.append(0.0, np.clip(column.standard_values(), -_FURTHEST, _FURTHEST))
-            return floats([standard, standard * standard / SQUARE_UNIT, *[bins == 0] * column.blanks])
+            standard = np.append(0.0, np.clip(column.standard_values(), -reach, reach))
+            return floats([standard, standard * standard / SQUARE_UNIT, bins == 0])
         is_blank = (bins == len(column.labels) - 1) & column.blanks
-        places = np.where(is_blank, len(self.levels), np.minimum(bins, len(self.levels) - 1))
-        return floats(places == np.arange(1, len(self.levels) + column.blanks)[:, None])
+        places = np.where(is_blank, -1, np.minimum(bins, len(self.levels) - 1))
+        return floats([*(places == np.arange(1, len(self.levels))[:, None]), is_blank])
 
 
 @lru_cache(maxsize=4)
 def table_columns(encoding: Encoding) -> tuple[TableColumn, ...]:
+    categories = sum(isinstance(column, Category) and column.size > 3 for column in encoding.columns)
+    most = min(max(_MOST_LEVELS_IN_ALL // max(categories, 1), 4), _MOST_LEVELS)
     columns = []
     start = 0
-    for each in column_terms(encoding):
-        filled = 2 if isinstance(each.column, Number) else max(len(each.levels) - 1, 0)
-        has_blanks = each.column.blanks and (isinstance(each.column, Number) or bool(each.levels))
-        columns.append(TableColumn(each.column, each.levels, slice(start, start + filled + has_blanks)))
-        start += filled + has_blanks
+    for column in encoding.columns:
+        levels: tuple[str, ...] = ()
+        filled = 2
+        if isinstance(column, Category):
+            has_other = column.other or len(column.levels) > most
+            levels = (*column.levels[:most], *[OTHER] * has_other)
+            filled = max(len(levels) - 1, 0)
+        columns.append(TableColumn(column, levels, slice(start, start + filled + 1)))
+        start += filled + 1
     return tuple(columns)
 
 

@@ -10,7 +10,6 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import FINE_EDGES
-from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Vector
 from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.weighted import ONE, Named, added, rounded, summed
@@ -28,9 +27,9 @@ def census_sums(layout: Layout, encoding: Encoding, kind: OutcomeType, cohort: C
     }
     parts["clusters"] = floats([np.count_nonzero(sums["rows by cluster"])])
     leading = cohort.block(0, census.TABLE_ROWS)
-    terms = table.term_sums(encoding, table.histograms(encoding, leading, floats([leading.first])))
+    histograms = table.histograms(encoding, leading, floats([leading.first]))
+    terms = table.term_sums(encoding, histograms, reach=0.0)  # only the flags are counted
     parts["terms"] = terms[0, 0] + terms[0, 1]
-    parts["terms"][number_terms(encoding)] = 0.0
     return layout.pack(sums["patients"] / ONE, parts)
 
 

@@ -35,6 +35,7 @@ class Losses:
     by_step: Floats
     by_criterion: Floats  # (criteria, 2): those that fail it, and those that a blank leaves out
     cut: Floats | float = 0.0  # for each continuous outcome, as `distances.cut_counts` gives them
+    odd_columns: Sequence[int] = ()  # in other units or codes than the network's
 
 
 @dataclass(frozen=True)
@@ -75,7 +76,7 @@ def score_vectors(
 
     vectors = []
     for plan, summed_up in zip(plans, sums, strict=True):
-        parts = _parts(plan, encoding, summed_up)
+        parts = _parts(plan, encoding, summed_up, losses.odd_columns)
         parts |= {
             "freedom": floats([models.freedom]),
             "lost": losses.by_step,
@@ -153,7 +154,7 @@ def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
 
 
-def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats]:
+def _parts(plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int]) -> dict[str, Floats]:
     is_clustered = bool(plan.rows_in_cluster)
     parts = profile_parts(plan, sums)
     for measure in plan.measures():
@@ -162,7 +163,7 @@ def _parts(plan: ScorePlan, encoding: Encoding, sums: Named) -> dict[str, Floats
             if name in sums:
                 parts[name] = ratio_part(sums[name], centre, is_clustered=is_clustered)
     if plan.shares:
-        parts["table"] = table.term_sums(encoding, sums["table"])
+        parts["table"] = table.term_sums(encoding, sums["table"], sealed.table_reach(plan), odd)
     for part in sealed.score_layout(plan).parts:
         if part.name in sums and part.name not in parts:
             parts[part.name] = (sums[part.name] / ONE).reshape(part.shape)

@@ -1,5 +1,7 @@
 """A site's sums for Table 1, by way of each covariate's histogram."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from fedeffect.cohort.rows import Block
@@ -34,15 +36,21 @@ def histograms(encoding: Encoding, block: Block, weights: Floats) -> Whole:
     return np.hstack(pieces).astype(np.int64).T.ravel()
 
 
-def term_sums(encoding: Encoding, sums: Whole) -> Floats:
-    """(rows of weights, arms, terms), from the sum of some `histograms`."""
+def term_sums(encoding: Encoding, sums: Whole, reach: float, odd: Iterable[int] = ()) -> Floats:
+    """(rows of weights, arms, terms), from the sum of some `histograms`.
+
+    The `odd` columns are in other units or codes than the network's, so they count as blank.
+    """
     columns = table_columns(encoding)
     cells = (sums / ONE).reshape(sum(2 * column.bins for column in columns) + 2, -1).T
     terms = np.empty((len(cells), 2, term_count(encoding)))
     start = 0
     for column in columns:
         by_arm = cells[:, start : start + 2 * column.bins].reshape(-1, column.bins)
-        terms[..., column.terms] = matmul(by_arm, column.values().T).reshape(len(cells), 2, -1)
+        terms[..., column.terms] = matmul(by_arm, column.values(reach).T).reshape(len(cells), 2, -1)
         start += 2 * column.bins
     terms[..., -1] = cells[:, start:]
+    for at in odd:
+        terms[..., columns[at].terms] = 0.0
+        terms[..., columns[at].terms.stop - 1] = terms[..., -1]
     return terms
