@@ -45,7 +45,7 @@ def near(world: synth.World) -> list[Question]:
 
 
 def further(world: synth.World) -> list[Question]:
-    """Shared models, chosen sites, derived columns, and a cohort that half the sites have nobody in."""
+    """A narrower cohort, chosen sites, derived columns, and a cohort that half the sites have nobody in."""
     first = world.study
     older = replace(first, cohort=(*first.cohort, OLDER))
     chosen = {"sites": {"exclude": [world.sites[1].name]}}
@@ -56,7 +56,7 @@ def further(world: synth.World) -> list[Question]:
         "covariates": [*first.covariates, "decade"],
     }
     return [
-        Question(older, {"fit_cohort": cohort}, {"restrict": "age >= 45"}),
+        Question(older, {}, {"restrict": "age >= 45"}),
         Question(first, chosen, chosen),
         Question(older, derived, derived),
         Question(replace(first, cohort=(*first.cohort, (min(REGISTRIES), "=", 1)), subgroups={})),

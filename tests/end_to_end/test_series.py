@@ -23,11 +23,6 @@ async def page(home, address):
         return (await dialler.page(f"/console/{address}"))[1].decode()
 
 
-def rounds_of(network, study):
-    released = fedeffect_json("site", "log", "--home", network.home_of("st_marys"))
-    return sorted(sent["note"] for sent in released if sent.get("study") == study)
-
-
 def test_a_series_is_compared_and_each_of_its_studies_stands_alone(network, study, tmp_path):
     wrong = write_study(tmp_path / "series.toml", variants=VARIANTS | {"bad": {"add_covariates": ["agee"]}})
     assert "In 'bad': Unknown column 'agee'" in network.json("submit", wrong, expect=2)["error"]
@@ -45,9 +40,8 @@ def test_a_series_is_compared_and_each_of_its_studies_stands_alone(network, stud
         assert member["figures"]["effect"] == member["result"]["effect"]
     assert members["main"]["figures"]["digest"] == network.json("submit", study, "--wait")["digest"]
     older = members["older"]["figures"]
-    alone = write_study(tmp_path / "alone.toml", cohort="age >= 60", fit_cohort="")
+    alone = write_study(tmp_path / "alone.toml", cohort="age >= 60")
     assert network.json("submit", alone, "--wait")["digest"] == older["digest"]
-    assert "fit" in rounds_of(network, members["older"]["study"])  # too small to take the main study's models
     assert older["effect"]["low"] < -0.14 < older["effect"]["high"]
 
     shown = network.command("show", id).stdout
@@ -88,14 +82,6 @@ def test_one_failed_study_leaves_the_rest_of_a_run(sites, tmp_path):
     assert [path.name for path in tmp_path.glob("x-*.zip")] == ["x-1-main.zip"]
     assert "no site can contribute" in (tmp_path / "x.html").read_text()
     assert main["result"]["title"] == f"{STUDY['title']}: main"
-
-
-def test_a_variant_with_nearly_all_the_rows_skips_the_rounds_that_fit_models(network, tmp_path):
-    file = write_study(tmp_path / "series.toml", variants={"most": {"restrict": "age >= 41"}})
-    _, most = network.json("submit", file, "--wait")["members"]
-    assert rounds_of(network, most["study"]) == ["profile", "score"]
-    alone = write_study(tmp_path / "alone.toml", cohort="age >= 41", fit_cohort="")
-    assert network.json("submit", alone, "--wait")["digest"] == most["figures"]["digest"]
 
 
 def test_outcomes_that_share_a_name_are_labelled_by_their_definitions(network, tmp_path):

@@ -145,17 +145,17 @@ async def test_a_killed_check_is_swept_and_a_data_folder_that_was_there_is_close
     await until(lambda: not left.exists())
 
 
-async def test_a_held_study_shows_its_fit_cohort_and_whether_it_is_over_budget(site):
+async def test_a_held_study_shows_its_cohort_and_whether_it_is_over_budget(site):
     site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
     site.start()
     await site.script.run("first", question(outcome="died AND n = 17"))
     site.home.policy_file.write_text(HOLD + "budget = 0.5")
     site.script.post("aimed", first_step(question(outcome="died AND n = 17", seed=1)))
-    site.script.post("wide", first_step(question(cohort="age > 50", fit_cohort="")), owner="bob")
+    site.script.post("wide", first_step(question(cohort="age > 50")), owner="bob")
     await until(lambda: len(operator.held_studies(site.home.path)) == 2)
     flags = {each.study: each.over_budget for each in operator.held_studies(site.home.path)}
     assert flags == {"aimed": True, "wide": False}
-    assert 'fit_cohort = ""' in CliRunner().invoke(held, ["--home", str(site.home.path)]).output
+    assert 'cohort = "age > 50"' in CliRunner().invoke(held, ["--home", str(site.home.path)]).output
 
 
 async def test_a_refusals_count_has_noise_that_only_adds_and_refusals_are_charged(site):

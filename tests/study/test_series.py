@@ -4,7 +4,6 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from msgspec import UNSET
 
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
@@ -32,7 +31,7 @@ def test_each_variant_is_the_study_that_one_would_write_out():
         | {"variants": {"short": {"follow_up": {"horizon": 30}}, "lean": {"drop_covariates": ["Payer"]}}}
     )
     lean = {"covariates": ["age", "sex"], "modifiers": ["age"]}
-    short = {"follow_up": {"time": "days", "horizon": 30}, "fit_cohort": MAIN["cohort"], "fit_horizon": 90}
+    short = {"follow_up": {"time": "days", "horizon": 30}}
     cost = {"outcome": "cost", "outcome_type": "continuous", "follow_up": None}
     expected = {"main": {}, "short": short, "lean": lean}
     expected |= {"cost": cost, "cost, lean": cost | lean}
@@ -46,28 +45,9 @@ def test_each_variant_is_the_study_that_one_would_write_out():
     ]
 
 
-@pytest.mark.parametrize(
-    ("changes", "shares"),
-    [
-        ({"restrict": "sex = 'f' OR age > 80"}, True),
-        ({"cohort": "hospice = 0 AND age BETWEEN 65 AND 80"}, True),
-        ({"restrict": "old", "derived": {"old": "age / 10 >= 7"}, "subgroups": {"a": "x"}}, True),
-        ({"restrict": "first_admission"}, False),
-        ({"restrict": "age > weight"}, False),
-        ({"restrict": "died OR age > 80"}, False),
-        ({"cohort": "age >= 65"}, False),
-        ({"cohort": "age >= 16 AND hospice = 0"}, False),
-        ({"cohort": "(age >= 65 OR age IS NULL) AND hospice = 0"}, False),
-        ({"follow_up": {"horizon": 365}}, False),
-        ({"follow_up": {"competing": "left"}}, False),
-        ({"cohort": ""}, False),
-        ({"restrict": "age >= 65", "seed": 1}, False),
-        ({"restrict": "age >= 65", "sites": {"exclude": ["a"]}}, False),
-    ],
-)
-def test_a_variant_shares_models_only_if_covariates_cut_it_out_of_the_main_cohort(changes, shares):
-    study = variant(**changes).study
-    assert study.fit_cohort == (MAIN["cohort"] if shares else UNSET)
+def test_the_keys_by_which_earlier_releases_shared_models_are_accepted_and_change_nothing():
+    assert parse_study(MAIN | {"fit_cohort": "", "fit_horizon": 365}) == parse_study(MAIN)
+    assert variant(seed=1, fit_cohort="").study == variant(seed=1).study
 
 
 @pytest.mark.parametrize(
@@ -81,11 +61,8 @@ def test_a_variant_shares_models_only_if_covariates_cut_it_out_of_the_main_cohor
         ({"variants": {"v": {}}}, "changes nothing"),
         ({"variants": {"Main": {"seed": 1}}}, "would be called"),
         ({"variants": {str(k): {"seed": k} for k in range(100)}}, "at most 100"),
-        ({"variants": {"v": {"fit_horizon": 365}}}, "needs `fit_cohort`"),
         ({"outcomes": ["a", "b"]}, r"\[outcomes.NAME\]"),
         ({"outcomes": {"a": {"cohort": "x"}}}, "Unknown .* key 'cohort'"),
-        ({"variants": {"v": {"fit_cohort": "age >= 30"}}}, "every criterion"),
-        ({"variants": {"v": {"fit_cohort": "age >= 18"}}}, "'hospice', which is not a covariate"),
     ],
 )
 def test_a_mistake_names_its_study(document, cause):

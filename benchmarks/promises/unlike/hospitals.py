@@ -80,5 +80,5 @@ def near_repeats(cohort: str, seed: int) -> list[dict[str, Any]]:
     covariates = ["age", "creatinine", "grade", "smoker", "payer"]
     main: dict[str, Any] = {"treatment": "treated", "outcome": "died", "outcome_type": "binary"}
     main |= {"covariates": covariates, "cohort": cohort, "seed": seed}
-    older = main | {"cohort": f"{cohort} AND age >= 50", "fit_cohort": cohort}
+    older = main | {"cohort": f"{cohort} AND age >= 50"}
     return [main, main | {"subgroups": {"renal": "creatinine > 1"}}, older, older | {"modifiers": ["payer"]}]

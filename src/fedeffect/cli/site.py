@@ -102,8 +102,6 @@ def held(home: Path, as_json: bool) -> None:
             if lookback["unit"] is None:
                 del lookback["unit"]
         heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
-        if study.question.fit_cohort == "":
-            heading += "\nIts models are fitted on every row of the table."
         if study.over_budget:
             heading += "\nWith this analyst's other recent studies, it could single out a patient."
         words = operator.in_words(home, study.question) if study.question.is_omop else []

@@ -96,7 +96,7 @@ def _estimator(study: Study, estimate: "Estimate") -> Iterator[str]:
             "and assumed no unmeasured confounding."
         )
     yield f"The models were fitted across hospitals on {plural(estimate.features, 'shared feature')}."
-    if study.fit_cohort is not UNSET:
+    if study.fit_cohort is not UNSET and not estimate.estimand:  # by release 0.4.0 or earlier
         horizon = "" if study.fit_horizon is UNSET else f", for a horizon of {study.fit_horizon:g}"
         wider = f"the patients with {study.fit_cohort}" if study.fit_cohort else "all patients"
         yield f"Where they suited this cohort, the models were those fitted on {wider}{horizon}."

@@ -97,10 +97,9 @@ def run_study(
             replies = dict(
                 zip(sites, mapper(ask, sites, [tables[site] for site in sites], spaces), strict=True)
             )
-            if not step.borrowed:
-                non_contributors |= {
-                    site: reply for site, reply in replies.items() if isinstance(reply, NonContributor)
-                }
+            non_contributors |= {
+                site: reply for site, reply in replies.items() if isinstance(reply, NonContributor)
+            }
             summaries = {
                 site: Message.decode(reply) for site, reply in replies.items() if isinstance(reply, bytes)
             }

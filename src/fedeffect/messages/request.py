@@ -48,8 +48,6 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
     usual_outcomes: dict[str, UsualOutcome] = {}
     """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
-    on_behalf_of: Question | None = None
-    """The study that this round serves, if `question` is that of its `fit_cohort`."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
     totals: ScorePlan | None = None
@@ -107,6 +105,5 @@ def core_of(request: Message) -> Message:
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),
             unplanned=(),
-            on_behalf_of=None,
         ),
     )

@@ -19,7 +19,5 @@ class Step:
     """What the planner carries to its next step. No site sees it."""
     final: bool = False
     """The Score round: its request stands alone, and its summaries make the estimate."""
-    borrowed: bool = False
-    """It is a wider study's Profile, so a site's refusal says nothing of this study's own patients."""
     totals: Sequence[Total] = ()
     """Once a round with a sealed layout has closed: its sums, for the planner's next step."""

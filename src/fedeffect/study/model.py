@@ -79,6 +79,7 @@ class Question(_Section, frozen=True, kw_only=True):
     follow_up: FollowUp | None = None
     fit_cohort: str | UnsetType = UNSET
     fit_horizon: float | UnsetType = UNSET
+    """Up to release 0.4.0, these two named a wider study whose models were used. Parsing drops them."""
     noise: int | UnsetType = UNSET
     derived: dict[str, str] | UnsetType = UNSET
     sites: SiteChoice | UnsetType = UNSET

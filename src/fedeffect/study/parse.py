@@ -20,7 +20,6 @@ from fedeffect.study.model import (
     Study,
     StudyError,
 )
-from fedeffect.study.nesting import check_fit_cohort
 from fedeffect.study.omop.atlas import with_exported_sets
 from fedeffect.study.omop.checks import check_design_columns
 from fedeffect.study.omop.lowering import lowered, with_implied_keys
@@ -95,7 +94,6 @@ def parse_member(document: object) -> Study:
     _check_other_outcomes(study)
     _check_proxies(study)
     _check_choice(study)
-    check_fit_cohort(study)
     if study.coverage:
         _check_coverage(study.coverage)
     return study
@@ -132,7 +130,8 @@ def folded(study: Study) -> Study:
         modifiers=_names(study.modifiers),
         proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
-        fit_cohort=folded_condition(study.fit_cohort) if study.fit_cohort else study.fit_cohort,
+        fit_cohort=UNSET,
+        fit_horizon=UNSET,
         noise=UNSET if study.noise == 1 else study.noise,
         derived=_folded_formulas(study.derived or {}) or UNSET,
         cluster=UNSET if study.cluster is UNSET else fold(study.cluster),

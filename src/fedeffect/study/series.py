@@ -10,11 +10,10 @@ from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.study.grammar import as_term
 from fedeffect.study.model import Study, StudyError
-from fedeffect.study.nesting import check_fit_cohort, wider
 from fedeffect.study.omop.checks import without_others_sets
 from fedeffect.study.omop.lowering import with_implied_keys
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
-from fedeffect.study.roles import reads, uses, without_unused
+from fedeffect.study.roles import reads, uses
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
@@ -57,8 +56,6 @@ class SeriesMember:
     """How it differs from the first study of its outcome, or that one from the main study."""
     measure: str
     """Members with the same one share a forest plot."""
-    wider: str | None
-    """The member whose models it shares."""
 
 
 def is_series(document: Document) -> bool:
@@ -100,14 +97,12 @@ def parse_series(document: Document) -> list[SeriesMember]:
             for entry in (("outcomes", outcome), ("variants", variant)):
                 read[entry] |= {*(study.derived or ())}
             parent = members.get(fold(outcome or MAIN)) if variant else None
-            nested = _nested(study, parent.study) if parent else None
-            study, shares = nested or study, parent.name if parent and nested else None
             if variant and "noise" not in base.keys() | of_variant.keys():
                 study = structs.replace(study, noise=_noise(study, len(variants)))
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
             differences = tuple(_differences(parent.study if parent else main, study))
-            members[fold(name)] = SeriesMember(name, study, differences, measure_of(study), shares)
+            members[fold(name)] = SeriesMember(name, study, differences, measure_of(study))
     check_placed(base, set().union(*read.values()))
     for (section, name), used in read.items():
         defined = document[section][name].get("derived", {}) if name else {}
@@ -196,30 +191,11 @@ def _noise(study: Study, variants: int) -> int | UnsetType:
     return factor if factor > 1 else UNSET
 
 
-def _nested(variant: Study, parent: Study) -> Study | None:
-    """The variant with its parent's shared models, if those hold for it."""
-    is_same = (variant.cohort, variant.follow_up) == (parent.cohort, parent.follow_up)
-    if is_same or variant.fit_cohort is not UNSET:
-        return None
-    nested = structs.replace(variant, fit_cohort=parent.cohort or "")
-    if variant.follow_up and parent.follow_up and variant.follow_up.horizon != parent.follow_up.horizon:
-        nested = structs.replace(nested, fit_horizon=parent.follow_up.horizon)
-    try:
-        check_fit_cohort(nested)
-    except StudyError:
-        return None
-    one, other = (
-        without_unused(structs.replace(each, subgroups={}, modifiers=(), noise=UNSET))
-        for each in (wider(nested.question()), parent.question())
-    )
-    return nested if one == other else None
-
-
 def _differences(main: Study, study: Study) -> Iterator[str]:
     before, after = msgspec.to_builtins(main), msgspec.to_builtins(study)
     for key in Study.__struct_fields__:
         old, new = before.get(key), after.get(key)
-        if old == new or key in ("title", "fit_cohort", "fit_horizon", "noise"):
+        if old == new or key in ("title", "noise"):
             continue
         if key == "cohort" and old and (new or "").startswith(f"{old} AND "):
             yield f"restricted to {str(new).removeprefix(f'{old} AND ')}"

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from fedeffect.planning.fit_cohort import WIDER_SCORE
 from msgspec import Raw
 from msgspec.structs import replace
 
@@ -12,9 +11,9 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteMembership
 from fedeffect.exact.message import canonical_json
 from fedeffect.study.model import StudyError
-from fedeffect.wire import site_api, study_api
+from fedeffect.wire import study_api
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT, ONE_ARM
-from tests.coordinator.toy import COLUMNS, STUDY, ToyCompute, ToySite, key_of
+from tests.coordinator.toy import COLUMNS, STUDY, ToyCompute, ToySite
 from tests.simulation.loop import now
 
 
@@ -261,49 +260,12 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
     async def _(net):
         await net.start(FIVE | {"s3": {"rows": 9000}})
         net.sites["s3"].stop()
-        main = await net.analyst.submit("main")
+        await net.analyst.submit("main")
         lax = study_api.Submission(
             key="lax", study=STUDY | {"coverage": {"min_patient_share": 0.1, "wait_s": 0}}
         )
-        variant = await net.analyst.call(lambda c: c.studies.submit("ann", lax, "series", main))
+        variant = await net.analyst.call(lambda c: c.studies.submit("ann", lax, "series"))
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
-
-
-@pytest.mark.parametrize("change", [None, "refreshes", "joins", "leaves", "declines"])
-def test_a_variant_takes_the_main_studys_models_only_if_made_on_its_tables(simulated, monkeypatch, change):
-    offered, planned = [], ToyCompute.next
-
-    async def noting(self, round, summaries, opening):
-        offered.append(WIDER_SCORE in summaries)
-        return await planned(
-            self, round, {site: summaries[site] for site in summaries if site != WIDER_SCORE}, opening
-        )
-
-    monkeypatch.setattr(ToyCompute, "next", noting)
-
-    @simulated
-    async def _(net):
-        await net.start(FIVE)
-        if change == "joins":
-            await withdraw(net, "s2")
-        await net.analyst.until(main := await net.analyst.submit("main"))
-        offered.clear()
-        if change == "joins":
-            net.sites["s2"].start()
-            await net.sites["s2"].register()
-        if change == "leaves":
-            await withdraw(net, "s2")
-        if change == "declines":
-            refusal = site_api.Refusal(status="declined", reason="It bars a column.")
-            net.sites["s2"]._answer = lambda task: net.sites["s2"].call(
-                lambda c: c.sites.refuse("s2", key_of(task), refusal, None)
-            )
-        net.sites["s1"].rows += 500 * (change == "refreshes")
-        await net.sites["s1"].register()
-        submission = study_api.Submission(key="variant", study=STUDY)
-        variant = await net.analyst.call(lambda c: c.studies.submit("ann", submission, "series", main))
-        assert (await net.analyst.until(variant.id)).state == "published"
-        assert any(offered) == (change is None)
 
 
 @pytest.mark.parametrize(

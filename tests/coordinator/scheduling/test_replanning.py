@@ -1,7 +1,6 @@
 """Planning again must never cost a study the answer that it already had. All times here are virtual."""
 
 import asyncio
-from dataclasses import replace
 
 import pytest
 
@@ -161,28 +160,3 @@ def test_the_planner_is_told_of_a_site_that_declined_a_round(simulated, monkeypa
         )
         assert (await net.analyst.until(await net.analyst.submit("k"))).missed_planning == ("s5",)
         assert (unheard, in_vain) == ({"s5"}, {"profile": {"s5"}, "map": set(), "fit": {"s5"}})
-
-
-@pytest.mark.parametrize("then", ["answers", "leaves"])
-def test_a_refusal_about_a_wider_study_does_not_leave_a_site_out_of_this_one(simulated, monkeypatch, then):
-    planned = ToyCompute.next
-
-    async def borrowing(*arguments):
-        return replace(step := await planned(*arguments), borrowed=not step.final)
-
-    monkeypatch.setattr(ToyCompute, "next", borrowing)
-
-    @simulated
-    async def _(net):
-        study, site = await waiting_for_s3(net), net.sites["s1"]
-        site.took_s = 0.4
-        net.sites["s3"].start()
-        await in_second_plan(net, study, "fit")
-        site.refusal, site.answered = ONE_ARM, []
-        while (study, "fit") not in site.answered:
-            await asyncio.sleep(0.001)
-        site.refusal = None
-        if then == "leaves":
-            site.stop()
-        assert (await net.analyst.until(study)).state == "published"
-        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()

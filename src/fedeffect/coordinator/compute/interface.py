@@ -26,7 +26,6 @@ class EncodedStep:
     memo: bytes
     asked: tuple[str, ...] | None
     final: bool
-    borrowed: bool = False
     sealed: bool = False
 
 

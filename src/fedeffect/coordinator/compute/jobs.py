@@ -139,7 +139,7 @@ def bundle(
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
     sealed = sealed_layout(Message.decode(request)) is not None
-    return EncodedStep(step.name, request, memo, step.asked, step.final, step.borrowed, sealed)
+    return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
 
 
 def _read(path: Path) -> Message:

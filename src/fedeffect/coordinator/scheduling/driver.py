@@ -18,7 +18,6 @@ from fedeffect.coordinator.cluster.presence import task_name
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.scheduling import admission, rounds
 from fedeffect.coordinator.scheduling.bounds import Bounder
-from fedeffect.coordinator.scheduling.shared_models import awaits_models
 from fedeffect.coordinator.scheduling.stages import Closing
 from fedeffect.coordinator.scheduling.stragglers import UNABLE
 from fedeffect.coordinator.state.active_study import ActiveStudy
@@ -152,8 +151,7 @@ class Driver:
         """Most of its sites must have standing profiles, or a few would set the units for all."""
         ledger_cache = self._components.ledger_cache
         unprofiled = len(active.participants.keys() & ledger_cache.roster.unprofiled)
-        is_known = active.submitted.dry_run or 2 * unprofiled < len(active.participants)
-        return is_known and not awaits_models(active, ledger_cache.active)
+        return active.submitted.dry_run or 2 * unprofiled < len(active.participants)
 
     def _expects_more(self, active: ActiveStudy, time: float) -> bool:
         if active.silent and _is_resting(active, active.expected_at, time):

@@ -121,10 +121,8 @@ def close(participants: Participants, answers: Mapping[str, Answer]) -> Particip
     return closed
 
 
-def with_unfit(round: Round, participants: Participants) -> Participants:
+def with_unfit(participants: Participants) -> Participants:
     """Notes the refusals of a closed round that rest on this study's rows, and so hold for good."""
-    if round.borrowed:
-        return participants
     return {
         site: replace(each, unfit=refusal)
         if each.pin and each.answer and (refusal := each.answer.refusal) and refusal.status == "not_estimable"

@@ -137,7 +137,7 @@ class Stages:
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 if round.step == "profile" or active.stage.first_plan:
-                    participants = rounds.with_unfit(round, participants)
+                    participants = rounds.with_unfit(participants)
                 opening = await self._opener.open(active, round, participants)
                 plan = self._compute.next(round, files, opening)
                 listed, planned = await asyncio.gather(self._put_participant_list(participants), plan)
@@ -203,7 +203,7 @@ class Stages:
         """
         stage = active.stage
         if stage.first_plan and stage.round and stage.format == PROTOCOL and not active.published:
-            participants = rounds.with_unfit(stage.round, rounds.close(active.participants, active.answers))
+            participants = rounds.with_unfit(rounds.close(active.participants, active.answers))
             log.info("second plan given up", extra={"study": active.id, "reason": reason})
             await self._resume(active, stage.first_plan, participants)
             return
@@ -262,9 +262,7 @@ class Stages:
         self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
     ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
-        round = Round(
-            active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.borrowed, plan.sealed
-        )
+        round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.sealed)
         return Stage(
             format=PROTOCOL,
             state="pending",

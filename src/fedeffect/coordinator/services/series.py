@@ -18,6 +18,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.model import Study, StudyError
+from fedeffect.study.parse import folded
 from fedeffect.study.roles import reads
 from fedeffect.study.series import SeriesMember, measure_of, parse_series
 from fedeffect.study.spelling import some_of
@@ -94,16 +95,16 @@ class SeriesService:
                 raise Denied(413, f"The series is larger than the limit of {MAX_VALUE_BYTES >> 10} KiB.")
             value = await self._components.ledger.create(SERIES + id, value)
         stored = msgspec.json.decode(value, type=_Listed)
-        if (stored.studies, stored.dry_run) != (listed.studies, listed.dry_run):
+        is_same = stored.studies == digest or await self._queued_digest(id, stored) == digest
+        if not is_same or stored.dry_run != listed.dry_run:
             raise Denied(
                 409, f"The key {submission.key!r} already names another series, {id}. Use a new key."
             )
         for member in members:
             study = msgspec.to_builtins(member.study)
             one = study_api.Submission(key=_key(id, member.name), study=study, dry_run=submission.dry_run)
-            wider = member.wider and records.study_id(owner, _key(id, member.wider))
             try:
-                await self._studies.submit(owner, one, id, None if submission.dry_run else wider)
+                await self._studies.submit(owner, one, id)
             except Denied as error:
                 rest = f"Series {id} is partly queued. Submit it again with the key {submission.key!r}."
                 raise Denied(error.status, f"In {member.name!r}: {error} {rest}") from error
@@ -151,6 +152,18 @@ class SeriesService:
             members=tuple(_told_apart(members, definitions)),
         )
 
+    async def _queued_digest(self, id: str, listed: _Listed) -> str | None:
+        """The hash that this release gives a series, which an earlier one may have queued with other keys."""
+        view = await self._components.ledger_cache.sync()
+        studies = {}
+        for entry in listed.members:
+            study = records.study_id(listed.owner, _key(id, entry.name))
+            if view.get(records.STUDIES + study) is None:
+                return None
+            definition = self._studies.found(view, study).submitted.study
+            studies[entry.name] = msgspec.json.decode(definition, type=Study)
+        return await self._components.compute.aside(listed.owner, partial(_digest, studies))
+
     async def _check(self, owner: str, members: list[SeriesMember]) -> None:
         """Checks every member before any is queued."""
         for member in members:
@@ -169,7 +182,11 @@ class SeriesService:
 
 def _parsed(submission: study_api.Submission) -> tuple[list[SeriesMember], str]:
     members = parse_series(submission.study)
-    return members, sha256(canonical_json({member.name: member.study for member in members}))
+    return members, _digest({member.name: member.study for member in members})
+
+
+def _digest(studies: dict[str, Study]) -> str:
+    return sha256(canonical_json({name: folded(study) for name, study in studies.items()}))
 
 
 def _outcome_formulas(study: Study) -> str:

@@ -179,7 +179,7 @@ class SiteService:
         with self._components.presence.attending(site, now()):
             if (active := await self._open_round(site, round)) is None:
                 return await self._compare(site, round, answer)
-            if active.stage.round and active.stage.round.counts_cohorts:  # another may be of a wider cohort
+            if active.stage.round and active.stage.round.counts_cohorts:
                 answer = replace(answer, cohort_rows=refusal.cohort_rows)
             return await self._settle(site, round, answer)
 

@@ -55,17 +55,13 @@ class StudyService:
         )
 
     async def submit(
-        self,
-        owner: str,
-        submission: study_api.Submission,
-        series: str | None = None,
-        wider: str | None = None,
+        self, owner: str, submission: study_api.Submission, series: str | None = None
     ) -> StudyLookup:
         id = records.study_id(owner, submission.key)
         try:
             study = await self._compute.aside(owner, partial(parse_study, submission.study))
             if (await self._ledger_cache.sync()).get(records.STUDIES + id) is None:
-                await self.queue(id, owner, study, submission.dry_run, series, wider)
+                await self.queue(id, owner, study, submission.dry_run, series)
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
@@ -240,9 +236,7 @@ class StudyService:
         await self._compute.first(question, analyst=owner)
         return entries
 
-    async def queue(
-        self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, wider: str | None
-    ) -> None:
+    async def queue(self, id: str, owner: str, study: Study, dry_run: bool, series: str | None) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
         participants = self._ledger_cache.roster.participants(study.question())
         entries = await self.check(owner, study)
@@ -262,7 +256,6 @@ class StudyService:
                 place=place,
                 time=self._components.calendar(),
                 series=series,
-                wider=wider,
                 dictionary=entries,
             )
             await self._components.ledger.create(

@@ -103,8 +103,6 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     place: int
     time: float
     series: str | None = None
-    wider: str | None = None
-    """The study of the same series that asks this question of the `fit_cohort`, and so fits the models."""
     dictionary: Dictionary = NOTHING_DECLARED
     """The entries of its columns when it was submitted."""
 
@@ -161,8 +159,6 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     memo: str
     asked: tuple[str, ...] | None
     final: bool
-    borrowed: bool = False
-    """It asks whether sites can serve a wider study's cohort and horizon."""
     sealed: bool = False
     """Its request has a sealed layout."""
     parcels: str | None = None

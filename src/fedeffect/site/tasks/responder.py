@@ -58,7 +58,6 @@ from fedeffect.site.tasks.workspaces import (
 )
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
 from fedeffect.study.model import Question, StudyError
-from fedeffect.study.nesting import wider
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from fedeffect.study.roles import selection_of
@@ -91,12 +90,9 @@ def _check_limits(question: bytes) -> None:
 
 
 def _study_of(request: Message) -> Question:
-    """The study that the policy is applied to. A round may ask about it or its `fit_cohort`, and no other."""
-    header = header_of(request)
-    question = header.on_behalf_of or header.question
+    """The study that the policy is applied to."""
+    question = question_of(request)
     _check_limits(canonical_json(question))
-    if header.on_behalf_of and (question.fit_cohort is UNSET or wider(question) != header.question):
-        raise StudyError("The request asks about another cohort than its study names.")
     return without_measurements(question)
 
 
