@@ -94,3 +94,15 @@ The gap of 0.0025 from a Cox fit, above, was mostly the fitted weights for censo
 A site with enough patients in both arms sends the same layout for the headline alone, in the open, with its own noise. Those
 effects decide who borrows from whom and who is discordant, and so which sites are opened together. That cannot use any sealed
 total. So patient mix is carried by one number: the mean effect that the shared models predict for the site's patients.
+
+## Noise on the variance
+
+An older test compared the standard errors of two studies of nearly the same rows, and found 0.039 and 0.070. Over ten draws of the noise, on 6,000 rows with
+a continuous outcome, the standard error varied by 21% about its exact 0.056. I suspected the sum of squares, whose noise follows the outcome's bounds. The cause was the products of
+numerators and denominators. Their noise assumed that a patient moves a denominator as far as a weight can, but a doubly robust score's denominator only counts her rows. With that bound
+the standard error varies by 7%, over 16 draws.
+
+## Table 1
+
+A site that had a covariate in other units moved the network's mean. It now counts as blank there, so every column has a term for blanks. A number was capped at eight standard
+deviations in any study, which hid too little in a small one and moved a skewed mean by 0.3% in a large one. The cap now follows the noise.

@@ -205,10 +205,12 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
         numerators = np.maximum(numerators, measure.most_rows / (2 * FURTHEST))
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
+    if has_model:  # a denominator then counts rows, with no weights
+        furthest[DENOMINATORS] = measure.most_rows
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
     in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
     sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * measure.what.spread]))
-    products = [max(deviations[i] * sizes[j], deviations[j] * sizes[i]) for i, j in PAIRS]
+    products = [max(furthest[i] * sizes[j], furthest[j] * sizes[i]) / FURTHEST for i, j in PAIRS]
     difference = (deviations * sizes)[NUMERATORS].max()
     squared_weights = measure.noise * np.maximum(measure.furthest, 2 * in_cluster)
     return np.concatenate([deviations, products, [difference], squared_weights])

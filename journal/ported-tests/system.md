@@ -1,0 +1,14 @@
+# Tests of the whole system that changed when every study went by totals
+
+| Test | Change | Why |
+|---|---|---|
+| `test_bundle.py`, `test_methods.py`, `test_a_profile_may_give_a_derived_modifier_or_its_sources` | They pass the opening | Every default study now has one |
+| `test_a_dropped_site_fails` | Another message | The opening names the sites, so the audit fails before it recomputes |
+| `test_sealed_studies.py` | They use a study's real sums, with the same limits on the noise | They had added a toy layout to studies that had none |
+| `test_a_large_sites_sample_counts_for_all...` | It expects all 430,000 rows, with the same limits on the means | Table 1 no longer samples |
+| `test_a_level_of_few_patients_is_given_only_as_a_range` | The range must reach past 11 patients, where it had to reach past 1.1%, or 19 | The floor applies once, and not at each of two sites |
+| `test_a_site_with_enough_patients_in_each_arm...` | Its sites do not seal | A site that seals has no floor of its own |
+| `test_an_outcome_that_is_no_number...` | The network counts 21 rows, not 20 | That is the true count. One site's single row had been masked |
+| `test_stroke_trial.py` | All 36 countries must contribute, where 31 or 32 did | Small ones seal |
+| `test_open_coverage.py` | No longer an expected failure | Small sites with one arm now contribute |
+| `test_a_near_repeat_computes_only_its_scores...` | The Census is computed again too | It counts the subgroups |
