@@ -16,6 +16,7 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.balance import balance_part
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.request import Request
+from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import Header, header_of
 from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.census import census_layout
@@ -94,7 +95,8 @@ def sums_layout(request: Message) -> Layout:
     if header.step == "census":
         assert header.encoding is not None
         question = header.question
-        return census_layout(header.encoding, len(question.subgroups), 1 + len(other_outcomes(question)))
+        counts = census_layout(header.encoding, len(question.subgroups), 1 + len(other_outcomes(question)))
+        return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
     return PooledScore.read(request).layout
 
 

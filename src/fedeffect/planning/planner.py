@@ -22,7 +22,7 @@ from fedeffect.planning.cohort.secondary_bounds import agree_secondary
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.planning.step import Step
-from fedeffect.study.model import Question, StudyError
+from fedeffect.study.model import Question
 from fedeffect.study.roles import profile_sources
 
 
@@ -41,8 +41,6 @@ class _Standing(msgspec.Struct, frozen=True):
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
     """The Profile round. Raises StudyError if the sites' codings conflict."""
-    if question.proxies:
-        raise StudyError("Proxies are being moved to the estimate from totals.")
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
     if question.is_omop:  # its table is compiled for it, so no site has registered a word about it

@@ -19,6 +19,7 @@ from fedeffect.messages.learner.stages.problem import Problem, problem_of
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import Header, header_of
 from fedeffect.planning.groups import groups_of
+from fedeffect.planning.proxies import bridge_allowance, network_moments
 from fedeffect.planning.score_plan import score_plan
 from fedeffect.planning.step import Step
 from fedeffect.study.omop.design import design_of
@@ -78,8 +79,13 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     plan = score_plan(header, layout, step.totals, expected / max(counted, 1))
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, len(features.features)))
+    models = memory.with_sparse_model(memory.models.message())
+    if header.question.proxies:
+        moments = network_moments(step.request, step.totals)
+        plan = replace(plan, bridge_allowance=bridge_allowance(step.request, moments))
+        models = moments.beside(models)
     header = replace(header, step="score", totals=plan, features=memory.models.features, method=METHOD)
-    return Step("score", header.request(memory.with_sparse_model(memory.models.message())), final=True)
+    return Step("score", header.request(models), final=True)
 
 
 def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseModel) -> Step:
@@ -96,7 +102,8 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
         memo = to_message(dataclasses.replace(memory, learning=None, models=state), _MEMO)
-        return Step("census", replace(header, step="census", groups=()).request(), memo=memo)
+        models = memory.with_sparse_model(state.message()) if header.question.proxies else None
+        return Step("census", replace(header, step="census", groups=()).request(models), memo=memo)
     memo = to_message(dataclasses.replace(memory, learning=state), _MEMO)
     header = replace(header, step="learn", groups=memory.groups)
     request = header.request(memory.with_sparse_model(state.request.message()))

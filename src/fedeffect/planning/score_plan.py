@@ -32,7 +32,7 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
     question = header.question
     encoding = header.encoding
     assert encoding is not None
-    counted = _Counted(layout, [each for each in totals if each.sums])
+    counted = Counted(layout, [each for each in totals if each.sums])
     patients = np.maximum(counted.patients, _LEAST_ROWS)
     rows_each = 1 + float(counted.surely("further rows")[0] / total(patients))
     rows = patients * rows_each
@@ -46,7 +46,8 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
         return PopulationPlan((control, treated), estimand, subgroup)
 
     populations = [population(rows)]
-    populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
+    if not question.proxies:  # whose bridges are for all patients
+        populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
@@ -71,7 +72,7 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
     )
 
 
-class _Counted:
+class Counted:
     """The batches' totals together. With none, every sum is zero."""
 
     def __init__(self, layout: Layout, totals: Sequence[Total]) -> None:
@@ -101,7 +102,7 @@ def _outcome(kind: OutcomeType, reach: float, sums: Floats, rows: float) -> Outc
     return OutcomePlan(kind, *_tidy([risk, math.sqrt(risk * (1 - risk)), 1.0, share, rate]))
 
 
-def _time_scale(counted: _Counted) -> tuple[float, ...]:
+def _time_scale(counted: Counted) -> tuple[float, ...]:
     """The cumulative hazard's shape, drawn towards a straight line as far as chance and noise can explain."""
     events, exposure = counted.sums("course")
     widths = np.diff(floats(FINE_EDGES))

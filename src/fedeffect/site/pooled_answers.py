@@ -16,6 +16,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.scores import Scored
@@ -29,6 +30,7 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of
+from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording
@@ -75,13 +77,22 @@ def answer(
             return _learn(request, site, cohort, limits)
         if header.step == "score":
             return _score(request, site, cohort, limits)
-        sums = census_sums(pooled.sums_layout(request), header.encoding, header.question.outcome_type, cohort)
+        of_proxies = None
+        if header.question.proxies:
+            of_proxies = moment_parts(request, cohort, _site_models(request, cohort))
+        kind = header.question.outcome_type
+        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, of_proxies)
         return Draft(Message(), sums=sums)
 
 
 def _name(request: Message, cohort: EncodedCohort) -> str:
     core = header_of(core_of(request))
     return sha256(canonical_json([core.question, core.encoding, cohort.coding]))
+
+
+def _site_models(request: Message, cohort: _Rows) -> SiteFit:
+    key = sha256(core_of(request).encode()), cohort.encoded.coding
+    return cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
 
 
 def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
@@ -113,10 +124,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["lacks"][:] = _lacks(question, cohort)
     own_plan = asked.own_plan(Message({}, arrays))
 
-    key = sha256(core_of(request).encode()), encoded.coding
-    models = cohort.workspace.memo.recall(
-        ("site fit", key), lambda: fit_site(SharedModels.of(request), cohort)
-    )
+    models = _site_models(request, cohort)
+    bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
     losses = Losses(
         census.attrition_for_total(limits)[:-1],
@@ -126,7 +135,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
-    vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features)
+    vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features, bridges)
     if own_plan:
         arrays["own"] = vectors[1]
     sums = vectors[0]

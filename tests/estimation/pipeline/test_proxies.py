@@ -10,7 +10,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from fedeffect.scoring.proximal import expansion, scorer
 
 from benchmarks.accuracy import real
 from fedeffect.cohort import blocks
@@ -21,6 +20,7 @@ from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.summaries import check_summary, summary_bytes
 from fedeffect.planning.planner import next_step
 from fedeffect.planning.step import Step
+from fedeffect.scoring.proximal import expansion, scorer
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError

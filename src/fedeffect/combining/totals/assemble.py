@@ -11,6 +11,7 @@ from fedeffect.combining.totals.coding import coding_check, odd_covariates
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
+from fedeffect.combining.totals.proxies import proxy_diagnostics
 from fedeffect.combining.totals.warnings import warnings
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
@@ -46,6 +47,7 @@ def combine(
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
     flags = history.balance(everyone, asked.sparse) if asked.sparse else None
     checks += [history.diagnostic(flags)] if flags else []
+    checks += proxy_diagnostics(request) if question.proxies else []
     checks += [controls.diagnostic()] * bool(question.negative_controls)
     checks.append(coding_check(network, network.sites))
     risk_ratio = outcomes.risk_ratio(network, main)

@@ -126,6 +126,8 @@ def sensitivity(
     network: Network, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
 ) -> Sensitivity:
     """From sigma^2, the mean squared residual, and nu^2, the mean squared weight."""
+    if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
+        return Sensitivity(None, None, (), None, None, None)
     reading = network.readings[0]
     errors = reading.totals.part("errors")
     means = reading.totals.part("means 0.0")

@@ -49,7 +49,7 @@ class Reading:
             return None
         cut = self.cut(measure.outcome)
         either_way = cut.allowance(float(self.rows.min())) / cut.outcome.scale if cut else 0.0
-        either_way += self._extrapolated(measure)
+        either_way += self._extrapolated(measure) + self.totals.plan.bridge_allowance
         if measure.outcome:
             # Among those whom the weights leave out, the effect may be from none to twice the others'.
             either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))

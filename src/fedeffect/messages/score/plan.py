@@ -74,6 +74,8 @@ class ScorePlan(Struct, frozen=True):
     """For each term of Table 1, about how many of the patients have it, or 1 for a number's."""
     features: tuple[int, int] = (0, 0)
     """How many of the modifiers' features are plain, and how many there are in all."""
+    bridge_allowance: Annotated[float, Meta(ge=0)] = 0.0
+    """With proxies: the bias that weak or unbalanced ones may leave, in standardised units."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 

@@ -17,7 +17,13 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import OutcomeType
 
 
-def census_sums(layout: Layout, encoding: Encoding, kind: OutcomeType, cohort: Cohort) -> Vector:
+def census_sums(
+    layout: Layout,
+    encoding: Encoding,
+    kind: OutcomeType,
+    cohort: Cohort,
+    of_proxies: dict[str, Floats] | None = None,
+) -> Vector:
     def of_block(start: int, stop: int) -> Named:
         return _block_sums(cohort.block(start, stop, ()), kind)
 
@@ -30,7 +36,7 @@ def census_sums(layout: Layout, encoding: Encoding, kind: OutcomeType, cohort: C
     histograms = table.histograms(encoding, leading, floats([leading.first]))
     terms = table.term_sums(encoding, histograms, reach=0.0)  # only the flags are counted
     parts["terms"] = terms[0, 0] + terms[0, 1]
-    return layout.pack(sums["patients"] / ONE, parts)
+    return layout.pack(sums["patients"] / ONE, parts | (of_proxies or {}))
 
 
 def _block_sums(block: Block, kind: OutcomeType) -> Named:

@@ -15,6 +15,7 @@ from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.sums import Vector
+from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums, unrecorded_sums
@@ -46,6 +47,8 @@ class _Scored:
     fitted: Fitted
     outcome: Modelled
     retention: Floats | None
+    proximal: Modelled | None = None
+    """With proxies, it gives the effects, and `outcome` only the checks."""
 
 
 def score_vectors(
@@ -55,6 +58,7 @@ def score_vectors(
     models: SiteFit,
     losses: Losses,
     features: EffectFeatures | None = None,
+    bridges: SiteBridges | None = None,
 ) -> list[Vector]:
     """The exact sums in each plan's layout. The plans must be of one study."""
     censoring = Censoring.fit(cohort, models) if plans[0].is_survival else None
@@ -68,6 +72,9 @@ def score_vectors(
             scored = _Scored(
                 block, fitted, *censoring.scores(block, fitted.means, floats(plans[0].time_scale))
             )
+        if bridges:
+            proximal = bridges.scores(plans[0].outcomes[0], block, fitted, scored.outcome)
+            scored = replace(scored, proximal=proximal)
         return [added(_block_sums(plan, encoding, features, scored)) for plan in plans]
 
     sums: list[Named] = [{} for _ in plans]
@@ -103,13 +110,14 @@ def _block_sums(
     plan: ScorePlan, encoding: Encoding, features: EffectFeatures | None, scored: _Scored
 ) -> Iterator[Named]:
     block = scored.block
+    outcome = scored.proximal or scored.outcome
     measures = plan.measures()
     populations = len(plan.populations)
     for measure in measures[:populations]:
         whole = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
         whole = replace(whole, retention=scored.retention)
         rows = whole if block.excluded is None else whole.only(~block.excluded)
-        yield _named(measure, _main_sums(measure, block, rows, scored.outcome))
+        yield _named(measure, _main_sums(measure, block, rows, outcome))
         if not measure.is_headline:
             continue
         yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
@@ -121,7 +129,7 @@ def _block_sums(
         if plan.is_survival:
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
         if features:
-            yield from profile_sums(plan, features, block, rows, scored.outcome)
+            yield from profile_sums(plan, features, block, rows, outcome)
         if plan.shares:
             yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
         for other, sums in other_sums(measures[populations:], whole, block.others, block.at_risk):

@@ -1,0 +1,118 @@
+"""The bridges at one site, and the proximal score  h_a(W, x) + 1{T = a} q_a(Z, x) (Y - h_a).
+
+A site starts from the network's bridges, and takes one step towards its own. Each fold of its patients is
+scored with the step that the other folds give, since a bias of small sites would not average out.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.cohort.rows import Block, Cohort
+from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message
+from fedeffect.learner.interface import Fitted, SiteFit
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.protocol import NotEstimable
+from fedeffect.messages.proximal import bridges
+from fedeffect.messages.proximal.bridges import Bridges
+from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
+from fedeffect.messages.proximal.terms import Sides
+from fedeffect.messages.score.plan import LEAST_NOISE, OutcomePlan
+from fedeffect.scoring.proximal.expansion import BridgeRows, Expansion, in_own_arm
+from fedeffect.scoring.proximal.moment_sums import MomentSums, folds_of
+from fedeffect.scoring.totals.measures import Modelled
+
+_OWN_ROOM = 4.0
+"""The sums for a site's own step never leave it, so a patient may move them so many times further."""
+_SURE = 3.0  # standard errors
+
+_TOO_WEAK = (
+    "The proxies are too weak: given the covariates, {whose} treatment proxies say too little about its "
+    "outcome proxies. Name stronger proxies, or remove [proxies] and read the sensitivity bounds."
+)
+
+
+def moment_parts(request: Message, cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
+    """What a site adds to the Census round."""
+    expansion = _expansion(request, cohort, models)
+    return MomentSums.of(expansion, cohort, models, 1.0).parts(expansion)
+
+
+@dataclass(frozen=True)
+class SiteBridges:
+    expansion: Expansion
+    by_fold: Bridges
+
+    @classmethod
+    def fit(cls, request: Message, cohort: Cohort, models: SiteFit) -> "SiteBridges":
+        """Raises NotEstimable if the proxies are too weak, which never depends on an outcome's value."""
+        expansion = _expansion(request, cohort, models)
+        terms = expansion.plan.terms
+        linear = terms.sides(1, expansion.usable)
+        sums = MomentSums.of(expansion, cohort, models, _OWN_ROOM)
+        own = sums.moments(held_out=False)
+        start = bridges.solve(_starting_moments(Moments.of(request), own, linear), terms, expansion.usable)
+        sides = terms.afforded(bridges.strength(own, linear), expansion.usable)
+        by_fold = start.stepped(sums.moments(held_out=True), sides, bridges.ridge(sides.least_strength))
+        return cls(expansion, by_fold)
+
+    def scores(self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled) -> Modelled:
+        """The usual form of score, with h for the outcome's model, and Y - h times q over the weight."""
+        treated = block.treated
+        rows = self.expansion(block, fitted)
+        shifts = self.expansion.scales["outcome"] * self._by_owner(rows, block, self.by_fold.outcome)
+        tilts = in_own_arm(self._by_owner(rows, block, self.by_fold.treatment), treated)
+
+        unbounded = plain.means + total(shifts, 1)
+        reach = max(outcome.reach, LEAST_NOISE)
+        means = unbounded.clip(outcome.mean - reach, outcome.mean + reach)
+        errors = -in_own_arm(shifts, treated)  # Y - h, split by the measure that each part of it needs
+        errors[0] += plain.residual + in_own_arm(unbounded - means, treated)
+
+        together = self.expansion.together
+        if (together == 1).all():
+            tilted = total(tilts, 0) * total(errors, 0)
+        else:
+            tilted = total(tilts * in_own_arm(matmul(1 / together, errors), treated), 0)
+        residual = total(errors, 0) + rows.odds_share * tilted
+        return Modelled(means, residual * block.known, plain.recorded)
+
+    def _by_owner(self, rows: BridgeRows, block: Block, coefficients: Floats) -> Floats:
+        """(2, owners, n): each measure's part of coefficients' x terms, as if in each arm."""
+        owners = self.expansion.plan.terms.owner
+        folds = folds_of(block)
+        parts = np.zeros((2, *rows.recorded.shape))
+        for term in np.flatnonzero(coefficients.any(axis=(0, 1))):
+            parts[:, owners[term]] += coefficients[:, :, term].T.take(folds, axis=1) * rows.terms[:, term]
+        return parts
+
+
+def _expansion(request: Message, cohort: Cohort, models: SiteFit) -> Expansion:
+    expansion = Expansion(MomentPlan.of(request), residual_scales(SharedModels.of(request)), cohort, models)
+    linear = expansion.plan.terms.sides(1, expansion.usable)
+    if not len(linear.instruments) or not len(linear.regressors):
+        side = "outcome" if len(linear.instruments) else "treatment"
+        raise NotEstimable(f"Its {side} proxies are blank for all or nearly all of its patients.")
+    return expansion
+
+
+def _starting_moments(network: Moments, own: Moments, linear: Sides) -> Moments:
+    """The network's, however few the site's rows, unless they show that its proxies are not like those.
+
+    The network's bridges would then leave the site confounded, so it must be strong enough alone.
+    """
+    whose = "the network's"
+    if bridges.are_strong_enough(network, linear):
+        most = _correlation(own, linear) + _SURE / np.sqrt(total(own.rows))
+        if most >= _correlation(network, linear) / 2:
+            return network
+        whose = "this site's"
+    if bridges.are_strong_enough(own, linear):
+        return own
+    raise NotEstimable(_TOO_WEAK.format(whose=whose))
+
+
+def _correlation(moments: Moments, linear: Sides) -> Floats:
+    return np.sqrt(dot(bridges.squared_correlation(moments, linear), moments.rows) / total(moments.rows))
