@@ -1,17 +1,15 @@
-"""A fit goes on until it has converged, however far its start is, or else the site says that it did not."""
+"""A fit goes on until it has converged, however far its start is."""
 
 import numpy as np
 import pytest
-from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
 from fedeffect.learner.site import newton
-from fedeffect.messages.protocol import NotEstimable
-from fedeffect.site.access.policy import Release
-from fedeffect.site.release.gate import ProposedRefusal, _safe_reason
-from tests.estimation.nuisance.network import make_site, predictions, problem, share
+from fedeffect.learner.site.stages.open_parts import open_part
+from fedeffect.messages.protocol import Limits
+from tests.estimation.learner.network import call_for_proposals, make_site, predictions, problem, share
 from tests.estimation.pipeline.bedside import NUMBERS, network, studied
-from tests.estimation.pipeline.wards import covers, run, study, wards
+from tests.estimation.pipeline.wards import covers, run, true_effect, wards
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -26,9 +24,9 @@ from tests.estimation.pipeline.wards import covers, run, study, wards
 )
 def test_a_rare_arm_with_a_strong_predictor_gets_its_true_chances(log_odds, seed):
     site, random = make_site(100_000, seed), np.random.default_rng(seed)
-    chance = expit(log_odds(site.all_rows.codes / 512))
+    chance = expit(log_odds(site.whole.codes / 512))
     treated = random.random(site.rows) < chance
-    site = site.changed(treated=treated, labels=np.array([treated, site.all_rows.labels[1]]))
+    site = site.changed(treated=treated, labels=np.array([treated, site.whole.labels[1]]))
     fitted = predictions(share(problem(features=1), {"only": site}), site).means["treatment"]
     divergence = chance * np.log(chance / fitted) + (1 - chance) * np.log((1 - chance) / (1 - fitted))
     assert divergence.sum() < 60  # chance alone gives about one for each of the dozen terms
@@ -49,29 +47,13 @@ def test_a_rare_drug_with_an_indication_has_no_effect(seed, rows, changes, wides
         assert abs(found.estimate) < 0.9 * (found.high - found.low) < widest
 
 
-def test_a_fit_that_has_not_converged_is_withheld_and_scores_nobody(monkeypatch):
-    site = make_site(3000, 0)
-    monkeypatch.setattr(newton, "_MOST_STEPS", 1)
-    shared = share(problem(), {"a": site, "b": make_site(3000, 1)})
-    assert not Design.of(shared.message).width
-    with pytest.raises(NotEstimable, match="'treatment' model did not converge"):
-        predictions(shared, site)
-
-
-def test_the_gate_releases_that_a_later_controls_fit_did_not_converge(monkeypatch):
-    def descend(likelihood, used, priors, start, *rest):
-        start = start.copy()
-        start[-1, used[-1]] += 50
-        return real(likelihood, used, priors, start, *rest)
-
-    real, sites = newton._descend, wards(3000)
-    monkeypatch.setattr(newton, "_descend", descend)
-    monkeypatch.setattr(newton, "_MOST_STEPS", 8)
-    sites["site_0"] |= {name: np.roll(sites["site_0"]["sprain"], len(name)) for name in ("a", "bb", "ccc")}
-    asked = {"negative_controls": ["a", "bb", "ccc"]}
-    (refusal,) = run(sites, **asked).non_contributors
-    proposed = ProposedRefusal(None, None, "not_estimable", refusal.reason, study(**asked).question())
-    assert "'control' model did not converge" in _safe_reason(proposed, "site", Release())
+def test_a_search_that_does_not_converge_gives_no_terms_and_costs_no_site(monkeypatch):
+    monkeypatch.setattr(newton, "_MOST_STEPS", 0)
+    assert open_part(call_for_proposals(problem()), "only", make_site(3000, 0), Limits()) is None
+    sites = wards(12_000, 3000)
+    finished = run(sites)
+    assert not finished.non_contributors
+    assert abs(finished.estimate.effect.estimate - true_effect(sites)) < 3 * finished.estimate.standard_error
 
 
 @pytest.mark.parametrize("seed", range(2))

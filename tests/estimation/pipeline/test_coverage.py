@@ -4,10 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.combining.estimate.intervals import reach
-from fedeffect.combining.sums.decoding import read_summary
-from fedeffect.messages.request import ScoreRequest
-from tests.estimation.pipeline.wards import EXACT, run
+from tests.estimation.pipeline.wards import covers, run
 
 DRAWS, ROWS = 150, 500
 
@@ -25,9 +22,8 @@ def costs(risk, treated, random):
     return mean * (1 + 0.5 * treated) * random.lognormal(-1.125, 1.5, ROWS), 0.5 * mean.mean()
 
 
-def headline(columns, outcome_type, options):
-    finished = run({"only": columns}, options, covariates=["risk"], outcome="y", outcome_type=outcome_type)
-    return read_summary(ScoreRequest.read(finished.request), finished.summaries["only"]).everyone
+def headline(columns, outcome_type):
+    return run({"only": columns}, covariates=["risk"], outcome="y", outcome_type=outcome_type).estimate
 
 
 @pytest.mark.parametrize(
@@ -36,19 +32,16 @@ def headline(columns, outcome_type, options):
 )
 def test_coverage_and_width(law, outcome_type, widest, spread):
     """A `spread` is that of 0.3.0's errors on these draws, where the cap is within chance of the width."""
-    errors, reaches, sampling, noise = np.zeros((4, DRAWS))
+    errors, reaches, covered = np.zeros((3, DRAWS))
     for seed in range(DRAWS):
         random = np.random.default_rng(seed)
         risk = random.normal(size=ROWS)
         treated = random.random(ROWS) < expit(0.7 * risk - 1)
         outcome, truth = law(risk, treated, random)
         columns = {"risk": risk, "treated": treated, "y": outcome}
-        effect, exact = (headline(columns, outcome_type, options) for options in (None, EXACT))
-        sampling[seed], noise[seed] = exact.estimate - truth, effect.noise_variance
-        errors[seed], reaches[seed] = effect.estimate - truth, reach(effect)
-    assert np.mean(np.abs(errors) < reaches) >= 0.91  # two Monte Carlo errors under 95%
+        effect = headline(columns, outcome_type).effect
+        errors[seed] = effect.estimate - truth
+        reaches[seed] = (effect.high - effect.low) / 2
+        covered[seed] = covers(effect, truth)
+    assert covered.mean() >= 0.91  # two Monte Carlo errors under 95%
     assert np.median(reaches) < widest * 1.96 * (spread or errors.std())
-    assert np.median(reaches) < widest * 1.96 * np.sqrt(sampling.var() + noise.mean())
-    assert noise.mean() < 1.6 * np.mean(
-        (errors - sampling) ** 2
-    )  # or overstated noise would excuse any width

@@ -9,9 +9,8 @@ from tests.estimation.pipeline import test_hidden_miscodings as hidden
 from tests.estimation.pipeline import test_unlike_hospitals as unlike
 from tests.estimation.pipeline.declaring import questions
 from tests.estimation.pipeline.test_one_patient import UNPROTECTED, read_cost, with_one_cost
-from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.test_outcome_bounds import bounds_of, with_days
-from tests.estimation.pipeline.wards import joined, run, wards
+from tests.estimation.pipeline.wards import joined, known, run, wards
 
 NEEDS_A_LINE = known("the table is asked about until a line of the dictionary says that it is right")
 

@@ -8,13 +8,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from fedeffect.scoring.score.fixed_point import product
-from hypothesis import given
-from hypothesis import strategies as st
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.messages.protocol import Limits
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
@@ -84,7 +81,7 @@ def test_a_kept_workspace_gives_the_bytes_of_an_empty_one_and_never_serves_anoth
     table, kept = MemoryTable.of(sites["site_0"]), Workspace(tmp_path)
     for finished in [run(sites), run(sites, cohort="age >= 60")] * 2:
         draft = answers.answer(finished.request, "site_0", table, Limits(), kept)
-        sent = protect(finished.request, "site_0", draft.summary, Limits()).summary
+        sent = outgoing(finished.request, "site_0", draft, Limits()).summary
         assert sent.encode() == finished.summaries["site_0"].encode()
 
 
@@ -101,16 +98,9 @@ def test_a_cancelled_answer_leaves_nothing_behind(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
-@given(st.lists(st.tuples(st.integers(-2048, 2048), st.floats(-1e200, 1e200)), min_size=1, max_size=50))
-def test_sums_are_exact_whatever_the_sizes(pairs):
-    left, right = np.rint(np.array(pairs)).T
-    expected = sum(int(a) * int(b) for a, b in zip(left, right, strict=True))
-    assert product(left[None], right[None], 2048)[0, 0] == expected
-
-
-def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
+def test_a_sites_memory_does_not_grow_with_its_rows_even_with_thousands_of_features(tmp_path):
     """Once it has well over as many as the models are fitted on."""
-    request, peaks = run(wards(3000), **RICH | {"features": 4}).request, []
+    request, peaks = run(wards(3000), **RICH | {"features": 4000}).request, []
     for rows in (1_600_000, 4_800_000):
         columns = ward(rows, 0)
         table = MemoryTable.of(

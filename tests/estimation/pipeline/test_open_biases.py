@@ -1,9 +1,9 @@
 """Biases and widths that are known and not mended. docs/accuracy.md and docs/nuisance-models.md list them."""
 
 import numpy as np
-from fedeffect.messages.learner.design import Design
 from scipy.special import expit
 
+from fedeffect.messages.learner.stages.models import SharedModels
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls
@@ -99,4 +99,5 @@ def test_a_rare_outcome_has_an_interval_near_the_oracles():
 
 @known("they cost up to five more rounds, and remove only part of the bias")
 def test_fourier_features_adjust_for_confounding_by_default():
-    assert Design.of(studied(network(0, linear, (2000,) * 2)).request).fourier
+    models = SharedModels.of(studied(network(0, linear, (2000,) * 2)).request)
+    assert np.count_nonzero(models.balance[len(models.terms) :]) > 1000

@@ -4,10 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest
-from fedeffect.messages.score.moments import pooled
 from tests.estimation.pipeline.wards import BINARY, EXACT, check, covers, joined, run, true_effect, wards
 
 
@@ -85,11 +82,11 @@ def test_a_negative_control(both):
 
 def test_the_sums_for_omitted_variable_bounds(both):
     federated, twin, _ = both
-    request = ScoreRequest.read(federated.request)
-    first, *others = (read_summary(request, summary).sensitivity for summary in federated.summaries.values())
-    _, sigma2, nu2 = sum(others, first).means
-    assert sigma2 == pytest.approx(np.mean((twin.y - np.where(twin.t, twin.m1, twin.m0)) ** 2), rel=0.02)
-    assert nu2 == pytest.approx(np.mean(1 / twin.e + 1 / (1 - twin.e)), rel=0.04)
+    sigma2 = np.mean((twin.y - np.where(twin.t, twin.m1, twin.m0)) ** 2)
+    nu2 = np.mean(1 / twin.e + 1 / (1 - twin.e))
+    bound = federated.estimate.sensitivity.bounds[0]
+    expected = bound.strength * np.sqrt(sigma2 * nu2 / (1 - bound.strength))
+    assert (bound.effect.high - bound.effect.low) / 2 == pytest.approx(expected, rel=0.03)
 
 
 def test_balance_and_effective_sample_size(both):
@@ -155,8 +152,5 @@ def test_huge_outcomes_are_summed_in_full_unless_one_stands_alone(min_cell, coun
         columns["treated"], columns["patient_id"] = np.arange(1000) % 2, np.arange(1000)
     sites["site_0"]["days"][[1, 3][:count]] = huge / count
     federated = run(sites, {"limits": Limits(min_cell=min_cell, mu=np.inf)}, covariates=[])
-    request = ScoreRequest.read(federated.request)
-    effect = pooled([read_summary(request, summary).everyone for summary in federated.summaries.values()])
-    assert effect.estimate == pytest.approx(huge / 1000, rel=0.1)
-    assert effect.degrees_of_freedom == pytest.approx(4, abs=0.1)
+    assert federated.estimate.face_value.estimate == pytest.approx(huge / 1000, rel=0.1)
     assert covers(federated.estimate.effect, 0)

@@ -25,13 +25,12 @@ def admissions(shape):
     return sites
 
 
-@pytest.mark.parametrize("changes", [{}, {"estimand": "ate"}], ids=["by site", "pooled"])
 @pytest.mark.parametrize("shape", SHAPES)
-def test_a_season_that_confounds_is_adjusted_for(shape, changes):
+def test_a_season_that_confounds_is_adjusted_for(shape):
     sites = admissions(SHAPES[shape])
-    found = run(sites, **BINARY, covariates=["admitted"], features=None, **changes).estimate
+    found = run(sites, **BINARY, covariates=["admitted"], features=None).estimate
     assert abs(found.effect.estimate) < 3 * found.standard_error < 0.04
-    assert run(sites, **BINARY, covariates=[], **changes).estimate.effect.estimate > 0.05
+    assert run(sites, **BINARY, covariates=[]).estimate.effect.estimate > 0.05
 
 
 def test_a_derived_date_has_seasons_too():

@@ -1,43 +1,26 @@
-"""How much to learn, and from which sites, given only the sizes of their cohorts.
-
-Constants that name no source are judgements, with no recorded tuning. Most trade the models' accuracy against
-the sites' time.
-"""
+"""Which large sites do the heavier work, given only the sizes of their cohorts."""
 
 from collections.abc import Mapping
 
 from fedeffect.exact.random import hash64
-from fedeffect.messages.learner.plan import (
-    LEAST_SEARCH_ROWS,
-    SEARCH_ROWS,
-)
+from fedeffect.messages.learner.plan import SEARCH_ROWS
 from fedeffect.messages.learner.problem import NuisanceProblem
 
 _NETWORK_SEARCH_ROWS = 2_400_000
 """Over all the searching sites. Six of 400,000 rows did better than eight of 200,000:
 journal/quick-planning.md."""
-_SMALL_SEARCH_ROWS, _MOST_SEARCHING = 150_000, 40
-"""Where sites are small, more of them search, up to so many rows or sites. journal/nuisance-map.md compares
-8, 20 and 40 sites."""
+_MOST_SEARCHING = 8
 _SPARED, _SPARED_THE_SEARCH = 0.25, 0.6
-"""A site with more than this share of the largest cohort's rows is asked last: for a fit, and for the search.
+"""A site with more than this share of the largest cohort's rows is asked last: to train, and to search.
 The second was chosen to even out the load in a burst of studies (journal/harsh-week.md)."""
 
 
 def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple[str, ...]:
-    """The sites that search: several large ones, so that none shapes the map, or more small ones."""
+    """Several large sites, so that none shapes the models alone."""
     ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search", _SPARED_THE_SEARCH)
-    best = min(max(sizes.values(), default=0), SEARCH_ROWS)
-    able = [site for site in ranked if sizes[site] >= LEAST_SEARCH_ROWS]
-    able = [site for at, site in enumerate(able) if sizes[site] >= best / (30 if at < 3 else 8)]
-    return tuple(
-        able[
-            : max(
-                min(_NETWORK_SEARCH_ROWS // max(best, 1), 8),
-                min(_SMALL_SEARCH_ROWS // max(best, 1), _MOST_SEARCHING),
-            )
-        ]
-    )
+    best = min(max(sizes.values(), default=1), SEARCH_ROWS)
+    able = [site for at, site in enumerate(ranked) if sizes[site] >= best / (30 if at < 3 else 8)]
+    return tuple(able[: min(_NETWORK_SEARCH_ROWS // best, _MOST_SEARCHING)])
 
 
 def ranked_sites(
@@ -48,13 +31,8 @@ def ranked_sites(
     Among larger ones, those with the most rows to score come last, and a hash spreads different studies' work
     over the rest.
     """
-    least = _least_spared(sizes, enough, spared)
+    least = max(2 * enough, int(spared * max(sizes.values(), default=0)))
     return sorted(
         sizes,
         key=lambda site: (-min(sizes[site], enough), sizes[site] >= least, hash64(task, problem.seed, site)),
     )
-
-
-def _least_spared(sizes: Mapping[str, int], enough: int, share: float = _SPARED) -> int:
-    """The size from which a site is asked last, since Score waits for the largest sites."""
-    return max(2 * enough, int(share * max(sizes.values(), default=0)))

@@ -26,7 +26,7 @@ from fedeffect.learner.search.refine import refine
 from fedeffect.learner.search.screen import functions_of
 from fedeffect.learner.search.state import State, mean_squares, means
 from fedeffect.learner.site.fit_sample import FitSample
-from fedeffect.messages.learner.fixed_terms import arrange
+from fedeffect.messages.learner.fixed_terms import linear_terms
 from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.learner.terms import DesignColumns, MapCapacity, Term, directions_of
 
@@ -107,7 +107,7 @@ def _share(sample: FitSample, share: float) -> FitSample:
 def additive(
     sample: FitSample, models: Sequence[Model], columns: DesignColumns, ladders: Sequence[Term]
 ) -> State:
-    given = arrange(columns, ladders, [], 0)
+    given = [(), (columns.arm,), *linear_terms(columns), *ladders]
     state = State(
         columns, sample, models, given, [], np.zeros((len(models), len(given))), np.ones(len(models))
     )

@@ -55,18 +55,12 @@ class State:
         return self.columns.compile(self.terms)
 
     def fit(self, refreshes: int) -> Fit:
-        return fit(
-            self.likelihood(),
-            self.used,
-            [self.prior] * len(self.models),
-            self.coefficients,
-            borrowed=False,
-            refreshes=refreshes,
-        )
+        return fit(self.likelihood(), self.used, self.prior, self.coefficients, refreshes)
 
     def fitted(self) -> "State":
         """The state at its best coefficients, sought from an intercept alone."""
-        start = self.likelihood().calibrate([np.zeros_like(self.coefficients)], 8192)
+        start = np.zeros_like(self.coefficients)
+        start[:, 0] = self.likelihood().intercepts(8192)
         result = replace(self, coefficients=start).fit(refreshes=2)
         return replace(self, coefficients=result.coefficients, dispersion=result.dispersion)
 

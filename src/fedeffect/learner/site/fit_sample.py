@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
-from itertools import chain, pairwise
+from itertools import chain
 from typing import TypeVar
 
 import numpy as np
@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.model_rows import Cohort, ModelRows
-from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats, total
 from fedeffect.support.caching import cached_property
 
@@ -21,7 +20,7 @@ BLOCK_ROWS = 2048
 
 # These limits are judgements, between memory and the time spent in Python or in reading rows again.
 _CHUNK_CODES, _CHUNK_BLOCKS = 1 << 22, 8
-_KEPT_BYTES = 48 << 20  # for each fold
+_KEPT_BYTES = 48 << 20
 _MOST_THREADS = 4  # more would only wait for the GIL
 
 
@@ -41,57 +40,40 @@ class FitBlock:
 
 
 @dataclass(frozen=True)
-class _Chunk:
-    """Several blocks' rows, which are read together. Passes that hold no features take them together too."""
-
-    rows: FitBlock
-    ends: list[int]  # of its blocks
-
-
-@dataclass(frozen=True)
 class FitSample:
-    """The cohort's first `stop` rows, less those of the fold that is held out, with some models' labels.
+    """The cohort's first `stop` rows, with some models' labels.
 
-    A patient's fold is their lot modulo `folds`. With one fold, nothing is held out. The leading rows are
-    kept in memory once read, and shared with the samples that `first` and `fold` make.
+    Several blocks are read together, as a chunk. The leading chunks are kept in memory, and shared with the
+    samples that `first` makes.
     """
 
     cohort: Cohort
     models: tuple[int, ...]
     stop: int
-    folds: int = 1
-    held_out: int = 0
-    _kept: dict[tuple[int, int, int], _Chunk] = field(default_factory=dict, init=False, compare=False)
+    _kept: dict[int, FitBlock] = field(default_factory=dict, init=False, compare=False)
 
     def first(self, rows: int) -> "FitSample":
-        """A subsample of at least about so many rows, in whole blocks."""
-        stop = -(-rows * self.folds // max(self.folds - 1, 1) // self._stride) * self._stride
-        return self if stop >= min(self.stop, self.cohort.rows) else self._sharing(replace(self, stop=stop))
-
-    def fold(self, held_out: int) -> "FitSample":
-        return self._sharing(replace(self, held_out=held_out))
-
-    def forget(self) -> None:
-        """Frees this fold's rows."""
-        for key in [key for key in self._kept if key[0] == self.held_out]:
-            del self._kept[key]
+        """A subsample of at least so many rows, in whole blocks."""
+        stop = -(-rows // BLOCK_ROWS) * BLOCK_ROWS
+        if stop >= min(self.stop, self.cohort.rows):
+            return self
+        other = replace(self, stop=stop)
+        vars(other).update(_kept=self._kept, _length=self._length)
+        return other
 
     def __iter__(self) -> Iterator[FitBlock]:
         return (block for start in self._starts for block in self._blocks(start))
 
     def chunks(self) -> Iterator[FitBlock]:
         """The same rows, in fewer and longer blocks."""
-        return (chunk for start in self._starts if len((chunk := self._chunk(start).rows).first))
+        return map(self._chunk, self._starts)
 
     def each(self, work: Callable[[FitBlock], Result]) -> Iterator[Result]:
         """The work on each block, in order, on the site's threads."""
         return self._spread(lambda start: list(map(work, self._blocks(start))), self._starts)
 
     def each_chunk(self, work: Callable[[FitBlock], Result]) -> Iterator[Result]:
-        def on(start: int) -> list[Result]:
-            return [work(chunk)] if len((chunk := self._chunk(start).rows).first) else []
-
-        return self._spread(on, self._starts)
+        return self._spread(lambda start: [work(self._chunk(start))], self._starts)
 
     @cached_property
     def known(self) -> NDArray[np.int64]:
@@ -122,29 +104,19 @@ class FitSample:
         rows, models = self.cohort.read(0, min(self._length, self.cohort.rows)), list(self.models)
         known, ones = rows.known[models], rows.labels[models] > 0.5
         counts = [np.count_nonzero(known & side, axis=1) for side in (ones, ~ones)]
-        shares: Floats = (np.minimum(*counts) + 1) / (len(rows.lots) + 2)
+        shares: Floats = (np.minimum(*counts) + 1) / (len(rows.first) + 2)
         return shares
-
-    def _sharing(self, other: "FitSample") -> "FitSample":
-        object.__setattr__(other, "_kept", self._kept)
-        vars(other)["_length"] = self._length
-        return other
 
     def _spread(self, work: Callable[[int], list[Result]], starts: range) -> Iterator[Result]:
         workspace = self.cohort.workspace
         workspace = replace(workspace, threads=min(workspace.threads, _MOST_THREADS, max(len(starts), 1)))
         return chain.from_iterable(blocks.each(work, starts, workspace))
 
-    @property
-    def _stride(self) -> int:
-        """The cohort's rows behind a block."""
-        return BLOCK_ROWS * (2 if self.folds == 2 else 1)
-
     @cached_property
     def _length(self) -> int:
         """The cohort's rows behind a chunk."""
         width = len(self.cohort.read(0, 1).codes) + 1
-        return self._stride * min(max(_CHUNK_CODES // (width * BLOCK_ROWS), 1), _CHUNK_BLOCKS)
+        return BLOCK_ROWS * min(max(_CHUNK_CODES // (width * BLOCK_ROWS), 1), _CHUNK_BLOCKS)
 
     @property
     def _starts(self) -> range:
@@ -152,47 +124,27 @@ class FitSample:
 
     def _blocks(self, start: int) -> list[FitBlock]:
         chunk = self._chunk(start)
-        spans = enumerate(pairwise([0, *chunk.ends]), chunk.rows.number)
-        return [chunk.rows.part(number, first, end) for number, (first, end) in spans if end > first]
+        starts = enumerate(range(0, len(chunk.first), BLOCK_ROWS), chunk.number)
+        return [chunk.part(number, first, first + BLOCK_ROWS) for number, first in starts]
 
-    def _chunk(self, start: int) -> _Chunk:
+    def _chunk(self, start: int) -> FitBlock:
         """A chunk that runs past `stop` is cut from a whole one, which a larger sample can then use."""
         self.cohort.workspace.checkpoint()
-        stop = min(start + self._length, self.stop, self.cohort.rows)
-        whole = stop if stop % self._stride else min(start + self._length, self.cohort.rows)
-        chunk = self._kept.get((self.held_out, start, whole)) or self._read(start, whole)
-        ends = chunk.ends[: -((start - stop) // self._stride)]
-        return chunk if stop == whole else _Chunk(chunk.rows.part(chunk.rows.number, 0, ends[-1]), ends)
+        chunk = self._kept.get(start) or self._read(start)
+        if start + len(chunk.first) <= self.stop:
+            return chunk
+        return chunk.part(chunk.number, 0, self.stop - start)
 
-    def _read(self, start: int, stop: int) -> _Chunk:
-        """Reads a chunk. With two folds, both are made from one reading if there is room to keep them."""
-        rows, models = self.cohort.read(start, stop), list(self.models)
-        keeping = start // self._stride * BLOCK_ROWS * (2 * len(rows.codes) + 5 * len(models)) < _KEPT_BYTES
-        labels, known, fold = (
-            rows.labels[models].astype(np.float32),
-            rows.known[models],
-            rows.lots % self.folds,
-        )
-        made = {}
-        for held_out in range(2) if keeping and self.folds == 2 else [self.held_out]:
-            kept = np.flatnonzero((fold != held_out) | (self.folds == 1))
-            codes = with_arm(rows, kept, rows.treated[kept])
-            block = FitBlock(
-                start // self._stride, codes, labels.take(kept, 1), known.take(kept, 1), rows.first[kept]
-            )
-            ends = kept.searchsorted(range(self._stride, stop - start + self._stride, self._stride))
-            made[held_out, start, stop] = _Chunk(block, ends.tolist())
-        if keeping:
-            self._kept.update(made)
-        return made[self.held_out, start, stop]
+    def _read(self, start: int) -> FitBlock:
+        rows = self.cohort.read(start, min(start + self._length, self.cohort.rows))
+        models = list(self.models)
+        labels = rows.labels[models].astype(np.float32)
+        chunk = FitBlock(start // BLOCK_ROWS, codes_of(rows), labels, rows.known[models], rows.first)
+        if start * (2 * len(rows.codes) + 5 * len(models)) < _KEPT_BYTES:
+            self._kept[start] = chunk
+        return chunk
 
 
-def with_arm(rows: ModelRows, kept: NDArray[np.intp], arm: NDArray[np.bool_] | bool) -> NDArray[np.int16]:
-    """Some rows' codes, with the arm as one more covariate."""
-    codes = np.empty((len(rows.codes) + 1, len(kept)), np.int16)
-    codes[-1] = arm
-    if len(kept) == len(rows.lots):
-        codes[:-1] = rows.codes
-    else:
-        take(rows.codes, kept, codes[:-1])
-    return codes
+def codes_of(rows: ModelRows) -> NDArray[np.int16]:
+    """The covariates, and then the arm."""
+    return np.ascontiguousarray(np.vstack([rows.codes, rows.treated.astype(np.int16)]))

@@ -27,7 +27,6 @@ from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.learner.terms import Map
 from fedeffect.support import checkpoints
 
-_CLEARLY_BETTER = 4.0  # the gain in log likelihood that is taken to be more than chance
 _HELD_BLOCKS, _SHARED_TERMS = 8, range(100, 1500)
 """The blocks of features in memory at once, and the sizes of map for which matrices get two threads."""
 _DITHER = Stream("dither").integers(256, 2**13).astype(np.int16)
@@ -101,20 +100,6 @@ class Likelihood:
             predictors.append(part.predictor.astype(np.float32))
         return Evaluation(loss / LOSS_UNIT, self.unscaled(score), predictors)
 
-    def weight_sums(self, predictors: Sequence[Singles], rows: int) -> Floats:
-        """(models, features): sums of weight x feature over the sample, estimated from about so many rows."""
-        sums, seen = (
-            np.zeros((len(self.models), len(self.fmap)), np.int64),
-            np.zeros(len(self.models), np.int64),
-        )
-        for chunk, predictor in zip(self.sample.chunks(), predictors, strict=True):
-            weights = self.errors(predictor.astype(np.float64), chunk.labels, chunk.known).weight
-            sums += self.fmap.accumulate(chunk.codes, regression.whole_residuals(self.logistic, weights))
-            seen += np.count_nonzero(chunk.known, axis=1)
-            if seen.min() >= rows:
-                break
-        return self.unscaled(sums) * (self.sample.known / np.maximum(seen, 1))[:, None]
-
     def curvature(self, coefficients: Floats, used: Sequence[Index], rows: int) -> list[Floats]:
         """Each model's Hessian over the features that it uses, estimated from about so many rows.
 
@@ -155,36 +140,22 @@ class Likelihood:
     def each_model(self, work: Callable[[int], object]) -> None:
         list(blocks.each(work, range(len(self.models)), self.matrix_workspace))
 
-    def calibrate(self, starts: Sequence[Floats], rows: int) -> Floats:
-        """For each model, the start that best fits a subsample once its intercept is refitted there.
+    def intercepts(self, rows: int) -> Floats:
+        """Each model's best intercept alone, on about so many rows.
 
-        A later start must beat an earlier one by more than chance.
+        The Newton steps are bounded, and have a faint prior so that a model with no events stays finite.
         """
-        linear, best = Linear(np.concatenate(starts)), starts[-1].copy()
-        chunks = self.sample.first(rows).chunks()
-        if not (parts := [(linear.of_codes(self.fmap, c.codes), c.labels, c.known) for c in chunks]):
-            return best
-        predictors, labels, known = (np.concatenate(part, axis=1) for part in zip(*parts, strict=True))
-        least = np.full(len(best), np.inf)
-        for start, predictor in zip(starts, np.split(predictors, len(starts)), strict=True):
-            shift, loss = self._intercepts(predictor, labels, known)
-            better = loss < least - _CLEARLY_BETTER
-            best[better], least[better] = start[better], loss[better]
-            best[better, 0] += shift[better]
-        return best
-
-    def _intercepts(
-        self, predictor: Floats, labels: NDArray[np.float32], known: NDArray[np.bool_]
-    ) -> tuple[Floats, Floats]:
-        """Bounded Newton steps, with a faint prior so that a model with no events stays finite."""
-        shift = np.zeros(len(predictor))
+        chunks = list(self.sample.first(rows).chunks())
+        labels = np.hstack([chunk.labels for chunk in chunks])
+        known = np.hstack([chunk.known for chunk in chunks])
+        intercepts = np.zeros(len(labels))
         for _ in range(12):
-            errors = self.errors(predictor + shift[:, None], labels, known)
-            step = (total(errors.residual) - 0.05 * shift) / (total(errors.weight) + 0.05)
+            errors = self.errors(np.zeros(labels.shape) + intercepts[:, None], labels, known)
+            step = (total(errors.residual) - 0.05 * intercepts) / (total(errors.weight) + 0.05)
             if (np.abs(step) < 0.002).all():
                 break
-            shift += step.clip(-1.5, 1.5)
-        return shift, total(errors.loss)
+            intercepts += step.clip(-1.5, 1.5)
+        return intercepts
 
 
 class Gram:

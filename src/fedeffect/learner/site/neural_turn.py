@@ -43,11 +43,11 @@ def take_turn(problem: NuisanceProblem, deep: Deep, cohort: Cohort, limits: Limi
     guides = problem.guides
     # An indicator has a weight in each first unit, so it must hold for enough patients for them all.
     least = max(limits.min_cell, math.ceil(schedule.units[0] * limits.rows_per_entry))
-    (sample,) = without_rare_levels([FitSample(cohort, guides, schedule.rows)], problem.covariates, least)
+    sample = without_rare_levels(FitSample(cohort, guides, schedule.rows), problem.covariates, least)
     terms: list[Term] = [(), *((columns.linear(index),) for index in schedule.inputs)]
-    overall = view([sample], columns, terms, least)
-    by_arm = view([sample], columns, [(), *(product(*term, columns.arm) for term in terms)], limits.min_cell)
-    allowed = overall.own & by_arm.own[1:]
+    overall = view(sample, columns, terms, least)
+    by_arm = view(sample, columns, [(), *(product(*term, columns.arm) for term in terms)], limits.min_cell)
+    allowed = overall.allowed & by_arm.allowed[1:]
     blank, steps = (
         Draft(Message(arrays={"weights": np.zeros_like(deep.weights)})),
         schedule.rows // BATCH_ROWS,

@@ -1,8 +1,8 @@
-"""Which of a map's terms a site may release sums for.
+"""Which terms a large site may propose, or train a neural network on.
 
-A sum over a rule or level covers only the patients for whom it holds, and two sums can be subtracted. So a
-term that holds for too few is withheld, and one that differs from an earlier term in too few is replaced
-by that term. Counts are of patients' first rows in a subsample, which can only understate them.
+A rule or level covers only the patients for whom it holds, and two can be compared. So a term is withheld if
+it holds for too few, or differs from an earlier one in too few. Counts are of patients' first rows in a
+subsample, which can only understate them.
 """
 
 from collections import defaultdict
@@ -25,8 +25,6 @@ from fedeffect.messages.learner.terms import REACH, DesignColumns, Map, Term
 
 Counts = NDArray[np.int32]
 
-WITHHELD = -1
-
 _COUNTED_ROWS = 32768  # a judgement: more would take longer, and let rarer terms be sent
 _WORDS = 64  # `pair_counts` is quickest on a multiple of so many
 _MOST_LEVELS = 256  # a level is stored in a byte
@@ -34,14 +32,9 @@ _MOST_LEVELS = 256  # a level is stored in a byte
 
 @dataclass(frozen=True)
 class ReleasableTerms:
-    stand_in: Index
-    """For each term: itself, an earlier term whose sums are sent in its place, or WITHHELD."""
+    allowed: NDArray[np.bool_]
     cells: Counts
-    """The fewest patients behind each term that stands for itself, in any sum or difference checked."""
-
-    @property
-    def own(self) -> NDArray[np.bool_]:
-        return self.stand_in == np.arange(len(self.stand_in))
+    """The fewest patients behind each allowed term, in any sum or difference checked."""
 
 
 def _merged(levels: dict[int, Shorts], rows: ModelRows) -> Shorts:
@@ -51,73 +44,60 @@ def _merged(levels: dict[int, Shorts], rows: ModelRows) -> Shorts:
     return codes
 
 
-def without_rare_levels(
-    samples: Sequence[FitSample], covariates: Sequence[Covariate], least: int
-) -> list[FitSample]:
-    """The samples, with each category's rare levels recoded as its commonest.
+def without_rare_levels(sample: FitSample, covariates: Sequence[Covariate], least: int) -> FitSample:
+    """The sample, with each category's rare levels recoded as its commonest.
 
     If they were only withheld, their sums would follow by subtraction from the other levels'.
     """
-    sizes = {j: covariate.levels for j, covariate in enumerate(covariates) if covariate.levels > 2}
-    counts = {j: np.zeros((len(samples), size), np.int64) for j, size in sizes.items()}
-    for at, sample in enumerate(samples):
-        for block in sample.first(_COUNTED_ROWS).chunks():
-            counted = np.flatnonzero(block.first & block.known.all(axis=0))
-            for j, size in sizes.items():
-                counts[j][at] += np.bincount(block.codes[j, counted], minlength=size)
-    fewest = {j: count.min(axis=0) for j, count in counts.items()}
-    levels = {
-        j: np.resize(np.where(count < least, count.argmax(), np.arange(len(count))), _MOST_LEVELS).astype(
-            np.int16
-        )
-        for j, count in fewest.items()
-        if count.min() < least
-    }
+    counts = {j: np.zeros(each.levels, np.int64) for j, each in enumerate(covariates) if each.levels > 2}
+    for block in sample.first(_COUNTED_ROWS).chunks():
+        counted = np.flatnonzero(block.first & block.known.all(axis=0))
+        for j, count in counts.items():
+            count += np.bincount(block.codes[j, counted], minlength=len(count))
+    levels = {}
+    for j, count in counts.items():
+        if count.min() < least:
+            recoded = np.where(count < least, count.argmax(), np.arange(len(count)))
+            levels[j] = np.resize(recoded, _MOST_LEVELS).astype(np.int16)
     if not levels:
-        return list(samples)
-    merged = replace(samples[0], cohort=Recoded(samples[0].cohort, partial(_merged, levels)))
-    return [merged.fold(sample.held_out) for sample in samples]
+        return sample
+    return replace(sample, cohort=Recoded(sample.cohort, partial(_merged, levels)))
 
 
-def view(
-    samples: Sequence[FitSample], columns: DesignColumns, terms: Sequence[Term], least: int
-) -> ReleasableTerms:
-    """What may be sent for every sample, over the rows with all its labels. The constant must come first.
+def view(sample: FitSample, columns: DesignColumns, terms: Sequence[Term], least: int) -> ReleasableTerms:
+    """What may be sent, over the rows with all the sample's labels. The constant must come first.
 
     A term times the arm, with the term itself, gives away each arm's sum. So its cells are counted by arm.
     """
     groups = _comparable(terms)
     order = np.array(list(dict.fromkeys([*chain.from_iterable(groups), *range(len(terms))])))
-    fmap, ends = columns.compile([terms[at] for at in order]), np.cumsum([0, *map(len, groups)]).tolist()
-    holds, together = zip(*(_count(s.first(_COUNTED_ROWS), fmap, ends) for s in samples), strict=True)
-    sizes, twin = np.array(holds)[:, :, order.argsort()], np.array([columns.arm in term for term in terms])
-    cells = np.where(twin, sizes.min(axis=1), sizes.sum(axis=1)).min(axis=0)
-    stand_in = np.where(cells >= least, np.arange(len(terms)), WITHHELD)
-    _hide_remainders(stand_in, columns, terms, sizes.sum(axis=(0, 1)))
-    for group, shared in zip(groups, zip(*together, strict=True), strict=True):
-        own, both = sizes[:, :, group], np.array(shared)
-        if not twin[group[0]]:
-            own, both = (count.sum(axis=1, keepdims=True, dtype=np.int32) for count in (own, both))
-        fewest = apart = own[..., None] + own[..., None, :] - 2 * both
+    ends = np.cumsum([0, *map(len, groups)]).tolist()
+    holds, together = _count(sample.first(_COUNTED_ROWS), columns.compile([terms[at] for at in order]), ends)
+    sizes = holds[:, order.argsort()]
+    by_arm = np.array([columns.arm in term for term in terms])
+    cells = np.where(by_arm, sizes.min(axis=0), sizes.sum(axis=0))
+    allowed = cells >= least
+    _hide_remainders(allowed, columns, terms, sizes.sum(axis=0))
+    for group, both in zip(groups, together, strict=True):
+        own = sizes[:, group]
+        apart = own[:, :, None] + own[:, None, :] - 2 * both
+        if not by_arm[group[0]]:
+            own = own.sum(axis=0, keepdims=True)
+            apart = apart.sum(axis=0, keepdims=True)
         if group[0] < 2:
-            outside = own[..., :1, None] - apart  # what the two leave of the group's first term
-            fewest = np.where(outside > 0, np.minimum(apart, outside), apart)
-        most = apart.sum(axis=1, dtype=np.int32).max(axis=0)
-        _merge(stand_in, cells, group, fewest.min(axis=(0, 1)), most, least)
-    return ReleasableTerms(stand_in, cells[stand_in == np.arange(len(terms))])
+            outside = own[:, :1, None] - apart  # what the two leave of the group's first term
+            apart = np.where(outside > 0, np.minimum(apart, outside), apart)
+        _withhold_close(allowed, cells, group, apart.min(axis=0), least)
+    return ReleasableTerms(allowed, cells[allowed])
 
 
-def _merge(stand_in: Index, cells: Counts, group: Index, fewest: Counts, most: Counts, least: int) -> None:
-    """A term too close to an earlier one is replaced by it if they nearly agree, and otherwise withheld."""
-    kept = np.zeros(len(group), bool)
+def _withhold_close(
+    allowed: NDArray[np.bool_], cells: Counts, group: Index, apart: Counts, least: int
+) -> None:
+    """Withholds each term of the group that too few patients tell from an earlier one that is allowed."""
     for at, term in enumerate(group):
-        if stand_in[term] == WITHHELD:
-            continue
-        if len(close := np.flatnonzero(kept & (fewest[at] < least))):
-            nearest = close[most[at, close].argmin()]
-            stand_in[term] = group[nearest] if most[at, nearest] < 3 * least else WITHHELD
-        else:
-            cells[term], kept[at] = fewest[at, kept].min(initial=cells[term]), True
+        cells[term] = apart[at, :at][allowed[group[:at]]].min(initial=cells[term])
+        allowed[term] &= cells[term] >= least
 
 
 def _comparable(terms: Sequence[Term]) -> list[Index]:
@@ -147,11 +127,11 @@ def _count(sample: FitSample, fmap: Map, ends: Sequence[int]) -> tuple[Counts, l
     for arm, parts in enumerate(zip(*bits, strict=True)):
         holds[arm] = np.bitwise_count(support := np.hstack(parts)).sum(axis=1)
         for (start, end), sums in zip(pairwise(ends), together, strict=True):
-            sums[arm] = shared_bits(support[start:end])
+            sums[arm] = _shared_bits(support[start:end])
     return holds, together
 
 
-def shared_bits(masks: Words) -> Counts:
+def _shared_bits(masks: Words) -> Counts:
     """For each two masks, the bits that are set in both."""
     padded = np.zeros((len(masks), -(-masks.shape[1] // _WORDS) * _WORDS), masks.dtype)
     padded[:, : masks.shape[1]] = masks
@@ -159,7 +139,9 @@ def shared_bits(masks: Words) -> Counts:
     return np.maximum(lower, lower.T)
 
 
-def _hide_remainders(stand_in: Index, columns: DesignColumns, terms: Sequence[Term], sizes: Counts) -> None:
+def _hide_remainders(
+    allowed: NDArray[np.bool_], columns: DesignColumns, terms: Sequence[Term], sizes: Counts
+) -> None:
     """Where a category has a withheld level, withholds its next rarest too, to prevent subtraction."""
     groups = defaultdict(list)
     for at, term in enumerate(terms):
@@ -167,5 +149,6 @@ def _hide_remainders(stand_in: Index, columns: DesignColumns, terms: Sequence[Te
         if sizes[at] and len(atoms) == 1 and columns.is_indicator(atoms[0].source):
             groups[columns.covariate[atoms[0].source[0][0]], len(term)].append(at)
     for members in map(np.array, groups.values()):
-        if 0 < len(shown := members[stand_in[members] != WITHHELD]) < len(members):
-            stand_in[shown[sizes[shown].argmin()]] = WITHHELD
+        shown = members[allowed[members]]
+        if 0 < len(shown) < len(members):
+            allowed[shown[sizes[shown].argmin()]] = False

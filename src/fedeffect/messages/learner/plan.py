@@ -1,4 +1,4 @@
-"""The plan that Map and Fit requests carry, and how much work it asks of a site of a given size.
+"""How many rows a site searches, and how much it may propose.
 
 Constants that name no source are judgements, with no recorded tuning.
 """
@@ -7,16 +7,10 @@ from fedeffect.messages.learner.problem import NuisanceProblem
 from fedeffect.messages.learner.terms import LONGEST_RULE, MOST_ATOMS, DesignColumns, MapCapacity
 from fedeffect.messages.protocol import Limits
 
-FIT_ROWS = 800_000
-"""The most rows, over all folds, on which a site fits coefficients. It trades the models' error for time.
-Every row is scored."""
-
-LEAST_SEARCH_ROWS = 300
-"""A smaller site is not asked to search for terms."""
 SEARCH_ROWS = 400_000
 """The most rows that a site searches. Half as many cost accuracy: journal/quick-planning.md."""
 _SEARCH_CODES = 100_000_000  # the most rows x covariates in a search, which bounds its memory
-_MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12  # terms and directions in one site's Map summary
+_MOST_PROPOSED, _MOST_DIRECTIONS = 300, 12  # terms and directions in one site's proposal
 _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
 """A site that may release this many numbers may also propose a second layer, of so many units. See
 `terms`."""
@@ -29,7 +23,7 @@ def search_rows(problem: NuisanceProblem) -> int:
 
 
 def search_room(columns: DesignColumns, rows: int, limits: Limits) -> MapCapacity:
-    """The size of the Map summary that a site with so many rows may send."""
+    """The size of the proposal that a site with so many rows may send."""
     entries = int(min(rows, SEARCH_ROWS) / max(limits.rows_per_entry, 1.0))
     terms = min(_MOST_PROPOSED, entries // (4 * MOST_ATOMS))
     if entries >= _LEAST_DEEP_ENTRIES:

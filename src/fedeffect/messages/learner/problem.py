@@ -46,12 +46,10 @@ class Model(msgspec.Struct, frozen=True):
     link: Literal["logistic", "identity", "log"]
     by_arm: bool = False
     guides: bool = False
-    least_dispersion: float = 0.0
-    """The noise on a shared model follows its residuals' variance, but never a smaller one than this."""
 
 
 class NuisanceProblem(msgspec.Struct, frozen=True):
-    """Everything that the Map and Fit rounds need to know of a study. `features` None lets them choose.
+    """Everything that the learner needs to know of a study. `features` None lets it choose.
 
     The seed also picks the sites that do the heavier work, so it should differ between questions.
     """

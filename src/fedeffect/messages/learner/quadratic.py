@@ -1,11 +1,9 @@
 """A model's Gaussian prior, and its posterior under a quadratic approximation of the loss.
 
-A site's Newton steps and a coordinator's pooled fit both solve this.
-
 Constants that name no source are judgements, with no recorded tuning.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -46,19 +44,6 @@ class Posterior:
     factor: Floats  # Cholesky factor of curvature + dispersion / variance
     variance: Floats
     dispersion: float
-
-    def about(self, centre: Floats) -> "Posterior":
-        """A copy whose factor has its last row, the slope's, recomputed for `centre`. The mode is stale.
-
-        The slope is nearly a combination of the other coordinates, so even a near centre's row would mislead.
-        With curvature H = L L' - P, that row is L' c - L^-1 P c, and what is left is c' P c - |L^-1 P c|^2.
-        """
-        checkpoints.claim(self.factor.nbytes)
-        factor, penalty, padded = self.factor.copy("K"), self.dispersion / self.variance, np.append(centre, 0)
-        solved = linalg.solve_lower(factor, (penalty * padded)[:, None])[:-1, 0]
-        factor[-1, :-1] = matvec(factor.T, padded)[:-1] - solved
-        factor[-1, -1] = np.sqrt(max(dot(padded, penalty * padded) - dot(solved, solved), 0.0) + penalty[-1])
-        return replace(self, factor=factor)
 
 
 @dataclass(frozen=True)

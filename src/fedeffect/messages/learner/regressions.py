@@ -5,7 +5,6 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.problem import Covariate, Model, NuisanceProblem
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.study.model import Question
-from fedeffect.study.outcomes import shapes_outcome
 
 
 def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
@@ -18,7 +17,6 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
             "identity" if continuous else "logistic",
             by_arm=True,
             guides=True,
-            least_dispersion=float(shapes_outcome(question)),
         ),
     ]
     if question.follow_up:

@@ -12,6 +12,7 @@ Any site may be missing from any round. If all are, the models stay as they were
 
 import math
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -26,7 +27,7 @@ from fedeffect.learner.planning.stages import newton, variation
 from fedeffect.learner.planning.stages.balancing import Solver
 from fedeffect.learner.planning.stages.offers import offers_of
 from fedeffect.learner.planning.stages.trust import Groups
-from fedeffect.messages.learner.neural_features import DeepColumns
+from fedeffect.messages.learner.neural_features import Deep, DeepColumns
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.learner.stages.problem import Problem
 from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, Stage
@@ -57,6 +58,7 @@ class State:
     offered: int = 0  # how many of the request's learned terms, at their end, are only on offer
     waiting: tuple[Term, ...] = ()  # offers for the next fit
     trust: tuple[tuple[str, float], ...] = ()  # of the sites that their last fit left in doubt
+    absent: tuple[str, ...] = ()  # the sites that missed a turn at training, and get no other
     solver: Solver | None = None
 
     def message(self) -> Message:
@@ -115,7 +117,7 @@ def _next(state: State, models: SharedModels) -> State | SharedModels:
         state = replace(state, waiting=())
     speakers: tuple[str, ...] = ()
     if stage == "train" and models.deep:
-        speakers = neural_averaging.trainers(models.problem, state.sizes, models.deep.schedule.done)
+        speakers = _trainers(state, models.deep)
     directions = state.solver.directions(models) if state.solver else _NO_DIRECTIONS
     is_searching = stage == "survey" or "survey" in plan
     rows = _searched_rows(state.sizes) if is_searching else SITE_ROWS
@@ -182,8 +184,9 @@ def _with_proposals(state: State, spoken: Mapping[str, Message]) -> tuple[State,
     models = state.request.models
     proposals = []
     for part in spoken.values():
-        pairs = zip(unpack(part.arrays, models.columns), part.arrays["worth"].tolist(), strict=True)
-        proposals.append([(term, worth) for term, worth in pairs if term])
+        with suppress(ValueError):  # one site's unsound terms must not end the study
+            pairs = zip(unpack(part.arrays, models.columns), part.arrays["worth"].tolist(), strict=True)
+            proposals.append([(term, worth) for term, worth in pairs if term])
     deep = neural_averaging.start(models.problem, state.sizes, proposals)
     training: list[Stage] = ["train" for _ in range(deep.schedule.turns if deep else 0)]
     waiting = (*models.ladders, *merge(proposals))
@@ -196,11 +199,20 @@ def _after_training(state: State, spoken: Mapping[str, Message]) -> tuple[State,
     results = [part.arrays["weights"] for part in spoken.values() if part.arrays["weights"].any()]
     if models.deep and results:
         models = replace(models, deep=neural_averaging.averaged(models.deep, results))
+    missed = [site for site in state.request.speakers if site not in spoken]
+    state = replace(state, absent=(*state.absent, *missed))
+    if models.deep and not _trainers(state, models.deep):
+        state = replace(state, plan=state.plan[state.plan.count("train") :])
     if "train" in state.plan or not (models.deep and isinstance(models.columns, DeepColumns)):
         return state, models
     if not models.deep.schedule.done:
         return state, replace(models, deep=None)
     return replace(state, waiting=(*models.columns.terms, *state.waiting)), models
+
+
+def _trainers(state: State, deep: Deep) -> tuple[str, ...]:
+    chosen = neural_averaging.trainers(state.request.models.problem, state.sizes, deep.schedule.done)
+    return tuple(site for site in chosen if site not in state.absent)
 
 
 def _unfitted(problem: Problem, rows: int) -> SharedModels:

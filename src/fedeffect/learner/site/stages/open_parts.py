@@ -47,10 +47,10 @@ def _proposal(request: Request, site: str, cohort: Cohort, limits: Limits) -> Dr
         return None
     guides = [problem.models[m] for m in problem.guides]
     found = grow(sample, guides, columns, request.models.ladders, room, Stream(problem.seed, "search", site))
-    allowed = view([sample], columns, [(), *found], limits.min_cell)
-    terms = [term for term, own in zip(found, allowed.own[1:], strict=True) if own]
+    shown = view(sample, columns, [(), *found], limits.min_cell)
+    terms = [term for term, is_allowed in zip(found, shown.allowed[1:], strict=True) if is_allowed]
     worth = np.zeros(PROPOSAL.terms, np.uint8)
     worth[: len(terms)] = [int(found[term]).bit_length() for term in terms]
     sizes = tuple(PartSize(name, math.prod(shape), rows) for name, shape in room.shapes(columns).items())
     arrays: dict[str, NDArray[Any]] = {"worth": worth, **pack(terms, columns, PROPOSAL)}
-    return Draft(Message(arrays=arrays), {"terms": allowed.cells}, sizes)
+    return Draft(Message(arrays=arrays), {"terms": shown.cells}, sizes)

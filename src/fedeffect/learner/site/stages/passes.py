@@ -20,7 +20,7 @@ from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
-from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.site.fit_sample import FitSample, codes_of
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.stages.models import Basis
 from fedeffect.messages.learner.stages.problem import EVENT, OUTCOME, Problem
@@ -30,11 +30,6 @@ Result = TypeVar("Result")
 BLOCK_ROWS = 4096
 _MOST_CODES = 1 << 26  # in memory at once
 _DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
-
-
-def codes_of(rows: ModelRows) -> Shorts:
-    """The covariates, and then the arm."""
-    return np.vstack([rows.codes, rows.treated.astype(np.int16)])
 
 
 def in_arm(codes: Shorts, arm: int, problem: Problem) -> Shorts:

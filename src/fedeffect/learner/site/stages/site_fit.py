@@ -10,10 +10,11 @@ from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.exact.maths import Floats, total
 from fedeffect.learner.interface import Fitted
 from fedeffect.learner.search.local import terms_beyond
+from fedeffect.learner.site.fit_sample import codes_of
 from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
 from fedeffect.learner.site.stages.own_effects import OwnDesign, OwnFit, fit_own, mean_of
-from fedeffect.learner.site.stages.passes import Sample, codes_of
+from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
@@ -78,7 +79,7 @@ def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
     if cohort.rows < _ROWS_TO_SEARCH:
         return ()
     try:
-        found = terms_beyond(partial(_guiding, models), models.problem, cohort, must_remove_bias=False)
+        found = terms_beyond(partial(_guiding, models), models.problem, cohort)
     except NotConverged:
         return ()
     return tuple(term for term in found if term not in models.terms)

@@ -5,21 +5,18 @@ from itertools import chain
 
 import numpy as np
 import pytest
-from fedeffect.messages.learner.design import Design
 from msgspec import structs
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.features import Shape
 from fedeffect.exact.random import Stream
-from fedeffect.learner.planning.proposals import seconded
-from fedeffect.learner.search import local
 from fedeffect.learner.search.choose import renew
 from fedeffect.learner.search.cross_tables import residual_sums
 from fedeffect.learner.search.grow import additive, by_relevance, grow
 from fedeffect.learner.search.narrowing import narrowed
 from fedeffect.learner.search.offers import Scope
-from fedeffect.learner.site import correction
 from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.site.stages import site_fit
 from fedeffect.messages.learner.fixed_terms import ladder_terms
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
 from fedeffect.messages.learner.terms import (
@@ -27,13 +24,13 @@ from fedeffect.messages.learner.terms import (
     DesignColumns,
     MapCapacity,
     column,
-    line,
     pack,
     product,
     unpack,
 )
 from fedeffect.messages.protocol import Limits
-from tests.estimation.nuisance.network import (
+from tests.estimation.learner.network import (
+    call_for_proposals,
     make_site,
     make_sites,
     outcome_error,
@@ -41,6 +38,7 @@ from tests.estimation.nuisance.network import (
     problem,
     remainder,
     share,
+    spoken,
 )
 
 
@@ -71,7 +69,7 @@ def test_a_pocket_is_found_as_a_product_of_bumps():
         assert outcome_error(shared, site) < 0.07  # the pocket itself would leave 0.3
         return [
             (a.source[0][0], a.shape, pytest.approx(a.start / CODE_UNIT, abs=0.1))
-            for a in Design.of(shared.message).learned[0]
+            for a in max(shared.learned, key=lambda term: shared.strengths[shared.terms.index(term)])
         ]
 
     # A sinusoid or a sigmoid can stand in for a bump, so the exact form is found in some draws only.
@@ -84,8 +82,8 @@ def test_every_item_of_a_long_score_is_found():
         points = np.digitize(np.abs(x[:6]), [0.7, 1.4]).sum(axis=0)
         return 0.2 * points + 0.9 * (points >= 4) - 1
 
-    shared = share(problem("identity"), make_sites([100_000], score, "identity"))
-    units = shared.message.arrays["nuisance.units"]
+    site = make_site(100_000, 0, score, "identity")
+    units = spoken(call_for_proposals(problem("identity")), site).arrays["units"]
     for index in range(6):
         cuts = units[units[:, 0] == index + 1, 2] / CODE_UNIT
         assert all(np.abs(cuts - cut).min() < 0.02 for cut in (-1.4, -0.7, 0.7, 1.4))
@@ -101,17 +99,17 @@ def test_a_site_finds_the_rules_that_are_its_own(shared, monkeypatch):
     means = predictions(shared, site).means
     threaded = predictions(shared, replace(site, workspace=Workspace(site.workspace.folder, threads=3))).means
     assert all(np.array_equal(means[name], threaded[name]) for name in means)
-    monkeypatch.setattr(local, "LEAST_ROWS", 10**9)
+    monkeypatch.setattr(site_fit, "_ROWS_TO_SEARCH", 10**9)
     assert abs(remainder(means, site)) < 0.2 * remainder(predictions(shared, site).means, site)
 
 
 def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
     plain, swayed = make_site(60_000, 7, linear), make_site(60_000, 7, protocol)
-    labels = np.array([swayed.all_rows.labels[0], plain.all_rows.labels[1]])
+    labels = np.array([swayed.whole.labels[0], plain.whole.labels[1]])
     rng = np.random.default_rng(0)
-    labels[1] = rng.random(plain.rows) < np.where(swayed.all_rows.treated, plain.means[1], plain.means[0])
-    site = plain.changed(treated=swayed.all_rows.treated, labels=labels)
-    sizes = [len(correction.correct(shared.message, each).fmap) for each in (plain, site, swayed)]
+    labels[1] = rng.random(plain.rows) < np.where(swayed.whole.treated, plain.risks[1], plain.risks[0])
+    site = plain.changed(treated=swayed.whole.treated, labels=labels)
+    sizes = [len(site_fit.own_terms(shared, each)) for each in (plain, site, swayed)]
     assert sizes[0] == sizes[1] < sizes[2]
 
 
@@ -133,23 +131,10 @@ def test_a_long_term_is_its_atoms_product_and_survives_packing():
     steps = [Atom(column(index), Shape.RAMP, -300, 1) for index in range(3)]
     term = product(*steps, Atom(column(3), Shape.SIGMOID, 0, 400), columns.linear(7))
     assert unpack(pack([term, term[:1]], columns), columns) == [term, term[:1]]
-    codes = np.vstack([site.all_rows.codes, site.all_rows.treated]).astype(np.int16)
+    codes = np.vstack([site.whole.codes, site.whole.treated]).astype(np.int16)
     whole, *atoms = columns.compile([term, *((atom,) for atom in term)]).features(codes)
     assert whole.any()
     assert np.array_equal(whole, np.min(atoms, axis=0))
-
-
-def test_a_small_study_keeps_only_the_guesses_that_three_sites_share():
-    def term(*columns):
-        return tuple(line(column(index)) for index in columns)
-
-    proposals = [[(term(0, 1), 0), (term(2, 3), 0), (term(4), 5)], [(term(0, 1, 5), 0), (term(2, 3), 0)]]
-    assert seconded(proposals[:1]) == proposals[:1]
-    assert seconded([*proposals, [(term(0, 1), 6)]]) == [
-        [(term(0, 1), 0), (term(4), 5)],
-        [(term(0, 1, 5), 0)],
-        [(term(0, 1), 6)],
-    ]
 
 
 def test_cross_tables_give_the_sums_of_residual_times_parent_times_step():
@@ -174,7 +159,7 @@ def test_cross_tables_give_the_sums_of_residual_times_parent_times_step():
 def test_among_hundreds_of_flags_the_search_drops_the_idle_ones_and_still_finds_a_rule():
     random, site = np.random.default_rng(1), make_site(40_000, 0, protocol)
     flags = (random.random((300, site.rows)) < 0.1).astype(np.int16)
-    site = site.changed(codes=np.vstack([flags, site.all_rows.codes]))
+    site = site.changed(codes=np.vstack([flags, site.whole.codes]))
     study = structs.replace(problem(), covariates=(Covariate(2),) * 300 + problem().covariates)
     sample, columns = FitSample(site, (0, 1), site.rows), DesignColumns(study.covariates)
     wide = additive(sample, study.models, columns, [])
