@@ -3,7 +3,7 @@
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +34,9 @@ from fedeffect.study.table import Table
 from fedeffect.support.caching import cached_property
 
 Mapper = Callable[..., Iterable[Any]]
+
+_decoded = lru_cache(maxsize=1)(Message.decode)
+"""The sites of one process share a round's request, and so all that is worked out from it."""
 
 
 @dataclass(frozen=True)
@@ -81,6 +84,10 @@ def run_study(
         if question.includes(site)
     }
     with tempfile.TemporaryDirectory(prefix="fedeffect-") as folder:
+        workspaces = {
+            site: Workspace(Path(folder, str(at)), threads=threads, checkpoint=_carry_on)
+            for at, site in enumerate(sorted(tables))
+        }
         while True:
             sites = [
                 site
@@ -88,12 +95,7 @@ def run_study(
                 if site not in non_contributors and (step.final or site not in sleeping)
             ]
             ask = partial(_answer, step.request.encode(), limits)
-            spaces = [
-                Workspace(
-                    Path(folder, str(sorted(tables).index(site))), threads=threads, checkpoint=_carry_on
-                )
-                for site in sites
-            ]
+            spaces = [workspaces[site] for site in sites]
             replies = dict(
                 zip(sites, mapper(ask, sites, [tables[site] for site in sites], spaces), strict=True)
             )
@@ -103,7 +105,7 @@ def run_study(
             summaries = {
                 site: Message.decode(reply) for site, reply in replies.items() if isinstance(reply, bytes)
             }
-            request = Message.decode(step.request.encode())
+            request = _decoded(step.request.encode())
             opening = _opened(request, summaries, limits)
             if step.final:
                 return Run(request, summaries, tuple(non_contributors.values()), opening)
@@ -145,7 +147,7 @@ def _asked(step: Step, tables: Mapping[str, Table]) -> list[str]:
 def _answer(
     encoded: bytes, limits: Limits, site: str, table: Table, workspace: Workspace
 ) -> bytes | NonContributor:
-    request = Message.decode(encoded)
+    request = _decoded(encoded)
     try:
         draft = answers.answer(request, site, table, limits, workspace)
     except NotEstimable as refusal:
