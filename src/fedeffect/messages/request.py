@@ -75,11 +75,13 @@ def question_of(request: Message) -> Question:
     return header_of(request).question
 
 
+@lru_cache(maxsize=4)
 def essence(request: Message) -> str | None:
     """A hash of all that a Profile or Learn answer is computed from, or None for another round."""
     return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
 
 
+@lru_cache(maxsize=4)
 def core_of(request: Message) -> Message:
     """The request, less all that the cohort's rows and the models must not depend on.
 
