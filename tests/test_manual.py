@@ -39,8 +39,12 @@ def test_an_example_is_accepted(tmp_path, text):
     elif document.keys() & {"release", "columns", "approval", "resources", "omop"}:
         home.policy_file.write_text(text)
         assert home.policy().release.min_cell
+    elif "concepts" in document and is_series(document):
+        assert len(parse_series(document)) > 1
     elif "concepts" in document:
         assert parse_study(document).is_omop
+    elif "arms" in document:
+        assert len(parse_series(document)) > 1
     elif is_series(document):
         assert len(parse_series(STUDY | document)) > 1
     else:

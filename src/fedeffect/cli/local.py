@@ -16,6 +16,7 @@ from fedeffect.cli.series import finish_series, holds_series
 from fedeffect.cli.terminal import note
 from fedeffect.client import Result, SeriesResult, Unreachable
 from fedeffect.client.progress import Steps
+from fedeffect.client.series_table import names_a_table
 from fedeffect.console.wording import plural
 from fedeffect.local.head_start import HeadStart
 from fedeffect.local.network import LocalNetwork, NodeDied, local_network
@@ -35,11 +36,14 @@ def run_file(
     policy: Path | None,
     bundle: Path | None,
     report: Path | None,
+    table: Path | None,
     as_json: bool,
     ahead: HeadStart | None,
 ) -> None:
+    if table and not (holds_series(study) and names_a_table(table)):
+        raise click.UsageError("--table needs a series, and a name that ends in .csv or .parquet.")
     if holds_series(study):
-        finish_series(_run_series(study, sites, replicas, policy, bundle, report, ahead), as_json)
+        finish_series(_run_series(study, sites, replicas, policy, bundle, report, table, ahead), as_json)
         return
     checked = read_study(study)
     with stoppable(), Steps() as steps:
@@ -102,6 +106,7 @@ def _run_series(
     policy: Path | None,
     bundle: Path | None,
     report: Path | None,
+    table: Path | None,
     ahead: HeadStart | None,
 ) -> SeriesResult:
     parse_series(document := read_document(study))
@@ -118,6 +123,8 @@ def _run_series(
             calls.export(result, bundle)
         if report and has_estimate:
             calls.report(result, report)
+        if table and has_estimate:
+            calls.export(result, table)
         return result
 
 

@@ -11,15 +11,18 @@ from rich.table import Table
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, console, show, table, text
 from fedeffect.client.series import SeriesResult
+from fedeffect.console import screens, wording
 from fedeffect.console import series as compare
-from fedeffect.console import wording
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
 from fedeffect.study.strict import read_toml
 from fedeffect.wire.api import SERIES_PREFIX
 from fedeffect.wire.study_api import Member, Series
 
-_PLOT_WIDTH, _LEAST_WIDTH_FOR_RATIOS = 21, 120
+_PLOT_WIDTH = 21
+_WIDTH_WITHOUT_RATIOS = 96
+_RATIO_WIDTH = 24
+_OUTCOME_WIDTH = 30  # of a heat map's first column
 
 
 def holds_series(study: Path) -> bool:
@@ -54,6 +57,8 @@ def _parts(series: Series) -> Iterator[RenderableType]:
         yield ""
         yield text("Cohorts" if series.dry_run else f"{measure}, treated minus control", "bold")
         yield _comparison(members, "State" if series.dry_run else "Effect (95% interval)")
+    if heat := screens.heat_map(series):
+        yield from _heat_map(heat)
     for sentence, names in compare.alerts(series):
         whose = "Every study" if len(names) == len(series.members) else some_of(names, 6, "; ")
         yield text("! ", "bold red") + text(f"{whose}: {sentence}", "not bold default")
@@ -64,16 +69,42 @@ def _comparison(members: Sequence[Member], heading: str) -> Table:
     effects = [compare.effect(member) for member in members]
     places, ends = wording.decimals(*effects), [0.0]
     ends += [end for each in effects if each for end in (each.low, each.high) if end is not None]
-    ratios = [member.figures.risk_ratio if member.figures else None for member in members]
-    has_ratios = any(ratios) and console().width >= _LEAST_WIDTH_FOR_RATIOS
+    ratios = compare.ratios(members)
+    room = max(console().width - _WIDTH_WITHOUT_RATIOS, 0) // _RATIO_WIDTH
+    shown = list(ratios)[max(len(ratios) - room, 0) :]
+    has_plot = bool(shown) or "Hazard ratio" not in ratios  # in a narrow terminal, that takes its place
+    if not has_plot:
+        shown = ["Hazard ratio"]
     rows: list[list[Cell]] = []
-    for member, effect, ratio in zip(members, effects, ratios, strict=True):
+    for place, (member, effect) in enumerate(zip(members, effects, strict=True)):
         counts = wording.count(member.figures.rows if member.figures else None), compare.sites(member)
         name = text(member.name, "" if member.state in ("published", "pending") else "bold red")
-        rows.append([name, *counts, compare.outcome(member, places), _whisker(effect, min(ends), max(ends))])
-        rows[-1] += [wording.ratio(ratio) if ratio else ""] * has_ratios
-    headings = ["Study", ">Rows", ">Sites", f">{heading}", "<" + "| is no effect" * any(effects)]
-    return table(headings + [">Risk ratio"] * has_ratios, rows)
+        rows.append([name, *counts, compare.outcome(member, places)])
+        rows[-1] += [_whisker(effect, min(ends), max(ends))] * has_plot
+        rows[-1] += [wording.ratio(ratios[kind][place]) if ratios[kind][place] else "" for kind in shown]
+    headings = ["Study", ">Rows", ">Sites", f">{heading}"]
+    headings += ["<" + "| is no effect" * any(effects)] * has_plot
+    return table(headings + [f">{kind}" for kind in shown], rows)
+
+
+def _heat_map(heat: screens.HeatMap) -> Iterator[RenderableType]:
+    """The pairs go by number, as many at a time as fit."""
+    yield ""
+    yield text(heat.title, "bold")
+    yield text("; ".join(f"({number}) {pair}" for number, pair in enumerate(heat.pairs, 1)))
+    width = 3 + max(len(cell.text) for _, cells in heat.rows for cell in cells)
+    fitting = max((console().width - _OUTCOME_WIDTH) // width, 1)
+    for start in range(0, len(heat.pairs), fitting):
+        columns = range(len(heat.pairs))[start : start + fitting]
+        rows = ([text(name), *(_marked(cells[column]) for column in columns)] for name, cells in heat.rows)
+        yield table(["Outcome", *(f">({column + 1})" for column in columns)], rows)
+    yield text(f"* marks a 95% interval that excludes no effect. {screens.CAUTION}", "dim")
+
+
+def _marked(cell: screens.Cell) -> Cell:
+    if not cell.shade:
+        return text(cell.text)
+    return text(f"*{cell.text}", "bold yellow" if cell.shade > 0 else "bold cyan")
 
 
 def _whisker(effect: wording.Estimated | None, low: float, high: float) -> str:

@@ -14,6 +14,7 @@ from fedeffect.cli.results import finish, state_cell
 from fedeffect.cli.series import finish_series, holds_series, names_series
 from fedeffect.cli.terminal import note, show, table, text
 from fedeffect.client import Client, Unreachable
+from fedeffect.client.series_table import names_a_table
 from fedeffect.console import wording
 from fedeffect.console.wording import count
 from fedeffect.study.spelling import some_of
@@ -145,7 +146,11 @@ def export(study: str, home: Path, out: Path, version: int | None) -> None:
     """Write a bundle: the estimate, with all that is needed to recompute it.
 
     For the study's owner and auditors only. Each export is logged.
+
+    For a series, an --out that ends in .csv or .parquet gets the table of every estimate instead.
     """
+    if names_a_table(out) and not names_series(study):
+        raise click.UsageError("Only a series is exported as a table. A study's bundle is a .zip file.")
     with Client(home) as client:
         if names_series(study, version):
             written = client.series.export(study, out)

@@ -154,8 +154,9 @@ def of_records(records: Iterable[msgspec.Struct]) -> pd.DataFrame:
 def of_series(series: Series) -> pd.DataFrame:
     frame = _frame(series.members, ["name", "study", "state", "reason", "changes", "measure", "version"])
     figures = pd.json_normalize([msgspec.to_builtins(member.figures) or {} for member in series.members])
-    names = {f"effect.{end}": end for end in _ENDS} | {"risk_ratio.estimate": "risk_ratio"}
-    names |= {f"risk_ratio.{end}": f"risk_ratio_{end}" for end in _ENDS[1:]}
+    names = {f"effect.{end}": end for end in _ENDS}
+    for ratio in ("risk_ratio", "hazard_ratio"):
+        names |= {f"{ratio}.estimate": ratio} | {f"{ratio}.{end}": f"{ratio}_{end}" for end in _ENDS[1:]}
     names |= {name: name for name in ("rows", "contributed", "sites", "warnings", "digest")}
     return frame.join(figures.reindex(columns=list(names)).rename(columns=names)).set_index("name")
 

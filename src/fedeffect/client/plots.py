@@ -6,9 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 from matplotlib import pyplot as plt
 from matplotlib.axes import Axes
+from matplotlib.colors import LinearSegmentedColormap
 
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Estimate
-from fedeffect.console import charts, wording
+from fedeffect.console import charts, screens, wording
 from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
 from fedeffect.study.spelling import unknown
@@ -120,6 +121,8 @@ class Plots:
 
 
 def of_series(series: Series) -> list[Axes]:
+    if heat := screens.heat_map(series):
+        return [_heat_map(heat)]
     groups = compare.by_measure(series)
     heights = [1.2 + 0.28 * len(members) for members in groups.values()]
     figure = plt.figure(figsize=(7, sum(heights)), layout="constrained")
@@ -129,6 +132,23 @@ def of_series(series: Series) -> list[Axes]:
         _whiskers(ax, [compare.effect(member) for member in members], 0, MAIN, measure)
         ax.set_xlabel(f"{measure}, treated minus control", parse_math=False)
     return figure.axes
+
+
+def _heat_map(heat: screens.HeatMap) -> Axes:
+    size = 3.5 + 0.55 * len(heat.pairs), 2.8 + 0.22 * len(heat.rows)
+    _, ax = plt.subplots(figsize=size, layout="constrained")
+    colours = LinearSegmentedColormap.from_list("screen", [MAIN, "white", OTHER])
+    reach = screens.DEEPEST + 1  # so that the text on the deepest shade can be read
+    shades = [[cell.shade for cell in cells] for _, cells in heat.rows]
+    ax.imshow(shades, cmap=colours, vmin=-reach, vmax=reach, aspect="auto")
+    for row, (_, cells) in enumerate(heat.rows):
+        for column, cell in enumerate(cells):
+            ax.text(column, row, cell.text, ha="center", va="center", size="x-small", in_layout=False)
+    ax.set_xticks(range(len(heat.pairs)), heat.pairs, parse_math=False)
+    ax.set_yticks(range(len(heat.rows)), [name for name, _ in heat.rows], parse_math=False)
+    ax.tick_params("x", labelrotation=90)
+    ax.set_title(f"{heat.title}\nColoured: the 95% interval excludes no effect", size="medium")
+    return ax
 
 
 def _axes(ax: Axes | None, height: float = 3.5) -> Axes:

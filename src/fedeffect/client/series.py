@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
 
+from fedeffect.client import series_table
 from fedeffect.client.result import Result, framed, notebook_module
 from fedeffect.study.spelling import unknown
 from fedeffect.support.disk import write_text
@@ -52,20 +53,27 @@ class SeriesResult:
         return iter(self.results)
 
     def frame(self) -> "DataFrame":
-        """A row for each study."""
+        """A row for each study. For a screen, it is the same as `table`."""
+        if self.status.members[0].pair and not self.status.dry_run:
+            return self.table()
         return notebook_module("frames").of_series(self.status)
 
+    def table(self) -> "DataFrame":
+        """A row for each outcome, secondary outcome and negative control of each study."""
+        notebook_module("frames")  # which says how to install pandas
+        return series_table.in_arrow(self.status).to_pandas()
+
     def plot(self) -> "list[Axes]":
-        """A forest plot for each measure of effect, in one figure."""
+        """A forest plot for each measure of effect, in one figure. For a screen, its heat map."""
         return notebook_module("plots").of_series(self.status)
 
     def json(self) -> bytes:
-        """The table, with each study's whole result as its `result`."""
+        """The comparison, with each study's whole result as its `result`, and the rows of `table`."""
         table = msgspec.to_builtins(self.status)
         for member in table["members"]:
             result = self.results.get(member["name"])
             member["result"] = result and msgspec.Raw(b"".join(result.in_full()))
-        return msgspec.json.encode(table)
+        return msgspec.json.encode(table | {"table": list(series_table.rows(self.status))})
 
     def __repr__(self) -> str:
         from fedeffect.console.series import outcome
@@ -136,8 +144,14 @@ class SeriesCalls:
         return self._each(series, "published", self._client.close)
 
     def export(self, series: str | SeriesResult, out: "File") -> list[Path]:
-        """A bundle for each estimate, beside `out`: `x.zip` gives `x-1-main.zip`, and so on."""
+        """A bundle for each estimate, beside `out`: `x.zip` gives `x-1-main.zip`, and so on.
+
+        If `out` ends in `.csv` or `.parquet`, it gets the table of every estimate instead.
+        """
         shown, out, written = self._estimated(series), Path(out), []
+        if series_table.names_a_table(out):
+            series_table.write(shown.status, out.expanduser())
+            return [out]
         for number, member in enumerate(shown.status.members, 1):
             if member.name in shown.results and (result := shown[member.name]).has_estimate:
                 name = "-".join(re.findall(r"\w+", member.name))[:60]

@@ -17,7 +17,7 @@ from markupsafe import Markup
 from msgspec.structs import replace
 
 from fedeffect.combining.estimate.types import Estimate
-from fedeffect.console import charts, tables, wording
+from fedeffect.console import charts, screens, tables, wording
 from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.methods import methods
@@ -54,7 +54,13 @@ _templates = jinja2.Environment(
     extensions=["jinja2.ext.do"],
 )
 _templates.globals.update(
-    w=wording, charts=charts, compare=compare, tables=tables, style=Markup(_STYLE), policy=_POLICY
+    w=wording,
+    charts=charts,
+    compare=compare,
+    screens=screens,
+    tables=tables,
+    style=Markup(_STYLE),
+    policy=_POLICY,
 )
 
 

@@ -1,7 +1,9 @@
 """How a series' comparison table reads, in the terminal, the console and notebooks."""
 
+from collections.abc import Sequence
+
 from fedeffect.console import wording
-from fedeffect.wire.study_api import Member, Series
+from fedeffect.wire.study_api import Member, Series, Span
 
 _STATES = {"pending": "pending", "unsubmitted": "not submitted"}
 
@@ -16,6 +18,15 @@ def by_measure(series: Series) -> dict[str, list[Member]]:
 
 def effect(member: Member) -> wording.Estimated | None:
     return member.figures.effect if member.figures else None
+
+
+def ratios(members: Sequence[Member]) -> dict[str, list[Span | None]]:
+    """By heading, each kind of ratio that any of these studies has."""
+    columns = {
+        heading: [getattr(member.figures, field, None) for member in members]
+        for heading, field in (("Risk ratio", "risk_ratio"), ("Hazard ratio", "hazard_ratio"))
+    }
+    return {heading: column for heading, column in columns.items() if any(column)}
 
 
 def outcome(member: Member, places: int | None = None) -> str:

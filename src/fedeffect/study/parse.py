@@ -32,6 +32,7 @@ from fedeffect.study.roles import (
     uses,
     without_unused,
 )
+from fedeffect.study.screens import is_screen
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert, read_toml
 from fedeffect.study.table import fold
@@ -77,9 +78,10 @@ def check_placed(document: Mapping[str, Any], read: Collection[str]) -> None:
 
 def parse_member(document: object) -> Study:
     """A study, whose derived columns may be for others of its series."""
-    if isinstance(document, dict) and document.keys() & {"outcomes", "variants"}:
+    if isinstance(document, dict) and (document.keys() & {"outcomes", "variants"} or is_screen(document)):
         raise StudyError(
-            "[outcomes] and [variants] make a series. Submit it with `client.series`, or to /v1/series."
+            "`arms`, [outcomes] and [variants] make a series. Submit it with `client.series`, or to "
+            "/v1/series."
         )
     study = lowered(folded(convert(with_implied_keys(document), Study, StudyError)))
     _check_sizes(study)

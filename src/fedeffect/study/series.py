@@ -1,9 +1,11 @@
-"""A series: one file that holds a main study, other outcomes, and variants that are run for each outcome."""
+"""A series: one file that holds a main study, other outcomes, and variants that are run for each outcome.
 
-from collections import defaultdict
+A screen has all of those for each pair of its arms.
+"""
+
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
-from typing import Any
 
 import msgspec
 from msgspec import UNSET, Struct, UnsetType, structs
@@ -12,17 +14,19 @@ from fedeffect.study.grammar import as_term
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.omop.checks import without_others_sets
 from fedeffect.study.omop.lowering import with_implied_keys
+from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.study.pair import Pair
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
 from fedeffect.study.roles import reads, uses
+from fedeffect.study.screens import Comparison, Document, check_keeps_arms, comparisons, is_screen
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
 
 MAIN = "main"
 MAX_MEMBERS = 100  # a judgement, which bounds the work that one file can ask for
+MAX_ESTIMATES = 20_000  # and one which bounds the size of its table
 SECTIONS = ("outcomes", "variants")
-
-Document = Mapping[str, Any]
 
 _OUTCOME_KEYS = (
     "outcome",
@@ -56,53 +60,74 @@ class SeriesMember:
     """How it differs from the first study of its outcome, or that one from the main study."""
     measure: str
     """Members with the same one share a forest plot."""
+    pair: Pair | None
 
 
 def is_series(document: Document) -> bool:
-    return any(section in document for section in SECTIONS)
+    return is_screen(document) or any(section in document for section in SECTIONS)
 
 
 def parse_series(document: Document) -> list[SeriesMember]:
     """The main study comes first. An error in any of them names that one."""
+    compared = comparisons(document)
+    outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
+    variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
+    count = len(compared) * (1 + len(outcomes)) * (1 + len(variants))
+    if count > MAX_MEMBERS:
+        raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
+    for name, variant in variants.items() if is_screen(document) else ():
+        check_keeps_arms(name, variant)
+    members = [member for each in compared for member in _members(each, outcomes, variants)]
+    for name, copies in Counter(fold(member.name) for member in members).items():
+        if copies > 1:
+            raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
+    estimates = sum(1 + len(other_outcomes(member.study)) for member in members)
+    if estimates > MAX_ESTIMATES:
+        raise StudyError(
+            f"The file's studies have {estimates:,} outcomes and negative controls in all, but a series may "
+            f"have at most {MAX_ESTIMATES:,}."
+        )
+    studies = without_others_sets([member.study for member in members])
+    return [replace(member, study=study) for member, study in zip(members, studies, strict=True)]
+
+
+def _members(
+    comparison: Comparison, outcomes: Mapping[str, Document], variants: Mapping[str, Document]
+) -> list[SeriesMember]:
+    document, pair = comparison.document, comparison.pair
     base = {key: value for key, value in document.items() if key not in SECTIONS}
     if misplaced := [key for key in base if key in _Edits.__struct_fields__]:
         raise StudyError(
             f"Unknown key {misplaced[0]!r} at the top of the file. A variant is [variants.NAME]."
         )
-    main = parse_member(base)
-    outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
-    variants = _section(document, "variants", (*Study.__struct_fields__, *_Edits.__struct_fields__))
-    if (count := (1 + len(outcomes)) * (1 + len(variants))) > MAX_MEMBERS:
-        raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
-    members: dict[str, SeriesMember] = {}
+    main = _parsed(base, comparison.in_an_arm)
+    members = []
+    firsts: dict[str, Study] = {}  # of each outcome
     read: dict[tuple[str, str], set[str]] = defaultdict(set)  # derived columns, by section and name
     is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
     for outcome, of_outcome in {"": {}, **outcomes}.items():
         for variant, of_variant in {"": {}, **variants}.items():
-            name = ", ".join(filter(None, (outcome, variant))) or MAIN
+            name = ", ".join(filter(None, (pair.name if pair else "", outcome, variant))) or MAIN
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
             if is_followed and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
                 continue
             if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
-            if fold(name) in members:
-                raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
             try:
-                study = parse_member(_changed(_changed(base, of_outcome), of_variant))
+                study = _parsed(_changed(_changed(base, of_outcome), of_variant), comparison.in_an_arm)
             except StudyError as error:
                 raise StudyError(f"In {name!r}: {error}") from None
-            first = members[fold(outcome)].study if outcome and variant else study
+            first = firsts.setdefault(outcome, study)
             if not _defining(first, of_outcome) <= _defining(study, of_outcome):  # nor would this
                 continue
             for entry in (("outcomes", outcome), ("variants", variant)):
                 read[entry] |= {*(study.derived or ())}
-            parent = members.get(fold(outcome or MAIN)) if variant else None
             if variant and "noise" not in base.keys() | of_variant.keys():
                 study = structs.replace(study, noise=_noise(study, len(variants)))
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
             study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
-            differences = tuple(_differences(parent.study if parent else main, study))
-            members[fold(name)] = SeriesMember(name, study, differences, measure_of(study))
+            differences = tuple(_differences(first if variant else main, study))
+            members.append(SeriesMember(name, study, differences, measure_of(study), pair))
     check_placed(base, set().union(*read.values()))
     for (section, name), used in read.items():
         defined = document[section][name].get("derived", {}) if name else {}
@@ -111,8 +136,16 @@ def parse_series(document: Document) -> list[SeriesMember]:
                 f"[{section}.{name}] defines a column that none of its studies reads. "
                 + unknown("derived column", unused, used)
             )
-    studies = without_others_sets([member.study for member in members.values()])
-    return [replace(member, study=study) for member, study in zip(members.values(), studies, strict=True)]
+    return members
+
+
+def _parsed(document: Document, in_an_arm: str | None) -> Study:
+    """The arms' condition comes first in the cohort, whatever a variant has made of the rest."""
+    if in_an_arm is None:
+        return parse_member(document)
+    own = convert(document, Study, StudyError).cohort
+    cohort = in_an_arm if own is None else f"{in_an_arm} AND {as_term(own)}"
+    return parse_member({**document, "cohort": cohort})
 
 
 def _defining(study: Study, outcome: Document) -> set[tuple[str, str]]:

@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from fedeffect.study.pair import Pair
 from fedeffect.wire.api import Delay, MemberState, Name, State, Wire
 
 
@@ -84,6 +85,25 @@ class Bounds(Wire, frozen=True):
     high: float
 
 
+class ArmCounts(Wire, frozen=True):
+    """One arm's rows that are at risk of an outcome. `events` is null if they are too few to give."""
+
+    rows: int
+    events: int | None = None
+
+
+class OutcomeFigures(Wire, frozen=True):
+    """One outcome's row in a series' table."""
+
+    outcome: str
+    role: Literal["outcome", "secondary_outcome", "negative_control"]
+    effect: Span | None = None
+    risk_ratio: Span | None = None
+    hazard_ratio: Span | None = None
+    treated: ArmCounts | None = None
+    control: ArmCounts | None = None
+
+
 class Figures(Wire, frozen=True):
     """A study's row in a comparison. A dry run has only the counts."""
 
@@ -96,6 +116,10 @@ class Figures(Wire, frozen=True):
     digest: str | None = None
     face_value: Span | None = None
     whole_network: Bounds | None = None
+    hazard_ratio: Span | None = None
+    outcome_type: str | None = None
+    outcomes: tuple[OutcomeFigures, ...] = ()
+    """The study's own outcome, then its secondary ones, and then its negative controls."""
 
 
 class Member(Wire, frozen=True):
@@ -111,6 +135,8 @@ class Member(Wire, frozen=True):
     figures: Figures | None = None
     is_open: bool = False
     """It has published, and late sites may add a version."""
+    pair: Pair | None = None
+    """The arms that it compares, in a screen."""
 
 
 class Series(Wire, frozen=True):

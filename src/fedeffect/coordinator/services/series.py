@@ -13,20 +13,20 @@ import msgspec
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.services.figures import of_counts, of_estimate
 from fedeffect.coordinator.services.studies import StudyService
 from fedeffect.coordinator.state import records
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.study.model import Study, StudyError
+from fedeffect.study.pair import Pair
 from fedeffect.study.parse import folded
 from fedeffect.study.roles import reads
 from fedeffect.study.series import SeriesMember, measure_of, parse_series
-from fedeffect.study.spelling import some_of
 from fedeffect.wire import api, study_api
 
 SERIES = "series/"
-FIGURES_CACHED = 5000  # results; a judgement
-MOST_NAMED = 8  # sites in one sentence
+FIGURES_CACHED = 50_000  # outcomes; a judgement
 
 _BY_URGENCY: tuple[api.MemberState, ...] = ("pending", "unsubmitted", "failed", "cancelled", "published")
 
@@ -35,6 +35,7 @@ class _Entry(msgspec.Struct, frozen=True):
     name: str
     changes: tuple[str, ...]
     measure: str
+    pair: Pair | None = None
 
 
 class _Listed(records.StoredRecord, frozen=True, kw_only=True):
@@ -49,30 +50,12 @@ class _Listed(records.StoredRecord, frozen=True, kw_only=True):
     members: tuple[_Entry, ...]
 
 
-class _Site(msgspec.Struct, gc=False):
-    status: str
-
-
-class _Estimands(msgspec.Struct):
-    risk_ratio: study_api.Span | None = None
-
-
-class _Headline(msgspec.Struct):
-    """The little of an estimate that a comparison shows."""
-
-    rows: int
-    effect: study_api.Span
-    face_value: study_api.Span
-    whole_network: study_api.Bounds
-    estimands: _Estimands
-    warnings: tuple[str, ...]
-    sites: tuple[_Site, ...]
-
-
 class SeriesService:
     def __init__(self, components: Components, studies: StudyService) -> None:
         self._components, self._studies = components, studies
-        self._figures: AsyncCache[study_api.Figures] = AsyncCache(FIGURES_CACHED, lambda _: 1)
+        self._figures: AsyncCache[study_api.Figures] = AsyncCache(
+            FIGURES_CACHED, lambda figures: 1 + len(figures.outcomes)
+        )
 
     async def submit(self, owner: str, submission: study_api.Submission) -> study_api.Series:
         id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
@@ -87,7 +70,7 @@ class SeriesService:
             dry_run=submission.dry_run,
             time=self._components.calendar(),
             studies=digest,
-            members=tuple(_Entry(each.name, each.changes, each.measure) for each in members),
+            members=tuple(_Entry(each.name, each.changes, each.measure, each.pair) for each in members),
         )
         if (value := (await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
             await self._check(owner, members)
@@ -124,6 +107,7 @@ class SeriesService:
                 state="unsubmitted",
                 changes=entry.changes,
                 measure=entry.measure,
+                pair=entry.pair,
             )
             if view.get(records.STUDIES + study) is not None:
                 found = self._studies.found(view, study)
@@ -131,7 +115,9 @@ class SeriesService:
                 member = msgspec.structs.replace(member, measure=measure_of(asked))
                 definitions[-1] = _outcome_formulas(asked)
                 stage = found.latest
-                figures = await self._read(stage.result, listed.dry_run) if stage.result else None
+                figures = (
+                    await self._read(stage.result, asked.outcome, listed.dry_run) if stage.result else None
+                )
                 member = msgspec.structs.replace(
                     member,
                     state=stage.state,
@@ -172,10 +158,10 @@ class SeriesService:
             except StudyError as error:
                 raise Denied(400, f"In {member.name!r}: {error}") from error
 
-    async def _read(self, result: str, is_dry_run: bool) -> study_api.Figures:
+    async def _read(self, result: str, outcome: str, is_dry_run: bool) -> study_api.Figures:
         async def read() -> study_api.Figures:
             content = await self._components.ledger.read_file(result)
-            return _counted(content) if is_dry_run else _estimated(content, result)
+            return of_counts(content) if is_dry_run else of_estimate(content, result, outcome)
 
         return await self._figures.get(result, read)
 
@@ -210,31 +196,3 @@ def _told_apart(members: list[study_api.Member], definitions: list[str]) -> Iter
 
 def _key(series: str, name: str) -> str:
     return f"{series}/{name}"
-
-
-def _counted(content: bytes) -> study_api.Figures:
-    sites = records.Counted.decode(content).sites
-    rows = [site.rows or 0 for site in sites if site.status == "included"]
-    uncounted: dict[str, list[str]] = {}
-    for site in sites:
-        if site.status != "included":
-            uncounted.setdefault(site.reason or site.status, []).append(site.site)
-    warnings = tuple(
-        f"Not counted at {some_of(names, MOST_NAMED)}: {reason}" for reason, names in uncounted.items()
-    )
-    return study_api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
-
-
-def _estimated(content: bytes, digest: str) -> study_api.Figures:
-    headline = msgspec.json.decode(content, type=_Headline)
-    return study_api.Figures(
-        rows=headline.rows,
-        contributed=sum(site.status in ("included", "discordant") for site in headline.sites),
-        sites=len(headline.sites),
-        effect=headline.effect,
-        risk_ratio=headline.estimands.risk_ratio,
-        warnings=headline.warnings,
-        digest=digest,
-        face_value=headline.face_value,
-        whole_network=headline.whole_network,
-    )

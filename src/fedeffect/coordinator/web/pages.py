@@ -83,9 +83,10 @@ class Pages:
         return _page(drawn.encode())
 
     async def _series(self, call: Call) -> web.Response:
-        return _page(
-            pages.series_page(await self._series_service.show(call.request.query.get("id", ""))).encode()
-        )
+        series = await self._series_service.show(call.request.query.get("id", ""))
+        if series.members[0].pair:  # a screen's page is slow to draw
+            return _page((await self._pool.run(pages.series_page, series)).encode())
+        return _page(pages.series_page(series).encode())
 
     async def _version(self, call: Call) -> web.Response:
         found = await self._find(call)

@@ -1,0 +1,91 @@
+"""Every estimate of a series as one flat table, with a row for each outcome of each study."""
+
+import csv
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from fedeffect.support.disk import replacing
+from fedeffect.wire.study_api import OutcomeFigures, Series
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+SUFFIXES = (".csv", ".parquet")
+
+_INTERVALS = {
+    "effect": ("estimate", "low", "high"),
+    "risk_ratio": ("risk_ratio", "risk_ratio_low", "risk_ratio_high"),
+    "hazard_ratio": ("hazard_ratio", "hazard_ratio_low", "hazard_ratio_high"),
+}
+_TYPES = {
+    **dict.fromkeys(("name", "target", "comparator", "outcome", "role"), "string"),
+    **{column: "float64" for columns in _INTERVALS.values() for column in columns},
+    **dict.fromkeys(("treated_rows", "treated_events", "control_rows", "control_events"), "int64"),
+    **dict.fromkeys(("contributed", "sites", "warnings", "version"), "int64"),
+    **dict.fromkeys(("state", "reason", "study", "digest"), "string"),
+}
+_FORMULA_STARTS = ("=", "+", "-", "@")
+
+
+def names_a_table(path: Path) -> bool:
+    return path.suffix.lower() in SUFFIXES
+
+
+def rows(series: Series) -> Iterator[dict[str, Any]]:
+    """A study that has no estimate has one row, which gives its state."""
+    for member in series.members:
+        row: dict[str, Any] = dict.fromkeys(_TYPES)
+        row |= {key: getattr(member, key) for key in ("name", "study", "state", "reason", "version")}
+        if member.pair:
+            row |= {"target": member.pair.target, "comparator": member.pair.comparator}
+        figures = member.figures
+        if figures:
+            row |= {key: getattr(figures, key) for key in ("contributed", "sites", "digest")}
+            row["warnings"] = len(figures.warnings)
+        if figures and figures.outcomes:
+            yield from (row | _of_outcome(each) for each in figures.outcomes)
+        else:
+            yield row
+
+
+def in_arrow(series: Series) -> "pa.Table":
+    import pyarrow as pa
+
+    return pa.Table.from_pylist(list(rows(series)), pa.schema(_TYPES))
+
+
+def write(series: Series, out: Path) -> None:
+    with replacing(out) as scratch:
+        if out.suffix.lower() == ".csv":
+            _write_csv(series, scratch)
+        else:
+            from pyarrow import parquet
+
+            parquet.write_table(in_arrow(series), scratch)
+
+
+def _of_outcome(figures: OutcomeFigures) -> dict[str, Any]:
+    row: dict[str, Any] = {"outcome": figures.outcome, "role": figures.role}
+    for field, columns in _INTERVALS.items():
+        if span := getattr(figures, field):
+            row |= zip(columns, (span.estimate, span.low, span.high), strict=True)
+    for name in ("treated", "control"):
+        if arm := getattr(figures, name):
+            row |= {f"{name}_rows": arm.rows, f"{name}_events": arm.events}
+    return row
+
+
+def _write_csv(series: Series, path: Path) -> None:
+    """Without the byte order mark, Excel would misread any letter beyond ASCII."""
+    with path.open("w", encoding="utf-8-sig", newline="") as file:
+        writer = csv.writer(file, quoting=csv.QUOTE_NONNUMERIC)
+        writer.writerow(_TYPES)
+        writer.writerows(map(_inert, row.values()) for row in rows(series))
+
+
+def _inert(value: object) -> object:
+    """An apostrophe keeps a spreadsheet from running a text as a formula."""
+    if isinstance(value, str) and value.lstrip().startswith(_FORMULA_STARTS):
+        return f"'{value}"
+    return value

@@ -1,0 +1,92 @@
+"""A screen of flat tables, from the command line, Python and the console."""
+
+import asyncio
+
+import matplotlib
+import numpy as np
+import pandas as pd
+import pytest
+import tomli_w
+
+from fedeffect.client import Client
+from tests.end_to_end.network import Network, fedeffect_json
+from tests.end_to_end.test_series import page
+
+HARMFUL = "=1+1"
+HAZARDS = {HARMFUL: 2.0, "<b>é": 1.0, "usual": 1.0}
+SCREEN = {
+    "treatment": "drug",
+    "arms": [*HAZARDS],
+    "outcome": "stroke",
+    "outcome_type": "survival",
+    "secondary_outcomes": ["bleed"],
+    "negative_controls": ["sprain"],
+    "covariates": ["frail"],
+    "follow_up": {"time": "stroke_day", "horizon": 90, "times": {"bleed": "bleed_day"}},
+}
+
+
+@pytest.fixture
+def sites(tmp_path):
+    """One drug doubles the hazard of bleeding. The frail get it more, and have more strokes."""
+    (tmp_path / "sites").mkdir()
+    for seed, name in enumerate(("county", "north")):
+        draw = np.random.default_rng(seed)
+        frail = draw.integers(2, size=6000)
+        drug = np.where(draw.random(6000) < 0.3 * frail, HARMFUL, draw.choice([*HAZARDS, "other"], 6000))
+        table = pd.DataFrame({"drug": drug, "frail": frail, "sprain": draw.integers(2, size=6000)})
+        for outcome, hazard in (("stroke", 1 + 3 * frail), ("bleed", 1 + (drug == HARMFUL))):
+            day = draw.exponential(400 / hazard)
+            table[outcome] = 1 * (day < 100)
+            table[f"{outcome}_day"] = day.clip(max=100)
+        table.to_parquet(tmp_path / "sites" / f"{name}.parquet")
+    return tmp_path / "sites"
+
+
+def test_a_screen_has_one_table_and_one_heat_map(sites, tmp_path):
+    (tmp_path / "screen.toml").write_text(tomli_w.dumps(SCREEN))
+    with Network(sites, tmp_path / "home") as network, Client(network.home) as client:
+        screen = network.json("submit", tmp_path / "screen.toml", "--wait")
+        id = screen["series"]
+        for suffix in ("csv", "parquet"):
+            network.command("export", id, "--out", tmp_path / f"x.{suffix}")
+        network.command("report", id, "--out", tmp_path / "x.html", "--hide-names")
+        network.command("export", screen["members"][0]["study"], "--out", tmp_path / "one.csv", expect=2)
+        terminal = network.command("show", id).stdout
+        live = asyncio.run(page(network.home, f"series?id={id}"))
+        result = client.series.show(id)
+
+    table = pd.read_parquet(tmp_path / "x.parquet")
+    pd.testing.assert_frame_equal(table, result.frame())
+    assert table.low.tolist() == [row["low"] for row in screen["table"]]
+    assert table.outcome.tolist() == ["stroke", "bleed", "sprain"] * 3
+    for row in table[table.role != "negative_control"].itertuples():
+        truth = HAZARDS[row.target] if row.outcome == "bleed" else 1
+        assert row.hazard_ratio == pytest.approx(truth, rel=0.17)  # three standard errors
+    bleed = result[f"{HARMFUL} vs usual"].estimate.secondary_outcomes["bleed"]
+    assert (table.high[4], table.control_events[4]) == (bleed.effect.high, bleed.arms.control.events)
+
+    sheet = pd.read_csv(tmp_path / "x.csv")
+    assert sheet.target.unique().tolist() == [f"'{HARMFUL}", "<b>é"]
+    assert sheet.low.tolist() == pytest.approx(table.low.tolist(), rel=1e-12)
+
+    shown = f"{bleed.hazard_ratio.estimate:.2f}"
+    assert f"*{shown}" in terminal and "Hazard ratio, by outcome and pair" in terminal
+    for html in (live, (tmp_path / "x.html").read_text()):
+        assert html.count('class="shade3"') == 2 and "Every estimate" in html
+        assert "<b>é" not in html
+    matplotlib.use("agg")
+    (heat,) = result.plot()
+    heat.figure.canvas.draw()
+    assert heat.images[0].get_array()[1, :2].tolist() == [3, 3]
+    assert heat.texts[4].get_text() == shown
+
+
+def test_a_pair_that_fails_keeps_its_row(sites, tmp_path):
+    arms = {"usual": "drug = 'usual'", "other": "drug = 'other'", "none": "drug IS NULL"}
+    document = {key: value for key, value in SCREEN.items() if key != "treatment"} | {"arms": arms}
+    (tmp_path / "screen.toml").write_text(tomli_w.dumps(document))
+    fedeffect_json("run", tmp_path / "screen.toml", "--sites", sites, "--table", tmp_path / "x.csv", expect=1)
+    table = pd.read_csv(tmp_path / "x.csv")
+    assert table.state.tolist() == ["published"] * 3 + ["failed"] * 2
+    assert table.reason[3:].notna().all()
