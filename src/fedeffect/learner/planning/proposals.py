@@ -21,7 +21,12 @@ _MOST_VOTE = 16  # so that no one site's term outweighs many sites' agreement
 
 
 def merge(proposals: Sequence[Proposal]) -> dict[Term, int]:
-    """Terms and their worth, best first."""
+    """Terms and their worth, best first.
+
+    A lone site's guesses are left out, since the fit would judge them on the very rows that suggested them.
+    """
+    if len(proposals) == 1:
+        proposals = [[(term, worth) for term, worth in proposals[0] if worth]]
     votes: Counter[tuple[Source, ...]] = Counter()
     offers: dict[tuple[Source, ...], list[tuple[int, int, int, Term]]] = defaultdict(list)
     for site, proposal in enumerate(proposals):

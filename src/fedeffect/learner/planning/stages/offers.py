@@ -6,11 +6,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from fedeffect.exact import linalg
-from fedeffect.exact.features import Shape
+from fedeffect.exact.features import WEIGHT_BUDGET, WEIGHT_UNIT, Shape
 from fedeffect.exact.maths import Floats, cos, exp, floats, sin, total
 from fedeffect.learner.planning.stages.trust import Groups
-from fedeffect.messages.learner.problem import CODE_UNIT
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.learner.stages import fourier
+from fedeffect.messages.learner.stages.models import FIRST_LINE, SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES
 from fedeffect.messages.learner.stages.survey import Histograms, Survey, step
 from fedeffect.messages.learner.terms import REACH, Atom, Term, column, is_cut, opposite, product
@@ -23,7 +24,7 @@ Suggestion = tuple[float, Term, Atom]
 
 
 def offers_of(survey: Survey, groups: Groups) -> list[Term]:
-    """Best first. Each product comes with its parent and its new atom."""
+    """The bends, and then the survey's best first. Each product comes with its parent and its new atom."""
     sums = np.array(
         [
             groups.sum("cell residuals"),
@@ -38,10 +39,31 @@ def offers_of(survey: Survey, groups: Groups) -> list[Term]:
         stop = start + math.prod(shape)
         suggestions += _best_atoms(survey, histograms, *sums[..., start:stop].reshape(3, 2, *shape))
         start = stop
-    offers: list[Term] = []
+    offers = list(_bends(survey.models))
     for _, parent, atom in sorted(suggestions, reverse=True):
         offers += [product(*parent, atom), parent, (atom,)]
     return offers
+
+
+def _bends(models: SharedModels) -> Iterator[Term]:
+    """Hinges towards both ends of each guide's linear part, in case its link has the wrong shape there.
+
+    So a chance of treatment can level off where a few patients are treated against all the odds.
+    """
+    places = FIRST_LINE + models.leading
+    means = np.where(models.leading < models.columns.numbers, 0.0, models.mean_squares[places].clip(0, 0.99))
+    variances = models.mean_squares[places] - means * means
+    for slopes in models.coefficients[GUIDES, places]:
+        deviation = math.sqrt(linalg.dot(slopes * slopes, variances))
+        unit = max(1.5 * deviation, float(total(np.abs(slopes))) * WEIGHT_UNIT / WEIGHT_BUDGET, 1e-9)
+        weights = np.trunc(slopes / unit * WEIGHT_UNIT).astype(int).tolist()
+        source = tuple(pair for pair in zip(models.leading.tolist(), weights, strict=True) if pair[1])
+        if len(source) < 2:
+            continue
+        for distance in (-1.5, -0.7, 0.7, 1.5):
+            knot = (float(linalg.dot(slopes, means)) + distance * deviation) / unit * CODE_UNIT
+            if abs(knot) < CODE_LIMIT:
+                yield (Atom(source, Shape.RAMP, round(knot), REACH if distance > 0 else -REACH),)
 
 
 def _best_atoms(

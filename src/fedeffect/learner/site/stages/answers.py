@@ -87,7 +87,8 @@ def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> 
         sums["gradient"].append(used * (score - linalg.matvec(slopes.T, own_gradient)))
         sums["curvature"].append(triangle(curvature * np.outer(used, used)))
         sums["means"].append(joint[INTERCEPT, :terms] * shared)
-        sums["level"].append(score[INTERCEPT] + linalg.dot(joint[INTERCEPT, terms:], fit.effects[:-1]))
+        level = score[INTERCEPT] + linalg.dot(joint[INTERCEPT, terms:], fit.effects[:-1])
+        sums["level"].append(level * (fit.heed > 0))
         diagonals.append(linalg.diagonal(joint)[:terms] * shared)
     return {name: np.array(rows) for name, rows in sums.items()} | {"squares": diagonals[OUTCOME]}
 

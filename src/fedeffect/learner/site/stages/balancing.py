@@ -83,9 +83,14 @@ class Balancing:
         return factorise(self.predictions.own_observed.gram(self.sample, self.costs), self.precisions)
 
     def _shortfalls(self, weights: Floats) -> Floats:
-        """(arms, rows): how far each row's weight in an arm falls short of its place in the population."""
+        """(arms, rows): how far each row's weight in an arm falls short of its place in the population.
+
+        An arm is not asked to stand for patients of whom it has next to none. It could only strain its
+        weights.
+        """
         treated = self.predictions.treated
-        return self._slopes * (self.predictions.population - weights * np.array([1 - treated, treated]))
+        places = self.predictions.population * self.predictions.represented
+        return self._slopes * (places - weights * np.array([1 - treated, treated]))
 
     def _sums(self, values: Floats, arm: int | None = None) -> Floats:
         models = self.design.models

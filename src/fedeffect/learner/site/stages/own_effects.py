@@ -123,7 +123,11 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
         columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
         worth = sample.worth[m] / models.dispersions[m]
         regression = Regression(sample.labels[m], worth, models.links[m], design.precisions[m])
-        fits.append(newton(sample, regression, columns, offset))
+        fit = newton(sample, regression, columns, offset)
+        if fit.heed < 0.5:  # the shared model is plainly wrong here, so the site is freed from it
+            freed = np.append(regression.precisions[:-1], 1.0)
+            fit = newton(sample, regression._replace(precisions=freed), columns, offset)
+        fits.append(fit)
     return fits
 
 

@@ -73,6 +73,13 @@ class Predictions:
         return self.propensity.clip(_LEAST_CHANCE * share, 1 - _LEAST_CHANCE * (1 - share))
 
     @cached_property
+    def represented(self) -> Floats:
+        """(arms, rows): the share of such patients that an arm stands for, which is 1 unless a chance is
+        held."""
+        held = self.held_propensity
+        return np.array([(1 - self.propensity) / (1 - held), self.propensity / held])
+
+    @cached_property
     def weights(self) -> Floats:
         """The tilt over the chance of the row's own arm."""
         held = self.held_propensity
