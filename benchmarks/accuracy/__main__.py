@@ -12,17 +12,17 @@ from rich.console import Console
 from rich.progress import track
 from rich.table import Table
 
-from benchmarks.accuracy import markdown, pooled, real
+from benchmarks.accuracy import markdown, real, sensitivity
 from benchmarks.accuracy.cases import CASES, Check
 from benchmarks.accuracy.draws import Job, Kind, Store, run, share
 from benchmarks.accuracy.figures import Figure
-from benchmarks.accuracy.records import Peers, Product
-from benchmarks.accuracy.trial import WORLDS, Trial
+from benchmarks.accuracy.records import Fit, Peers, Product
+from benchmarks.accuracy.trial import ORDINARY, WORLDS, Trial
 
 REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
 DEFAULT_CASES = tuple(case for case in CASES if not case.startswith("unseen"))
-SINGLE_RUNS = [*REAL_CASES, "pooled"]
-KINDS: dict[str, Kind] = {"product": Product, "peers": Peers}
+SINGLE_RUNS = [*REAL_CASES, "doubleml"]
+KINDS: dict[str, Kind] = {"product": Product, "pooled": Fit, "peers": Peers}
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 
 
@@ -35,7 +35,12 @@ _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 @click.option("--scale", type=click.FloatRange(0, min_open=True), default=1.0, help="Multiplies rows.")
 @click.option("--first-seed", type=click.IntRange(0), default=0)
 @click.option(
-    "--world", "only", multiple=True, type=click.Choice(list(WORLDS)), metavar="NAME", help="Only this."
+    "--world",
+    "only",
+    multiple=True,
+    type=click.Choice([*ORDINARY, *WORLDS]),
+    metavar="NAME",
+    help="Only this.",
 )
 @click.option("--held-out", is_flag=True, help="Include the worlds that must never be used for tuning.")
 @click.option(
@@ -85,7 +90,7 @@ def main(
         for _, check, trials in plan
         for trial in trials
         for name, kind in KINDS.items()
-        if side in (name, None) and (kind is Product or check.peers)
+        if side in (name, None) and kind in check.kinds
     )
     _fill([job for pair in wanted for job in records.jobs(*pair)], shard or (0, 1), workers)
     if shard or side:
@@ -94,8 +99,8 @@ def main(
     for case, measure in REAL_CASES.items():
         if data and (case in cases or not (cases or only)):
             figures.extend(measure(data))
-    if "pooled" in cases or not (cases or only):
-        figures.extend(pooled.agreement())
+    if "doubleml" in cases or not (cases or only):
+        figures.extend(sensitivity.agreement())
     _report(figures, store, {"scale": scale, "first_seed": first_seed, "held_out": held_out})
     raise SystemExit(any(figure.verdict in ("near", "missed") for figure in figures))
 
@@ -103,7 +108,9 @@ def main(
 def _checks(cases: tuple[str, ...], only: tuple[str, ...], held_out: bool) -> Iterator[tuple[str, Check]]:
     for case in cases:
         for check in CASES.get(case, ()):
-            allowed = (name for name in check.worlds if held_out or not WORLDS[name].held_out)
+            allowed = (
+                name for name in check.worlds if held_out or name in ORDINARY or not WORLDS[name].held_out
+            )
             if worlds := tuple(name for name in allowed if name in only or not only):
                 yield case, replace(check, worlds=worlds)
 
@@ -121,8 +128,8 @@ def _fill(jobs: list[Job], shard: tuple[int, int], workers: int) -> None:
 
 
 def _figures(store: Store, case: str, check: Check, trials: list[Trial]) -> list[Figure]:
-    draws = [store.draw(trial, check.peers) for trial in trials]
-    label = check.worlds[0] if len(check.worlds) == 1 else f"{len(check.worlds)} worlds"
+    draws = [store.draw(trial, check.kinds) for trial in trials]
+    label = check.title or (check.worlds[0] if len(check.worlds) == 1 else f"{len(check.worlds)} worlds")
     return [measure.figure(case, label, draws) for measure in check.measures]
 
 

@@ -1,9 +1,12 @@
 """The benchmark's cases: which worlds each draws, and the targets that it holds them to."""
 
 from dataclasses import dataclass, replace
+from statistics import median
 
+from benchmarks.accuracy import clinical_worlds
 from benchmarks.accuracy import measures as m
 from benchmarks.accuracy.figures import Measure
+from benchmarks.accuracy.records import Fit, Peers, Product
 from fedeffect.synth import SCENARIOS, make_world
 
 ONE_CAUSE = ("bedside", "steps", "waves", "products", "layers", "pockets", "warning-score")
@@ -26,6 +29,13 @@ class Check:
     measures: tuple[Measure, ...]
     draws: int = 200
     peers: bool = False
+    pooled: bool = False
+    title: str = ""
+
+    @property
+    def kinds(self) -> list[type]:
+        """The records that each draw needs."""
+        return [Product, *[Peers] * self.peers, *[Fit] * self.pooled]
 
 
 def _each(worlds: tuple[str, ...], *measures: Measure, draws: int = 200, peers: bool = False) -> list[Check]:
@@ -52,7 +62,7 @@ _NETWORK = _covers("network", m.headline)
 _NO_HARM = _small_sites("site-alone", m.alone, 1.1)
 _BESIDE_PEERS = (
     _ERROR,
-    Measure("pool's error, in oracle SEs", m.error(_POOL)),
+    Measure("site average's error, in oracle SEs", m.error(_POOL)),
     Measure("meta-analysis error, in oracle SEs", m.error(_META)),
 )
 _INTERVALS = (
@@ -67,7 +77,7 @@ _INTERVALS = (
     Measure("studies with a warning", m.warned),
 )
 _SHARPNESS = (
-    Measure("median world's width / oracle's", m.median_world(m.width(m.headline)), at_most=1.5),
+    Measure("median world's width / oracle's", m.over_worlds(median, m.width(m.headline)), at_most=1.5),
     replace(_NETWORK, at_least=0.94, at_most=0.985),
     replace(_covers("subgroup", m.subgroups), at_most=0.985),
     replace(_covers("site effect", m.sites("effect")), at_most=0.985),
@@ -86,7 +96,9 @@ def _widths(at_most: float | None) -> tuple[Measure, ...]:
 
 
 def _against_pool(at_most: float) -> Measure:
-    return Measure("network error / pool's", m.ratio(m.error(m.headline), m.error(_POOL)), at_most=at_most)
+    return Measure(
+        "network error / site average's", m.ratio(m.error(m.headline), m.error(_POOL)), at_most=at_most
+    )
 
 
 _AT_SCALE = (
@@ -96,7 +108,7 @@ _AT_SCALE = (
         at_most=0.5,
     ),
     _covers("network", m.headline, 0.90),
-    _covers("pool's", _POOL, None),
+    _covers("site average's", _POOL, None),
     _width("network", m.headline, 3),
     _covers("subgroup", m.subgroups, None),
     _NO_HARM,
@@ -111,7 +123,35 @@ _WITHOUT_PEERS = (
 )
 _FLAGGED = Measure("studies that flag anyone", m.anyone_flagged, at_most=0.05)
 
+
+def _as_if_pooled(
+    title: str, worlds: tuple[str, ...], widest: float | None, most_error: float | None = None
+) -> Check:
+    """The goal of federating: as sharp as the pooled rows, with intervals that cover, and not too often."""
+    covered = {"network": m.headline, "subgroup": m.subgroups, "site effect": m.sites("effect")}
+    measures = (
+        replace(_ERROR, at_most=most_error),
+        _width("network", m.headline, widest),
+        *(replace(_covers(what, intervals), at_most=0.98) for what, intervals in covered.items()),
+        Measure("worst world's coverage", m.over_worlds(min, m.coverage(m.headline)), 0.85),
+        Measure("pooled rows' error, in oracle SEs", m.error(m.pooled)),
+        _width("pooled rows'", m.pooled),
+        _covers("pooled rows'", m.pooled, None),
+    )
+    return Check(worlds, measures, draws=50, pooled=True, title=title)
+
+
+def _sized(worlds: tuple[str, ...], size: str) -> tuple[str, ...]:
+    return tuple(f"{name}-{size}" for name in worlds)
+
+
 CASES: dict[str, list[Check]] = {
+    "small": [
+        _as_if_pooled("ordinary, 4,500 rows", _sized(clinical_worlds.NAMES, "small"), 1.25),
+        _as_if_pooled("harsh, 4,500 rows", _sized(ONE_CAUSE + TWO_CAUSES, "small"), 1.6, most_error=1.5),
+    ],
+    "medium": [_as_if_pooled("ordinary, 60,000 rows", _sized(clinical_worlds.NAMES, "60k"), 1.15)],
+    "million": [_as_if_pooled("ordinary, 1M rows", _sized(clinical_worlds.NAMES, "1m"), 1.1)],
     "scale": [
         *_each(HARSH_60M, *_ONE_WORLD, Measure("seconds a study", m.seconds), draws=2, peers=True),
         Check(HARSH_60M, _AT_SCALE, draws=2, peers=True),
@@ -202,8 +242,8 @@ CASES: dict[str, list[Check]] = {
         Check(UNSEEN, _SHARPNESS),
     ],
     "unseen-peers": [
-        *_each(UNSEEN, *_BESIDE_PEERS, _covers("pool's", _POOL, None), draws=20, peers=True),
-        Check(UNSEEN, (*_BESIDE_PEERS, _covers("pool's", _POOL, None)), draws=20, peers=True),
+        *_each(UNSEEN, *_BESIDE_PEERS, _covers("site average's", _POOL, None), draws=20, peers=True),
+        Check(UNSEEN, (*_BESIDE_PEERS, _covers("site average's", _POOL, None)), draws=20, peers=True),
     ],
     "unseen-large": [
         *_each(UNSEEN_60M, *_WITHOUT_PEERS, draws=5),

@@ -1,16 +1,17 @@
-"""Ten ordinary clinical worlds, and the synthetic scenarios, as tables with a known effect."""
+"""Ten ordinary clinical worlds, as tables with a known effect."""
 
 import zlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import pandas as pd
 from scipy.special import expit, logit
 
-from fedeffect.synth import SCENARIOS, care, sample
-
-DEVELOPMENT = ("additive", "curved", "habits", "sepsis-rule", "rare-outcome", "rare-flags", "stay")
-SET_ASIDE = ("stroke-score", "new-drug", "pressure")
+NAMES = (
+    *("additive", "curved", "habits", "sepsis-rule", "rare-outcome"),
+    *("rare-flags", "stay", "stroke-score", "new-drug", "pressure"),
+)
+SUBGROUPS = {"old": "age >= 75", "diabetic": "diabetes > 0", "women": "female > 0"}
 FLAGS = {"diabetes": 0.25, "hypertension": 0.5, "heart_failure": 0.14, "copd": 0.13, "cancer": 0.1,
          "stroke": 0.07, "dementia": 0.05, "liver": 0.03}  # fmt: skip
 
@@ -22,12 +23,23 @@ class Draw:
     binary: bool
     hidden: np.ndarray  # each row's true propensity, and its mean outcome in each arm
 
-    def oracle(self):
-        """The true effect, and the AIPW estimate and standard error of one who knows the true models."""
-        e, m0, m1 = self.hidden
-        t, y = (np.concatenate([table[name] for table in self.tables]) for name in "ty")
+    @property
+    def study(self):
+        kind = "binary" if self.binary else "continuous"
+        return {
+            "treatment": "t",
+            "outcome": "y",
+            "outcome_type": kind,
+            "covariates": self.covariates,
+            "subgroups": SUBGROUPS,
+        }
+
+    def oracle(self, rows=slice(None)):
+        """In these rows: the true effect, and the AIPW estimate and standard error with the true models."""
+        e, m0, m1 = self.hidden[:, rows]
+        t, y = (np.concatenate([table[name] for table in self.tables])[rows] for name in "ty")
         score = m1 - m0 + (y - np.where(t, m1, m0)) / np.where(t, e, e - 1)
-        return (m1 - m0).mean(), score.mean(), score.std() / len(score) ** 0.5
+        return float((m1 - m0).mean()), float(score.mean()), float(score.std() / len(score) ** 0.5)
 
 
 def _patients(rng, n, rare):
@@ -138,16 +150,4 @@ def draw(name, rows, sites, seed):
     """Sites are equal under 20,000 rows. Above that, the largest is 27 times the smallest."""
     shares = np.ones(sites) if rows < 20_000 else np.geomspace(27, 1, sites)
     sizes = np.rint(rows * shares / shares.sum()).astype(int).tolist()
-    if name in DEVELOPMENT + SET_ASIDE:
-        return _clinical(name, sizes, seed)
-    recipe = SCENARIOS[name]
-    seed += zlib.crc32(name.encode())  # with one seed, these worlds would all share their noise
-    world = care.network(sizes, seed, recipe.severity, recipe.confounding, recipe.variety)
-    for twist in recipe.twists:
-        world = twist(world)
-    study = replace(world.study, profiles=(), subgroups={})
-    parts = [sample(world, site.name, study) for site in world.sites]
-    columns, names = list(study.covariates), {study.treatment: "t", study.outcome: "y"}
-    tables = [part.table.to_pandas().rename(columns=names)[[*columns, "t", "y"]] for part in parts]
-    hidden = np.hstack([[p.rows.propensity, p.rows.control, p.rows.treated] for p in parts])
-    return Draw(tables, columns, study.outcome_type == "binary", hidden)
+    return _clinical(name, sizes, seed)

@@ -4,22 +4,24 @@ import hashlib
 import logging
 import multiprocessing
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 import fedeffect
-from benchmarks.accuracy import peers, product
+from benchmarks.accuracy import peers, pooled, product
 from benchmarks.accuracy.records import Draw, Peers, Product, SiteFit
 from benchmarks.accuracy.trial import Spread, Trial
 from fedeffect.synth.model import Site
 
-Kind = type[Product] | type[Peers]
+Kind = type[Product] | type[Peers] | type[Fit]
+"""The record that a job makes. A lone `Fit` is that of the pooled rows."""
 
 # The peers' peak memory at one site, and the part of a machine's memory that they may fill.
 PROCESS_BYTES, ROW_BYTES, COVARIATE_BYTES = 400 << 20, 450, 36
@@ -29,9 +31,11 @@ _SPAWN = multiprocessing.get_context("spawn")
 _HERE, _PACKAGE = Path(__file__).parent, Path(fedeffect.__file__).parent
 
 # A record is reused only while the code that made it is unchanged, so the peers' outlast the estimator.
+_WORLDS = _HERE / "trial.py", _HERE / "clinical_worlds.py"
 _SOURCES = {
-    Product: (_PACKAGE, _HERE / "product.py"),
-    Peers: (_PACKAGE / "synth", _HERE / "peers.py"),
+    Product: (_PACKAGE, _HERE / "product.py", *_WORLDS),
+    Fit: (_PACKAGE / "synth", _HERE / "pooled.py", *_WORLDS),
+    Peers: (_PACKAGE / "synth", _HERE / "peers.py", *_WORLDS),
 }
 
 
@@ -43,7 +47,7 @@ def _fingerprint(kind: Kind) -> str:
 
 @dataclass(frozen=True)
 class Job:
-    """The product on a whole draw, or the peers at some of its ``sites``."""
+    """The product or the pooled analysis on a whole draw, or the peers at some of its ``sites``."""
 
     trial: Trial
     kind: Kind
@@ -61,6 +65,8 @@ class Job:
         try:
             if self.kind is Product:
                 record: object = product.measure(self.trial, spread)
+            elif self.kind is Fit:
+                record = pooled.measure(self.trial)
             else:
                 record = peers.measure(self.trial, [site.name for site in self.sites])
         except Exception:
@@ -82,16 +88,22 @@ class Store:
         """The peers take minutes at one large site, so each site of a large world is a job of its own."""
         folder = self.folder / f"{kind.__name__.lower()}-{_fingerprint(kind)}"
         name = f"{trial.name}-scale{trial.scale}-seed{trial.seed}"
-        if kind is Product:
+        if kind is not Peers:
             return [Job(trial, kind, folder / f"{name}.json")]
         if not trial.large:
             return [Job(trial, kind, folder / f"{name}.json", trial.world.sites)]
         return [Job(trial, kind, folder / f"{name}-{site.name}.json", (site,)) for site in trial.world.sites]
 
-    def draw(self, trial: Trial, with_peers: bool) -> Draw:
-        (job,) = self.jobs(Product, trial)
-        ours = msgspec.json.decode(job.path.read_bytes(), type=Product)
-        return Draw(ours, self.peers(trial) if with_peers else None)
+    def draw(self, trial: Trial, kinds: Container[Kind]) -> Draw:
+        return Draw(
+            self._whole(Product, trial),
+            self.peers(trial) if Peers in kinds else None,
+            self._whole(Fit, trial) if Fit in kinds else None,
+        )
+
+    def _whole(self, kind: Kind, trial: Trial) -> Any:
+        (job,) = self.jobs(kind, trial)
+        return msgspec.json.decode(job.path.read_bytes(), type=kind)
 
     def peers(self, trial: Trial) -> Peers:
         sites: dict[str, SiteFit] = {}

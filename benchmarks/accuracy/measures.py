@@ -1,7 +1,6 @@
 """Statistics of a set of draws. An error is a root mean square; a width is a multiple of the oracle's."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from operator import attrgetter
@@ -62,6 +61,14 @@ def peer(method: str) -> Intervals:
     return scored
 
 
+def pooled(draw: Draw) -> dict[str, Scored]:
+    """The analysis of the pooled rows, which has every site."""
+    if draw.pooled is None:
+        raise ValueError("This statistic needs a check that analyses the pooled rows.")
+    ours = draw.product
+    return {"network": Scored(ours.whole_truth, draw.pooled.interval, ours.headline.oracle_error)}
+
+
 def coverage(intervals: Intervals) -> Statistic:
     return lambda draws: _mean(item.covers for draw in draws for item in intervals(draw).values())
 
@@ -85,14 +92,16 @@ def width(intervals: Intervals) -> Statistic:
     )
 
 
-def median_world(statistic: Statistic) -> Statistic:
-    def median(draws: Sequence[Draw]) -> float:
+def over_worlds(summary: Callable[[list[float]], float], statistic: Statistic) -> Statistic:
+    """A summary, such as the median, of each world's own statistic."""
+
+    def summarised(draws: Sequence[Draw]) -> float:
         by_world = defaultdict(list)
         for draw in draws:
             by_world[draw.product.world].append(draw)
-        return statistics.median(map(statistic, by_world.values()))
+        return summary([statistic(own) for own in by_world.values()])
 
-    return median
+    return summarised
 
 
 def _standard_errors(intervals: Intervals, draws: Sequence[Draw]) -> list[float]:

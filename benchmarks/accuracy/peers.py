@@ -14,7 +14,6 @@ from statsmodels.stats.meta_analysis import combine_effects
 
 from benchmarks.accuracy.records import Fit, Peers, SiteFit
 from benchmarks.accuracy.trial import Trial
-from fedeffect.synth import sample
 
 FOLDS = 3
 ROWS_PER_LEAF = 500
@@ -27,10 +26,8 @@ def measure(trial: Trial, sites: Iterable[str]) -> dict[str, SiteFit]:
 
 def fit_site(trial: Trial, site: str) -> SiteFit:
     """A site's own estimate, from rows with an outcome."""
-    study, patients = trial.world.study, sample(trial.world, site)
-    table = patients.table.filter(
-        patients.rows.in_cohort & patients.table[study.outcome].is_valid().to_numpy()
-    )
+    study = trial.world.study
+    table = trial.cohort(site)
     arm, outcome = (table[name].to_numpy().astype(float) for name in (study.treatment, study.outcome))
     if min(arm.sum(), (1 - arm).sum()) < 2 * FOLDS:
         return SiteFit(len(arm), None)
@@ -56,7 +53,7 @@ def _settings(rows: int) -> dict[str, Any]:
 
 
 def numbers(column: pa.ChunkedArray) -> list[NDArray[np.float32]]:
-    if not pa.types.is_string(column.type):
+    if not (pa.types.is_string(column.type) or pa.types.is_large_string(column.type)):
         return [column.to_numpy().astype(np.float32)]
     coded = column.combine_chunks().dictionary_encode(null_encoding="encode")
     return [(coded.indices.to_numpy() == code).astype(np.float32) for code in range(len(coded.dictionary))]

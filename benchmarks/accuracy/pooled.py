@@ -1,69 +1,72 @@
-"""Agreement with DoubleML run on all sites' rows together: the effect on the treated, and sensitivity."""
+"""The main peer: what an analyst could do with every site's rows in one table.
 
-from collections.abc import Iterator
+It is cross-fitted AIPW. Each model is a ridge regression on the covariates and the site, and then boosted
+trees on what that leaves, for as long as they help on rows held out.
+"""
 
+import lightgbm
 import numpy as np
 import pyarrow as pa
-from doubleml import DoubleMLData, DoubleMLIRM
-from lightgbm import LGBMClassifier, LGBMRegressor
+from numpy.typing import NDArray
+from scipy.special import expit
+from sklearn.impute import SimpleImputer
+from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.model_selection import StratifiedKFold
+from sklearn.preprocessing import quantile_transform
 
-from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.peers import numbers
-from benchmarks.accuracy.product import memory_table
-from fedeffect.combining.estimate.types import Estimate
-from fedeffect.local.inprocess import run_study
-from fedeffect.study.parse import parse_study
-from fedeffect.synth import World, make_world, sample
+from benchmarks.accuracy.records import Fit
+from benchmarks.accuracy.trial import Trial
+from fedeffect.exact.maths import Floats
 
-WORLDS = {"mild": 1.0, "shared": 0.3}
-"""One binary outcome and one continuous, each at 60,000 rows."""
-STRENGTH = 0.03
-_LEARNER = {"num_leaves": 12, "learning_rate": 0.05, "n_estimators": 300, "n_jobs": 1, "verbose": -1}
+FOLDS = 5
+LEAST_CHANCE = 0.01
+_TREES = {"num_leaves": 12, "learning_rate": 0.06, "min_data_in_leaf": 40, "num_threads": 1, "verbose": -1}
 
 
-def agreement() -> Iterator[Figure]:
-    for name, scale in WORLDS.items():
-        world = make_world(name, scale)
-        tables = {site.name: sample(world, site.name).table for site in world.sites}
-        sites = {site: memory_table(table) for site, table in tables.items()}
-        estimate = run_study(parse_study(world.study.document()), sites).estimate
-        used = [tables[site] for site in estimate.transfer.sites]
-        for label, value, limits in _compare(estimate, _fit(world, used, "ATE"), _fit(world, used, "ATTE")):
-            yield Figure("pooled", name, label, float(value), *limits)
-
-
-def _fit(world: World, tables: list[pa.Table], score: str) -> DoubleMLIRM:
-    """The site is a covariate, as it is for the product, whose models are corrected at each site."""
-    study, table = world.study, pa.concat_tables(tables)
+def measure(trial: Trial) -> Fit:
+    study = trial.study
+    tables = trial.cohorts()
+    table = pa.concat_tables(tables)
     site = np.repeat(np.eye(len(tables)), [len(each) for each in tables], axis=0)
-    covariates = np.column_stack([site, *(x for name in study.covariates for x in numbers(table[name]))])
-    arm, outcome = (table[name].to_numpy().astype(float) for name in (study.treatment, study.outcome))
-    learner = LGBMClassifier if study.outcome_type == "binary" else LGBMRegressor
-    data = DoubleMLData.from_arrays(covariates, outcome, arm, force_all_x_finite="allow-nan")
-    model = DoubleMLIRM(
-        data, learner(**_LEARNER), LGBMClassifier(**_LEARNER), score=score, draw_sample_splitting=False
+    columns = [_normal_scores(column) for name in study["covariates"] for column in numbers(table[name])]
+    terms = SimpleImputer(add_indicator=True).fit_transform(np.column_stack([site, *columns]))
+    arm = table[study["treatment"]].to_numpy().astype(float)
+    outcome = table[study["outcome"]].to_numpy().astype(float)
+    scores = np.empty(len(arm))
+    for seen, held in StratifiedKFold(FOLDS, shuffle=True, random_state=0).split(terms, arm):
+        (chance,) = _predicted(terms[seen], arm[seen], True, [terms[held]])
+        chance = chance.clip(LEAST_CHANCE, 1 - LEAST_CHANCE)
+        by_arm = [np.column_stack([terms[held], np.full(len(held), given)]) for given in (0, 1)]
+        observed = np.column_stack([terms[seen], arm[seen]])
+        control, treated = _predicted(observed, outcome[seen], study["outcome_type"] == "binary", by_arm)
+        residual = outcome[held] - np.where(arm[held], treated, control)
+        scores[held] = treated - control + residual / (chance - 1 + arm[held])
+    return Fit(float(scores.mean()), float(scores.std() / np.sqrt(len(scores))))
+
+
+def _normal_scores(column: NDArray[np.float32]) -> NDArray[np.floating]:
+    if len(np.unique(column)) <= 3:
+        return column
+    scores = quantile_transform(
+        column[:, None], n_quantiles=200, output_distribution="normal", random_state=0
     )
-    folds = StratifiedKFold(3, shuffle=True, random_state=0).split(covariates, arm)
-    return model.set_sample_splitting(list(folds)).fit()
+    return scores[:, 0].clip(-3, 3)
 
 
-def _compare(
-    ours: Estimate, everyone: DoubleMLIRM, treated: DoubleMLIRM
-) -> Iterator[tuple[str, float, tuple[float | None, float | None]]]:
-    near, alike = (None, 1.0), (0.9, 1.1)
-    assert ours.estimands.treated is not None and ours.sensitivity.robustness_value is not None
-    for label, found, model in (
-        ("effect", ours.effect, everyone),
-        ("treated", ours.estimands.treated, treated),
-    ):
-        yield f"{label}: distance, in DoubleML's SEs", abs(found.estimate - model.coef[0]) / model.se[0], near
-        yield f"{label}: width / DoubleML's", (found.high - found.low) / (3.92 * model.se[0]), (None, None)
-    # DoubleML's level is one-sided.
-    theirs = everyone.sensitivity_analysis(cf_y=STRENGTH, cf_d=STRENGTH, level=0.975).sensitivity_params
-    bound = next(bound for bound in ours.sensitivity.bounds if bound.strength == STRENGTH)
-    # Our intervals also allow for model bias, so only the bounds themselves are held to a target.
-    for label, span, key in (("bound", bound.effect, "theta"), ("bound's interval", bound.interval, "ci")):
-        ratio = (span.high - span.low) / (theirs[key]["upper"][0] - theirs[key]["lower"][0])
-        yield f"{label}: width / DoubleML's", ratio, alike if key == "theta" else (None, None)
-    yield "robustness value / DoubleML's", ours.sensitivity.robustness_value / theirs["rv"][0], alike
+def _predicted(terms: Floats, labels: Floats, is_binary: bool, wanted: list[Floats]) -> list[Floats]:
+    """The fitted means for each table of terms in `wanted`."""
+    if is_binary:
+        line = LogisticRegression(C=0.2, solver="newton-cholesky").fit(terms, labels).decision_function
+    else:
+        line = Ridge(alpha=5.0).fit(terms, labels).predict
+    is_check = np.arange(len(labels)) % 5 == 0
+    grown, checked = (
+        lightgbm.Dataset(terms[rows], labels[rows], init_score=line(terms[rows]))
+        for rows in (~is_check, is_check)
+    )
+    settings = _TREES | {"objective": "binary" if is_binary else "regression"}
+    stopping = lightgbm.early_stopping(20, verbose=False)
+    trees = lightgbm.train(settings, grown, 600, valid_sets=[checked], callbacks=[stopping])
+    predictors = [line(rows) + trees.predict(rows, raw_score=True, num_threads=1) for rows in wanted]
+    return [expit(predictor) if is_binary else predictor for predictor in predictors]

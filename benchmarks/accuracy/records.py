@@ -96,3 +96,4 @@ class Peers(Struct, frozen=True):
 class Draw(Struct, frozen=True):
     product: Product
     peers: Peers | None
+    pooled: Fit | None = None

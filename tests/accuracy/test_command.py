@@ -109,3 +109,13 @@ def test_a_failed_draw_is_logged_and_leaves_no_record(tmp_path, caplog):
     assert not job.run()
     assert "seed=-1" in caplog.text
     assert not job.path.exists()
+
+
+def test_an_ordinary_world_is_set_beside_its_pooled_rows(tmp_path):
+    options = ["--world", "curved-60k", "--scale", "0.1", "--draws", "1", "--workers", "1"]
+    CliRunner().invoke(main, ["medium", *options, "--store", str(tmp_path)], catch_exceptions=False)
+    listed = json.loads((tmp_path / "figures.json").read_text())["figures"]
+    figures = {figure["name"]: figure["measured"] for figure in listed}
+    for side in ("network", "pooled rows'"):
+        assert figures[f"{side} error, in oracle SEs"] < 3.5
+        assert 0.8 < figures[f"{side} width / oracle's"] < 2

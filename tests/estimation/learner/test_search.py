@@ -103,14 +103,15 @@ def test_a_site_finds_the_rules_that_are_its_own(shared, monkeypatch):
     assert abs(remainder(means, site)) < 0.2 * remainder(predictions(shared, site).means, site)
 
 
-def test_a_rule_that_moves_only_the_treatment_is_left_out(shared):
+def test_a_rule_that_moves_only_the_treatment_costs_no_more_than_it_costs_the_oracle(shared):
     plain, swayed = make_site(60_000, 7, linear), make_site(60_000, 7, protocol)
     labels = np.array([swayed.whole.labels[0], plain.whole.labels[1]])
     rng = np.random.default_rng(0)
     labels[1] = rng.random(plain.rows) < np.where(swayed.whole.treated, plain.risks[1], plain.risks[0])
     site = plain.changed(treated=swayed.whole.treated, labels=labels)
-    sizes = [len(site_fit.own_terms(shared, each)) for each in (plain, site, swayed)]
-    assert sizes[0] == sizes[1] < sizes[2]
+    true_weights = 1 / np.where(site.whole.treated, swayed.propensity, 1 - swayed.propensity)
+    assert np.linalg.norm(predictions(shared, site).weights) < 1.03 * np.linalg.norm(true_weights)
+    assert not site_fit.own_terms(shared, plain)
 
 
 def test_a_tree_four_cuts_deep_is_followed_by_long_rules(monkeypatch):

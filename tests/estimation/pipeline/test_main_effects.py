@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.bedside import linear, network, studied
-from tests.estimation.pipeline.wards import EXACT, known, run
+from tests.estimation.pipeline.wards import EXACT, run
 
 
 def mean_error(estimates):
@@ -67,7 +67,6 @@ def test_a_skewed_confounder_leaves_little_bias_in_a_large_study(rows, count):
     assert abs(np.mean([skewed_bias(seed, rows, 0.1, count=count) for seed in range(4)])) < 0.5
 
 
-@known("it is 0.74; over 12 networks the mean is 0.44 and the deviation 0.83, and 0.4.0 had 0.33 and 0.32")
 def test_a_skewed_confounder_leaves_little_bias_at_many_small_sites():
     """One draw varies by about the limit, so this takes eight. `test_open_biases` holds each to it."""
     biases = [skewed_bias(seed, 136_000, 0.1, sign=sign, count=40) for seed in range(4) for sign in (1, -1)]

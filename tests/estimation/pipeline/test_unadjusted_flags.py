@@ -1,10 +1,9 @@
-"""Intervals allow for flags that are too rare at each site for any model to use."""
+"""Flags that are too rare at each site for its own model to use."""
 
 import numpy as np
 
-from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline.bedside import network, studied
-from tests.estimation.pipeline.wards import covers, run
+from tests.estimation.pipeline.wards import COVARIATES, covers, run, wards
 
 
 def test_rare_flags_that_point_both_ways_are_allowed_for():
@@ -27,20 +26,12 @@ def test_hospitals_own_traits_are_not_taken_for_rare_flags():
     assert found.bias_allowance < 0.3 * found.standard_error
 
 
-def idle_flags(random, rows, at):
-    return {f"rare_{flag}": 1.0 * (random.random(rows) < 0.01) for flag in range(30)}
-
-
-def test_idle_flags_are_allowed_only_the_variation_that_the_models_leave():
-    sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
+def test_idle_rare_flags_hardly_widen_the_interval():
+    sites = wards(*[400] * 8)
+    flags = [f"rare_{flag}" for flag in range(30)]
+    random = np.random.default_rng(0)
     for columns in sites.values():
-        columns["days"] += 8 * columns["age"]
-    found = run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(30))]).estimate
-    assert found.bias_allowance < 6 * found.standard_error
-
-
-def test_a_warning_says_when_rare_flags_are_what_widens_the_interval():
-    sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
-    for count in (30, 3):
-        found = run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(count))]).estimate
-        assert any("rare flags" in each for each in found.warnings) == (count == 30)
+        columns |= {flag: 1.0 * (random.random(400) < 0.01) for flag in flags}
+    few, many = (run(sites, covariates=COVARIATES + more).estimate for more in ([], flags))
+    assert many.standard_error < 1.1 * few.standard_error
+    assert many.bias_allowance < many.standard_error
