@@ -16,7 +16,7 @@ import msgspec
 
 import fedeffect
 from benchmarks.accuracy import peers, pooled, product
-from benchmarks.accuracy.records import Draw, Peers, Product, SiteFit
+from benchmarks.accuracy.records import Draw, Fit, Peers, Product, SiteFit
 from benchmarks.accuracy.trial import Spread, Trial
 from fedeffect.synth.model import Site
 

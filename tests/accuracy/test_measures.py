@@ -9,7 +9,7 @@ from benchmarks.accuracy import measures as m
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.figures import Figure, Measure
 from benchmarks.accuracy.records import Draw, Fit, Peers, Product, Scored, SiteRecord, Target
-from benchmarks.accuracy.trial import WORLDS
+from benchmarks.accuracy.trial import ORDINARY, WORLDS
 from fedeffect.combining.estimate.types import Range
 
 ROWS = {"large": 900, "middling": 300, "small": 100}
@@ -74,6 +74,9 @@ def test_verdicts(measured, verdict):
 
 def test_every_case_names_real_worlds_and_has_the_peers_that_it_needs():
     for check in (check for checks in CASES.values() for check in checks):
-        assert set(check.worlds) <= set(WORLDS)
-        record = draw(1.0) if check.peers else Draw(draw(1.0).product, None)
+        assert set(check.worlds) <= {*WORLDS, *ORDINARY}
+        whole = draw(1.0)
+        record = Draw(
+            whole.product, whole.peers if check.peers else None, whole.peers.pool if check.pooled else None
+        )
         assert all(isinstance(measure.statistic([record]), float) for measure in check.measures)

@@ -50,13 +50,6 @@ def test_sites_too_small_to_see_a_rule_find_it_together(estimand):
     assert np.sqrt(np.mean(np.square(gaps))) < 0.6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draw can be over a standard error from it")
-def test_sites_too_small_to_see_a_rule_are_near_the_oracle_for_every_estimand():
-    sites = studies.network([400] * 15)
-    for estimand in ("ate", "att", "overlap"):
-        assert_near_oracle(learned(sites, studies.problem(estimand=estimand)), sites)
-
-
 def test_the_treated_keep_a_weight_of_one_in_the_effect_on_the_treated():
     sites = studies.network([500] * 3)
     cohort = sites["site 00"]

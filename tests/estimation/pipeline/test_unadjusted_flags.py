@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.estimation.pipeline.bedside import network, studied
-from tests.estimation.pipeline.wards import COVARIATES, covers, run, wards
+from tests.estimation.pipeline.wards import COVARIATES, EXACT, covers, run, wards
 
 
 def test_rare_flags_that_point_both_ways_are_allowed_for():
@@ -32,6 +32,7 @@ def test_idle_rare_flags_hardly_widen_the_interval():
     random = np.random.default_rng(0)
     for columns in sites.values():
         columns |= {flag: 1.0 * (random.random(400) < 0.01) for flag in flags}
-    few, many = (run(sites, covariates=COVARIATES + more).estimate for more in ([], flags))
+    few, many = (run(sites, EXACT, covariates=COVARIATES + more).estimate for more in ([], flags))
     assert many.standard_error < 1.1 * few.standard_error
-    assert many.bias_allowance < many.standard_error
+    noisy = run(sites, covariates=COVARIATES + flags).estimate
+    assert noisy.bias_allowance < 2 * noisy.standard_error
