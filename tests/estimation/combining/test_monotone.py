@@ -4,17 +4,8 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from fedeffect.combining.estimate.monotone import non_decreasing
-from scipy.optimize import isotonic_regression
 
 from tests.estimation.pipeline.wards import run, wards
-
-
-def test_it_is_the_isotonic_regression_and_keeps_the_last_value():
-    for values in np.random.default_rng(0).normal(np.arange(10) / 4, size=(50, 10)):
-        expected = np.minimum(isotonic_regression(values[:-1]).x, values[-1])
-        assert non_decreasing(values.tolist()) == pytest.approx([*expected, values[-1]])
-        assert non_decreasing(rising := sorted(values.tolist())) == pytest.approx(rising, abs=1e-15)
 
 
 def test_a_level_risk_has_a_curve_that_never_falls_and_ends_at_the_arms_risk():

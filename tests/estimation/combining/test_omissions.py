@@ -47,11 +47,11 @@ def test_a_contrast_compares_the_same_hospitals_on_both_sides():
     assert abs(contrast.difference.estimate) < 0.3
 
 
-def test_a_site_too_small_to_describe_a_modifier_is_listed():
-    estimate = studies.run(
-        [studies.patients(0, 3000), studies.patients(1, 3000), studies.patients(2, 50)]
-    ).estimate
-    assert left_out(estimate)["modifiers.age"] == ("site_02",)
+def test_a_site_too_small_to_describe_a_modifier_or_a_subgroup_is_not_left_out():
+    sites = [studies.patients(0, 3000), studies.patients(1, 3000), studies.patients(2, 50)]
+    estimate = studies.run(sites, mu=np.inf).estimate
+    assert list(left_out(estimate)) == ["subgroups.ancient"]
+    assert estimate.subgroups["frail"].rows == sum(site["frail"].sum() for site in sites)
 
 
 def test_small_sites_hide_their_range_but_ordinary_patients_still_get_an_effect():
@@ -79,7 +79,7 @@ def test_a_profile_unlike_any_patient_gets_a_cause_and_the_others_an_effect(colu
     profiles = {"age": [40.0, 70.0], "lab": [148.0, 140.0], "payer": ["a", "b"]}
     profiles[column][1] = value
     table = MemoryTable.of(profiles)
-    found = effects_or_causes(adults().request, adults().summaries, table, None)
+    found = effects_or_causes(adults().request, adults().summaries, table, None, adults().opening)
     (said,) = (each for each in found if isinstance(each, str))
     assert repr(column) in said and cause in said
     assert adults().predict(table).count(None) == 1

@@ -68,31 +68,32 @@ def test_both_risks_are_right_when_loss_depends_on_the_covariates(law):
     assert estimate.standard_error < 0.006
 
 
-def test_late_entrants_are_bounded_if_the_year_is_a_covariate_and_only_after_they_were_last_seen():
+def test_late_entrants_count_in_full_though_the_year_is_a_covariate():
     sites = {f"site_{at}": hospital(30_000, at, to_the_extract) for at in range(2)}
     estimate, (control, treated) = study(sites, covariates=["severity", "year"]), risks(sites)
     assert estimate.arms.control.outcome.estimate == pytest.approx(control, abs=0.02)
     assert estimate.arms.treated.outcome.estimate == pytest.approx(treated, abs=0.02)
-    assert estimate.bias_allowance > 0.3 and "'year'" in check(estimate, "unobserved_outcomes").sentence
-    assert check(estimate, "unobserved_outcomes").sentence in estimate.warnings
+    assert estimate.bias_allowance < 0.005 and near(estimate.effect, treated - control)
     early = estimate.survival.curve[1].difference
     assert early.high - early.low < 0.02
     without = study(sites)
     assert without.bias_allowance < 0.005 and near(without.effect, treated - control)
 
 
-def test_a_site_with_one_arm_that_stops_short_is_refused_with_its_size():
-    sites = {"short": hospital(4000, 0, new_drug), "long": hospital(4000, 1, to_the_extract)}
-    short = entry(study(sites), "short")
-    assert short.status == "not_estimable" and "horizon" in short.reason
+def grave(severity, _, entered, __):
+    return 3.0 * np.exp(0.2 * severity), 1.0, 0.3 + entered / 20
 
 
-def test_a_site_that_stops_short_is_refused_though_most_of_its_patients_had_the_event():
-    def grave(severity, _, entered, __):
-        return 3.0 * np.exp(0.2 * severity), 1.0, 0.3 + entered / 20
-
-    sites = {"short": hospital(4000, 0, grave), "long": hospital(4000, 1, to_the_extract)}
-    assert sites["short"]["died"].mean() > 0.5 and entry(study(sites), "short").status == "not_estimable"
+@pytest.mark.parametrize("law", [new_drug, grave])
+def test_a_site_that_stops_short_counts_and_its_own_interval_allows_for_what_it_never_saw(law):
+    sites = {"short": hospital(4000, 0, law), "long": hospital(4000, 1, to_the_extract)}
+    estimate = study(sites)
+    short = entry(estimate, "short")
+    assert short.status == "included" and check(short, "follow_up").verdict == "fail"
+    assert short.own.high - short.own.low > 0.4
+    control, treated = risks(sites)
+    assert abs(estimate.face_value.estimate - (treated - control)) < 3 * estimate.standard_error
+    assert estimate.arms.treated.outcome.estimate == pytest.approx(treated, abs=0.025)
 
 
 def test_a_site_whose_patients_all_have_the_event_before_the_horizon_is_complete():

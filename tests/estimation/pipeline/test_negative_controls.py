@@ -32,7 +32,7 @@ def test_only_the_controls_that_patients_have_are_counted(common, calibrates):
     assert bool(found.sensitivity.calibrated) == calibrates
 
 
-def test_a_figure_for_only_some_sites_says_so():
+def test_the_warning_quotes_the_controls_own_figure_though_some_sites_lack_a_covariate():
     sites, random = wards(*[10_000] * 5), np.random.default_rng(0)
     for at, own in enumerate(sites.values()):
         frail, injury = random.random(10_000) < 0.4, random.normal(size=10_000) * (at < 3)
@@ -41,4 +41,4 @@ def test_a_figure_for_only_some_sites_says_so():
         own["died"] = 1.0 * (random.random(10_000) < 0.3 * expit(own["risk"]))
         own |= {"troponin": 20 + 4 * injury} if at < 3 else {}
     found = run(sites, covariates=["age", "troponin"], negative_controls=["sprain"], **BINARY).estimate
-    assert "at the sites that lack no covariate)" in check(found, "negative_controls").sentence
+    assert f"sprain ({found.negative_controls['sprain'].estimate:+.2g})" in " ".join(found.warnings)

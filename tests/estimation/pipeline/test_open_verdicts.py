@@ -5,8 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.test_coding import refused
-from tests.estimation.pipeline.test_open_biases import known
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, entry, known, run, wards
 
 
 @known("a small site cannot show that it lacks the bias that a flag of zeros would bring")

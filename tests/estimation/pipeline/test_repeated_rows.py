@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.combining.sums.decoding import read_summary
-from fedeffect.messages.request import ScoreRequest
+from fedeffect.disclosure.sealing.totals import totals_of
 from tests.estimation.pipeline.wards import BINARY, EXACT, rows_of, run, ward, wards
 
 
@@ -44,8 +43,8 @@ def test_an_outcome_that_is_seldom_recorded_gets_no_more_noise_than_it_needs():
 def test_the_sensitivity_analysis_has_the_outcomes_own_residual_variance(rows_each):
     columns = visits(5000, rows_each)
     finished = run({"site": columns}, **BINARY)
-    sums = read_summary(ScoreRequest.read(finished.request), finished.summaries["site"])
-    assert sums.sensitivity.means[1] == pytest.approx(
+    (total,) = totals_of(finished.request, finished.summaries, finished.opening)
+    assert total.sums["errors"][1] / finished.estimate.rows == pytest.approx(
         np.mean(columns["chance"] * (1 - columns["chance"])), rel=0.06
     )
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.scoring.score import hazards
+from fedeffect.scoring.totals import censoring
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
 from tests.estimation.pipeline.wards import EXACT, check, covers, entry, joined, rows_of, run
 
@@ -40,13 +41,17 @@ def test_risk_curve_and_restricted_means_are_right_where_dropping_the_censored_i
 
 @pytest.mark.parametrize("wrong", ["censoring", "events", "both"])
 def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monkeypatch, wrong):
-    def fit(indices, last, struck, own):
-        right = hazards_fit(indices, last, struck, own)
-        spoilt = wrong == "both" or (own == len(indices) - 2) == (wrong == "censoring")
-        return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3) if spoilt else right
+    def wrong_fit(*sample):
+        right = fit_hazard(*sample)
+        return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3)
 
-    hazards_fit, sound = hazards.fit_hazard, run(sites, **SURVIVAL).estimate.arms.treated.outcome
-    monkeypatch.setattr(hazards, "fit_hazard", fit)
+    fit_hazard = hazards.fit_hazard
+    risk_ahead = censoring._risk_ahead
+    sound = run(sites, **SURVIVAL).estimate.arms.treated.outcome
+    if wrong != "events":
+        monkeypatch.setattr(hazards, "fit_hazard", wrong_fit)
+    if wrong != "censoring":
+        monkeypatch.setattr(censoring, "_risk_ahead", lambda *hazards: risk_ahead(*hazards) / 3)
     risk = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     assert near(risk, sound.estimate, 2) == (wrong != "both")
 
@@ -99,12 +104,15 @@ def test_a_landmark_keeps_those_who_died_before_treatment_out_of_the_controls():
     assert estimate.survival.curve[0].time == pytest.approx(21.6)
 
 
-def test_a_site_with_ten_of_an_arm_followed_to_the_horizon_is_left_out():
+def test_a_site_with_ten_of_an_arm_followed_to_the_horizon_counts_and_biases_nothing():
     sites = network(6000, 2000, 2000)
     columns = sites["site_2"]
     short = (columns["time"] > 89) & (np.arange(2000) > 60)
     columns["time"][short], columns["readmitted"][short], columns["died"][short] = 89, 0, 0
-    assert "horizon" in entry(run(sites, **SURVIVAL).estimate, "site_2").reason
+    estimate = run(sites, **SURVIVAL).estimate
+    assert entry(estimate, "site_2").status == "included"
+    assert check(entry(estimate, "site_2"), "follow_up").verdict == "fail"
+    assert near(estimate.effect, truths(joined(sites)["risk"])[0][-1]) and estimate.standard_error < 0.012
 
 
 def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
@@ -115,7 +123,11 @@ def test_follow_up_that_is_short_or_unrecorded_is_never_read_as_no_event():
         short = (columns["time"] > cut) & ((name == "site_1") | (np.arange(2000) > 170))
         columns["time"][short], columns["readmitted"][short], columns["died"][short] = cut, 0, 0
     estimate = run(sites, **SURVIVAL).estimate
-    assert "horizon" in entry(estimate, "site_1").reason
+    assert "horizon" in check(entry(estimate, "site_1"), "follow_up").sentence
+    assert check(entry(estimate, "site_1"), "follow_up").verdict == "fail"
+    whole = run(network(6000, 2000, 2000), **SURVIVAL).estimate.arms
+    assert near(estimate.arms.control.outcome, whole.control.outcome.estimate, 2)
+    assert near(estimate.arms.treated.outcome, whole.treated.outcome.estimate, 2)
     assert check(entry(estimate, "site_2"), "follow_up").verdict == "fail"
     assert near(entry(estimate, "site_0").own, truths(sites["site_0"]["risk"])[0][-1])
 

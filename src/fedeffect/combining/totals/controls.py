@@ -1,6 +1,7 @@
 """What the negative controls show, and how much unmeasured confounding the estimate could stand."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -20,6 +21,7 @@ from fedeffect.messages.score.plan import Measure
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 5
+_MOST_EMPTY_NAMED = 10
 _MOST_OMITTED = 0.2
 """Of the rows. A control shows the bias of the sites that record it, which need not be that of the others."""
 
@@ -39,12 +41,19 @@ class Controls:
         contrasts = {}
         for name, measure in measures.items():
             contrast = network.readings[0].contrast(measure)
-            if contrast is not None and (contrast.arms.values > 3 * np.sqrt(contrast.arms.noise)).any():
+            if contrast is not None and _varies(contrast):
                 contrasts[name] = contrast
         return cls(network, measures, contrasts)
 
     def effects(self) -> dict[str, Interval | None]:
         return {name: self.network.difference(measure) for name, measure in self.measures.items()}
+
+    def warnings(self) -> Iterator[str]:
+        if empty := [name for name in self.measures if name not in self.contrasts]:
+            yield (
+                "These negative controls can show no bias, since next to no patients have them, or next to "
+                f"all: {some_of(empty, _MOST_EMPTY_NAMED)}. Check how they are coded."
+            )
 
     def diagnostic(self) -> Diagnostic:
         """Fails if some are surely and materially moved, or if all lean one way."""
@@ -120,6 +129,11 @@ class Controls:
         if len(known) < bounds.FEWEST_CONTROLS:
             return None
         return bounds.systematic_error(*floats(known).T, common=0.0)
+
+
+def _varies(control: Contrast) -> bool:
+    risks = control.arms.values
+    return bool((np.minimum(risks, 1 - risks) > 3 * np.sqrt(control.arms.noise)).any())
 
 
 def sensitivity(

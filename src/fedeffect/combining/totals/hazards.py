@@ -9,6 +9,7 @@ import math
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
@@ -60,7 +61,7 @@ class Course:
         course = cls(
             edges, rates, events, doubt, competing, noise[sealed.COMPETING], exposed, noise[sealed.EXPOSED]
         )
-        spread = np.sqrt(course._misfit(scale))
+        spread = np.sqrt(course._misfit(rates.values, scale))
         return replace(course, rates=replace(rates, sampling=rates.sampling / (spread[:, None] * spread)))
 
     @property
@@ -72,7 +73,7 @@ class Course:
     def hazard_ratio(self) -> LogRatio | None:
         """The root of the weighted Cox score. None unless each arm surely has an event."""
         rates = self.rates
-        if (rates.values <= np.sqrt(rates.noise) / 2).any():
+        if not self._has_events:
             return None
         both = total(self.events, 0)
         observed = total(self.events[1])
@@ -83,6 +84,19 @@ class Course:
         information = float(dot(both, share * (1 - share)))
         variance = self.variance(np.stack([-share, 1 - share]))
         return LogRatio(log_ratio, math.sqrt(variance) / information, rates.degrees)
+
+    def rate_ratio(self) -> LogRatio | None:
+        """That of a weighted Poisson model, with a robust variance."""
+        if not self._has_events:
+            return None
+        widths = np.diff(self.edges)
+        time = dot(self.time_at_risk, widths)
+        plain = total(self.events) / time
+        spread = np.sqrt(self._misfit(plain, self.edges))
+        rates = replace(self.rates, sampling=self.rates.sampling * (spread[:, None] * spread))
+        error = rates.standard_error(DIFFERENCE / rates.values)
+        of_time = total(dot(self.exposed_noise, widths * widths) / (time * time))
+        return LogRatio(float(log(plain[1] / plain[0])), math.sqrt(error * error + of_time), rates.degrees)
 
     def trend(self, log_ratio: float) -> tuple[float, float]:
         """The z score of a log hazard ratio that changes steadily from the first events to the last, and
@@ -119,9 +133,12 @@ class Course:
     def followed_to(self) -> int:
         """The place of the last edge beyond which each arm surely still has patients at risk, or had none
         left to lose."""
-        is_followed = self.exposed > _SURE * np.sqrt(self.exposed_noise) + 1e-6
-        is_known = (is_followed | (self._event_free()[0] < _NONE_LEFT)).all(axis=0)
+        is_known = (self._is_followed | (self._event_free()[0] < _NONE_LEFT)).all(axis=0)
         return int(np.argmin(np.append(is_known, False))) - 1
+
+    def unseen(self) -> Floats:
+        """The share of each arm that had no event by the time when its follow-up ran out."""
+        return np.where(self._is_followed, self._event_free()[1], 1.0).min(axis=1)
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
@@ -130,10 +147,18 @@ class Course:
             sampling = np.diag(np.diag(sampling))
         return float(dot(np.abs(DIFFERENCE), matvec(sampling + np.diag(noise), np.abs(DIFFERENCE))))
 
-    def _misfit(self, scale: Floats) -> Floats:
+    @property
+    def _has_events(self) -> bool:
+        return bool((self.rates.values > np.sqrt(self.rates.noise) / 2).all())
+
+    @property
+    def _is_followed(self) -> NDArray[np.bool_]:
+        return self.exposed > _SURE * np.sqrt(self.exposed_noise) + 1e-6
+
+    def _misfit(self, rates: Floats, scale: Floats) -> Floats:
         """By how much each arm's squared residuals are too large, since sites took its hazard to follow
         `scale`."""
-        rate = np.maximum(self.rates.values, 0.0)[:, None]
+        rate = np.maximum(rates, 0.0)[:, None]
         expected = rate * np.diff(scale) * self.time_at_risk
         accrued = rate * (scale[:-1] + scale[1:]) / 2
         excess = 2 * dot(accrued, expected - self.events) / np.maximum(total(self.events), 1e-9)
@@ -175,7 +200,9 @@ class Course:
         sampling = sampling + np.diag(dot(squares, self.competing) * self._weight_of_an_event)
         noise = noise + dot(squares, np.square(self.competing / self.exposed) * self.exposed_noise)
         noise = noise + dot(squares, self.competing_noise)
-        return TwoArms(values, self.exposed[:, 0], sampling, noise, self.rates.degrees)
+        return replace(
+            self.rates, values=values, denominators=self.exposed[:, 0], sampling=sampling, noise=noise
+        )
 
     @property
     def _weight_of_an_event(self) -> Floats:

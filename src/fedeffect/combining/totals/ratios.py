@@ -39,6 +39,8 @@ class TwoArms:
     """The variance that the noise adds to each."""
     degrees: float
     """Of freedom, for the variance of their difference."""
+    arm_degrees: Floats
+    """The same for each one's own variance."""
 
     @property
     def covariance(self) -> Floats:
@@ -85,7 +87,7 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
         return None
     gaps = part.values[sealed.NUMERATORS] / denominators
     values = known.centre + gaps
-    squares, doubt = _squares(part, gaps, values, known)
+    squares, doubts = _squares(part, gaps, values, known)
 
     # However few the events, one more would have added a usual weight.
     one_patient = np.square(known.usual_weight * (known.spread or 1.0))
@@ -100,15 +102,18 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
         sampling *= restored[:, None] * restored
 
     whole = float(dot(DIFFERENCE, matvec(sampling, DIFFERENCE)) + noise[0] + noise[1])
-    inverse_degrees = doubt / (2 * whole * whole) + 1 / free
-    degrees = max(1 / max(inverse_degrees, 1 / _MOST_DEGREES), _LEAST_DEGREES)
+    variances = np.append(np.diag(sampling) + noise, whole)
+    inverse_degrees = doubts / (2 * variances * variances) + 1 / free
+    degrees = 1 / np.clip(inverse_degrees, 1 / _MOST_DEGREES, 1 / _LEAST_DEGREES)
     scales = denominators[:, None] * denominators
-    return TwoArms(values, denominators, sampling / scales, noise / np.diag(scales), degrees)
+    return TwoArms(
+        values, denominators, sampling / scales, noise / np.diag(scales), float(degrees[2]), degrees[:2]
+    )
 
 
-def _squares(part: Noisy, gaps: Floats, values: Floats, known: Expectations) -> tuple[Floats, float]:
-    """The sums of the products of the arms' residuals, (2, 2), and the variance of the error in that of their
-    difference. Where events are few the noise would swamp them, so they are drawn towards a prior guess."""
+def _squares(part: Noisy, gaps: Floats, values: Floats, known: Expectations) -> tuple[Floats, Floats]:
+    """The sums of the products of the arms' residuals, (2, 2), and the variances of the errors in the
+    `_OBSERVED`. Where events are few the noise would swamp them, so they are drawn towards a prior guess."""
     observed, noise = _observed(part, gaps)
     guess = _guess(part, values, known)
     doubts = _DOUBT * floats([guess[0], guess[1], math.sqrt(guess[0] * guess[1])])
@@ -126,8 +131,8 @@ def _squares(part: Noisy, gaps: Floats, values: Floats, known: Expectations) -> 
     treated = max(treated, _LEAST_SQUARES * guess[1])
     most = _MOST_CORRELATION * math.sqrt(control * treated)
     across = min(max(across, -most), most)
-    doubt = max(float(dot(_OBSERVED[2], matvec(left, _OBSERVED[2]))), 0.0)
-    return floats([[control, across], [across, treated]]), doubt
+    errors = np.maximum(dot(matmul(_OBSERVED, left), _OBSERVED), 0.0)
+    return floats([[control, across], [across, treated]]), errors
 
 
 def _observed(part: Noisy, gaps: Floats) -> tuple[Floats, Floats]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.combining.estimate.cut_outcomes import Cut
+from fedeffect.combining.estimate.diagnostics import FEW_EVENT_FREE
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
@@ -26,7 +27,6 @@ _APART = 0.6
 within the next, as a barred kind of patient does. A smooth tail has about 0.4 there."""
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
-_ANY_RISK = (1.0, 1.0)
 
 
 @dataclass(frozen=True)
@@ -40,7 +40,11 @@ class Reading:
         found = self.while_followed(measure)
         if found is None or not (self.stops_short and measure.what.kind == "survival"):
             return found
-        return replace(found, allowances=_ANY_RISK)
+        # Any of those who were last seen with no event could have had it by the horizon.
+        course = self.course(measure.plan.headline if measure.is_restated else measure)
+        unseen = 1.0 if course is None else float(course.unseen().max())
+        below, above = found.allowances
+        return replace(found, allowances=(below + unseen, above + unseen))
 
     def while_followed(self, measure: Measure) -> Contrast | None:
         """With the allowances of a figure that does not need patients to have reached the horizon."""
@@ -119,7 +123,8 @@ class Reading:
 
     @cached_property
     def stops_short(self) -> bool:
-        """Whether an arm lost many patients to follow-up, and had next to none who reached the horizon."""
+        """Whether an arm lost many patients to follow-up, and had next to none who reached the horizon,
+        though many would have."""
         followed = self.totals.part("followed")
         if followed is None or not self.totals.plan.is_survival:
             return False
@@ -127,7 +132,10 @@ class Reading:
         is_many = followed.values[sealed.UNKNOWN] > np.maximum(
             _MANY_NOISES * noise, MOST_WITHOUT_CHOICE * self.rows
         )
-        return bool((is_many & (followed.values[sealed.REACHED] <= noise + 0.5)).any())
+        is_short = is_many & (followed.values[sealed.REACHED] <= noise + 0.5)
+        if is_short.any() and (course := self.course(self.totals.plan.headline)):
+            is_short &= course.unseen() > FEW_EVENT_FREE
+        return bool(is_short.any())
 
     @cached_property
     def trimmed(self) -> float:

@@ -1,5 +1,6 @@
 """From each arm's figure to the intervals that a result gives."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -42,15 +43,21 @@ class Contrast:
         return max(self.allowances)
 
     def difference(self, quantile: float = UPPER_95) -> Interval:
-        ends = _ends(self.estimate, self.standard_error, self.arms.degrees, floats(self.allowances), quantile)
+        """Each end takes the arms' errors from the ends of their own intervals that lead to it (MOVER)."""
+        control, treated = self._errors_at_ends(quantile)
+        control = control[::-1]
+        covariance = self.arms.covariance
+        correlation = covariance[0, 1] / math.sqrt(covariance[0, 0] * covariance[1, 1])
+        errors = np.sqrt(control * control + treated * treated - 2 * correlation * control * treated)
+        ends = _ends(self.estimate, errors, self.arms.degrees, floats(self.allowances), quantile)
         found = Interval(*(ends * self.scaling.scale).tolist())
         return within(found, -1.0, 1.0) if self.is_risk else found
 
     def arm(self, arm: int) -> Interval:
         """Either arm may hold all of the bias."""
-        error = self.arms.standard_error(np.eye(2)[arm])
+        errors = self._errors_at_ends(UPPER_95)[arm]
         allowances = floats(self.allowances if arm else self.allowances[::-1])
-        ends = _ends(float(self.arms.values[arm]), error, self.arms.degrees, allowances, UPPER_95)
+        ends = _ends(float(self.arms.values[arm]), errors, self.arms.arm_degrees[arm], allowances, UPPER_95)
         found = Interval(*(self.scaling.centre + self.scaling.scale * ends).tolist())
         return within(found, 0.0, 1.0) if self.is_risk else found
 
@@ -77,6 +84,23 @@ class Contrast:
         allowances -= log(1 - used) + used  # what the delta method misses of a large one
         return exponentiated(found, allowances, quantile)
 
+    def _errors_at_ends(self, quantile: float) -> Floats:
+        """(arms, low and high): the standard error that an arm would have, were the truth at that end.
+
+        A risk's variance follows p (1 - p), so few events by chance look too precise. These give Wilson's
+        score interval, with the noise added.
+        """
+        variances = np.diag(self.arms.covariance)[:, None]
+        if not self.is_risk:
+            return np.sqrt(variances) * np.ones(2)
+        risks = np.clip(self.arms.values, 0.0, 1.0)[:, None]
+        least = np.sqrt(self.arms.noise)[:, None]
+        slopes = np.diag(self.arms.sampling)[:, None] / np.maximum(risks * (1 - risks), least)
+        critical = t_quantile(quantile, self.arms.degrees)
+        lean = critical * slopes * (0.5 - risks)
+        shrinking = 1 + critical * critical * slopes
+        return (np.sqrt(lean * lean + shrinking * variances) + lean * floats([-1.0, 1.0])) / shrinking
+
     def _linked(self, link: Callable[[Floats], Floats], slope: Callable[[Floats], Floats]) -> LogRatio | None:
         """None unless both risks are surely above 0, and are below 1."""
         risks = self.arms.values
@@ -87,7 +111,7 @@ class Contrast:
         return LogRatio(treated - control, error, self.arms.degrees)
 
 
-def _ends(estimate: float, error: float, degrees: float, allowances: Floats, quantile: float) -> Floats:
+def _ends(estimate: float, error: ArrayLike, degrees: float, allowances: Floats, quantile: float) -> Floats:
     """The estimate, and its interval's low and high ends."""
     below, above = with_bias(t_quantile(quantile, degrees), error, allowances).tolist()
     return floats([estimate, estimate - below, estimate + above])

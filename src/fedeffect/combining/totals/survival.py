@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import numpy as np
+from msgspec.structs import astuple
 
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED
 from fedeffect.combining.estimate.types import ArmRate, Arms, Interval, Rates, Survival, SurvivalPoint
@@ -14,7 +15,7 @@ from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
-from fedeffect.exact.maths import log
+from fedeffect.exact.maths import floats, log
 from fedeffect.messages.request import CURVE_POINTS
 from fedeffect.messages.score.plan import FINE_EDGES
 
@@ -34,21 +35,26 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     def state(figure: Figure, show: Show) -> Interval | None:
         return network.state(lambda reading: _shown(figure(reading), show))
 
-    curve = []
-    for point in range(1, CURVE_POINTS + 1):
-        is_last = point == CURVE_POINTS
-        figure = _headline if is_last else partial(_risks, by=FINE_EDGES.index(point / CURVE_POINTS))
-        curve.append(
-            SurvivalPoint(
-                follow_up.horizon if is_last else origin + period * point / CURVE_POINTS,
-                state(figure, partial(Contrast.arm, arm=TREATED)),
-                state(figure, partial(Contrast.arm, arm=CONTROL)),
-                headline if is_last else state(figure, Contrast.difference),
-            )
-        )
+    shares = [point / CURVE_POINTS for point in range(1, CURVE_POINTS)]
+    earlier: list[Figure] = [partial(_risks, by=FINE_EDGES.index(share)) for share in shares]
+
+    def risks(arm: int) -> list[Interval | None]:
+        return _rising([state(figure, partial(Contrast.arm, arm=arm)) for figure in [*earlier, _headline]])
+
+    times = [*(origin + period * point / CURVE_POINTS for point in range(1, CURVE_POINTS)), follow_up.horizon]
+    differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
+    curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences)
     gone = state(partial(_time_lost, to_either=True), Contrast.difference)
     lost = state(partial(_time_lost, to_either=False), Contrast.difference)
     return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
+
+
+def _rising(risks: list[Interval | None]) -> list[Interval | None]:
+    """A cumulative risk never falls, so neither do the ends of its intervals. The last stays as it is."""
+    known = floats([astuple(risk) for risk in risks if risk is not None])
+    known[:-1, -1] = np.maximum.accumulate(known[:-1, -1])
+    lowered = iter(np.minimum.accumulate(known[::-1])[::-1].tolist())
+    return [None if risk is None else Interval(*next(lowered)) for risk in risks]
 
 
 def _shown(contrast: Contrast | None, show: Show) -> Interval | None:
