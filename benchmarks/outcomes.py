@@ -1,8 +1,9 @@
 """What a study of 80 outcomes costs against a study of one, in core-seconds and in a site's Score summary.
 
-    python -m benchmarks.outcomes [--sites 8] [--rows 25000] [binary continuous survival omop]
+    python -m benchmarks.outcomes [--sites 8] [--rows 25000] [--nodes] [binary continuous survival omop]
 
-Every round runs in this process, so no fixed cost of nodes or sockets flatters the ratio.
+Every round runs in this process, so no fixed cost of nodes or sockets flatters the ratio. But each study then
+pays for describing its columns, which real sites do once. With --nodes, real nodes run the studies.
 """
 
 import tempfile
@@ -12,13 +13,18 @@ from pathlib import Path
 
 import click
 import numpy as np
+import pandas as pd
 
+from benchmarks.series import core_seconds
+from fedeffect.client.progress import Steps
 from fedeffect.data.omop.compiler import compile_cohort
 from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
+from fedeffect.local.network import local_network
+from fedeffect.local.scratch import scratch_home
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
@@ -41,18 +47,20 @@ def hospital(kind, rows, seed):
         columns[name] = {"binary": onset < 1, "continuous": np.log(onset), "survival": onset < left}[kind]
         if kind == "survival":
             columns[f"{name}_time"] = np.minimum(onset, left)
-    return MemoryTable.of(columns)
+    return columns
 
 
-def study_of(kind, outcomes):
+def study_of(kind, outcomes, seed=0):
     if kind == "omop":
-        return parse_study(omop.Question(secondary_outcomes=omop.OUTCOMES[1:outcomes]).document())
+        return parse_study(
+            omop.Question(secondary_outcomes=omop.OUTCOMES[1:outcomes]).document() | {"seed": seed}
+        )
     study = {"treatment": "t", "outcome": "y0", "outcome_type": kind, "covariates": COVARIATES}
     study["secondary_outcomes"] = OUTCOMES[1:outcomes]
     if kind == "survival":
         times = {name: f"{name}_time" for name in OUTCOMES[1:outcomes]}
         study["follow_up"] = {"time": "y0_time", "horizon": 1, "times": times}
-    return parse_study(study)
+    return parse_study(study | {"seed": seed})
 
 
 def compiled(study, site, scratch):
@@ -82,25 +90,43 @@ def measured(study, tables, scratch):
     return in_all, spent, size
 
 
+def on_nodes(studies, sites):
+    with Steps() as steps, scratch_home() as home, local_network(sites, home, steps, grace_s=0) as network:
+        for study in studies:
+            began = core_seconds()
+            estimate = network.client.run(study, progress=False).estimate
+            yield core_seconds() - began, {}, estimate.sites[0].summary_bytes
+
+
+def made(kind, sites, rows, folder, *, as_files):
+    """Each site's table, or its folder of OMOP tables."""
+    if kind == "omop":
+        network = omop.make_network([rows] * sites, treatments=omop.DIABETES_DRUGS[:2])
+        omop.write(network, folder, questions={})
+        return {site.name: folder / site.name for site in network.sites}
+    if not as_files:
+        return {f"site_{seed}": MemoryTable.of(hospital(kind, rows, seed)) for seed in range(sites)}
+    for seed in range(sites):
+        pd.DataFrame(hospital(kind, rows, seed)).to_parquet(folder / f"site_{seed}.parquet")
+    return {}
+
+
 @click.command(help=__doc__)
 @click.argument("kinds", type=click.Choice(KINDS), nargs=-1)
 @click.option("--sites", default=8)
 @click.option("--rows", default=25_000, help="At each site.")
-def main(kinds, sites, rows):
+@click.option("--nodes", is_flag=True)
+def main(kinds, sites, rows, nodes):
     for kind in kinds or KINDS:
-        with tempfile.TemporaryDirectory() as scratch:
-            if kind == "omop":
-                network = omop.make_network([rows] * sites, treatments=omop.DIABETES_DRUGS[:2])
-                omop.write(network, Path(scratch, "sites"), questions={})
-                tables = {site.name: Path(scratch, "sites", site.name) for site in network.sites}
-            else:
-                tables = {f"site_{seed}": hospital(kind, rows, seed) for seed in range(sites)}
-            measured(study_of(kind, 1), tables, scratch)  # which loads the code
-            one, many = (measured(study_of(kind, count), tables, scratch) for count in (1, 80))
+        studies = [study_of(kind, count, seed) for seed, count in enumerate((1, 1, 80))]  # the first warms up
+        with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as scratch:
+            tables = made(kind, sites, rows, Path(folder), as_files=nodes)
+            in_process = (measured(study, tables, scratch) for study in studies)
+            _, one, many = on_nodes(studies, Path(folder)) if nodes else in_process
         each = (many[2] - one[2]) / 79
         print(f"{kind}: {many[0] / one[0]:.2f} times the core-seconds, and {each:.0f} bytes for each outcome")
         for in_all, spent, _ in (one, many):
-            print(f"{in_all:8.1f}:", ", ".join(f"{step} {used:.1f}" for step, used in spent.items()), flush=True)
+            print(f"{in_all:8.1f}", *(f" {step} {used:.1f}" for step, used in spent.items()), flush=True)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from fedeffect.study.dates import Temporal, as_numbers, kind_of
 from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold, to_precision
+from fedeffect.support.caching import cached_property
 
 
 @dataclass(frozen=True, eq=False)
@@ -43,7 +44,7 @@ class MemoryTable:
     def rows(self) -> int:
         return len(self.row_keys)
 
-    @property
+    @cached_property
     def kinds(self) -> Mapping[str, Kind]:
         return {name: _kind(column) for name, column in self.columns.items()}
 

@@ -58,14 +58,18 @@ class WithOtherOutcomes:
         if self.compiled is not None:
             return with_events(block, rows, self.question, self.compiled)
         pieces = np.split(rows, np.flatnonzero(np.diff(rows // _MOST_TABLE_ROWS)) + 1)
+
+        def read(place: int) -> np.ndarray:
+            return np.hstack([self._read(place, others[place], piece) for piece in pieces])
+
         at_risk = None
         if self.question.follow_up:
-            endings = np.where(block.ending == Ending.EVENT, np.uint8(Ending.CENSORED), block.ending)
-            at_risk = FollowUp(block.outcome, endings)
-        listed = []
-        for place, other in enumerate(others):
-            read = np.hstack([self._read(place, other, piece) for piece in pieces])
-            listed.append(_listed(read, at_risk if other.kind == "survival" else None))
+            timed = [place for place, other in enumerate(others) if other.time]
+            at_risk = _usual_follow_up(block, map(read, timed[-1:]))
+        listed = [
+            _listed(read(place), at_risk if other.kind == "survival" else None)
+            for place, other in enumerate(others)
+        ]
         return replace(block, others=tuple(listed), at_risk=at_risk)
 
     def _read(self, place: int, other: Other, rows: Places) -> np.ndarray:
@@ -87,6 +91,17 @@ class WithOtherOutcomes:
         # With a landmark, whoever had this outcome by then is not at risk of it.
         is_out = np.isnan(values) | np.isnan(lived) | ((lived == 0) & bool(plan.landmark))
         return np.array([np.where(is_out, np.nan, ending == Ending.EVENT), lived, ending])
+
+
+def _usual_follow_up(block: Block, samples: Iterable[np.ndarray]) -> FollowUp:
+    """A guess at each row's follow-up if it has no outcome. It decides the cost, and no sum."""
+    lived = block.outcome
+    ending = block.ending
+    for _, own_lived, own_ending in samples:
+        is_longer = own_lived > lived
+        lived = np.where(is_longer, own_lived, lived)
+        ending = np.where(is_longer, own_ending, ending).astype(np.uint8)
+    return FollowUp(lived, np.where(ending == Ending.EVENT, np.uint8(Ending.CENSORED), ending))
 
 
 def _standardised(values: np.ndarray, scaling: Outcome) -> np.ndarray:

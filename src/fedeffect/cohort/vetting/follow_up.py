@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 import numpy as np
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from fedeffect.cohort.flat.selection import numbers, truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
@@ -37,8 +37,9 @@ class _Endings:
 def check(inquiry: Inquiry, plan: FollowUp) -> None:
     question = inquiry.question
     for outcome in (question.outcome, *(question.secondary_outcomes or ())):
-        own = structs.replace(plan, time=(plan.times or {}).get(outcome, plan.time))
-        _check_outcome(replace(inquiry, question=structs.replace(question, outcome=outcome)), own)
+        own = structs.replace(plan, time=(plan.times or {}).get(outcome, plan.time), times=UNSET)
+        alone = structs.replace(question, outcome=outcome, secondary_outcomes=UNSET, follow_up=own)
+        _check_outcome(replace(inquiry, question=alone), own)
 
 
 def _check_outcome(inquiry: Inquiry, plan: FollowUp) -> None:

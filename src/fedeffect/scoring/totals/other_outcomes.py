@@ -15,6 +15,8 @@ from fedeffect.messages.score.plan import Measure
 from fedeffect.scoring.totals.measures import crude_sum, hazard_sums, weighted_means
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 
+_MOST_LISTED = 0.4  # of the rows. A listed row is summed twice, so beyond this it is quicker to sum them all
+
 
 def other_sums(
     measures: Sequence[Measure],
@@ -42,13 +44,15 @@ def _with_one_weighting(
     heavy = np.flatnonzero((heaviest > least[:, None]).any(axis=0))
 
     for measure, outcome in pairs:
-        if outcome.weights is not None:
-            reweighted = replace(rows, weights=rows.weights * outcome.weights)
-            yield measure, _as_they_are(measure, reweighted, np.arange(len(patient)), outcome, at_risk)
-            continue
         listed = np.concatenate([outcome.rows, outcome.missing, outcome.excluded])
-        too_heavy = heavy[(heaviest[:, heavy] > measure.furthest[:, None]).any(axis=0)]
-        places = _rows_of(np.union1d(patient[listed], too_heavy), starts)
+        if outcome.weights is not None or len(listed) > _MOST_LISTED * len(patient):
+            own = rows if outcome.weights is None else replace(rows, weights=rows.weights * outcome.weights)
+            yield measure, _as_they_are(measure, own, np.arange(len(patient)), outcome, at_risk)
+            continue
+        differs = np.zeros(len(starts) - 1, bool)
+        differs[patient[listed]] = True
+        differs[heavy[(heaviest[:, heavy] > measure.furthest[:, None]).any(axis=0)]] = True
+        places = _rows_of(np.flatnonzero(differs), starts)
         few = rows.take(places)
         followed = at_risk and FollowUp(at_risk.lived[places], at_risk.ending[places])
         as_if_none = _sums(measure, few, nothing[places], followed)
@@ -68,12 +72,14 @@ def _rows_of(patients: Places, starts: Places) -> Places:
 def _as_they_are(
     measure: Measure, rows: WeightedRows, places: Places, outcome: OtherOutcome, followed: FollowUp | None
 ) -> Named:
-    listed = np.searchsorted(places, outcome.rows)
+    among = np.empty(places.max(initial=-1) + 1, np.intp)  # by a row's place in the block
+    among[places] = np.arange(len(places))
+    listed = among[outcome.rows]
     values = np.zeros(len(places))
     values[listed] = outcome.values
     kept = np.ones(len(places), bool)
-    kept[np.searchsorted(places, outcome.missing)] = False
-    kept[np.searchsorted(places, outcome.excluded)] = False
+    kept[among[outcome.missing]] = False
+    kept[among[outcome.excluded]] = False
     if followed is not None and outcome.follow_up is not None:
         followed = FollowUp(followed.lived.copy(), followed.ending.copy())
         followed.lived[listed] = outcome.follow_up.lived

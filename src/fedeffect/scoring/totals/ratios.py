@@ -35,7 +35,14 @@ def _by_group(terms: Floats, groups: NDArray[np.integer]) -> Floats:
 
 
 def _with_products(units: Floats) -> Whole:
-    products = [summed(np.rint(units[i] * units[j] / ONE)) for i, j in _PAIRS]
+    """Even terms are the controls' and odd ones the treated's, so a mixed product is mostly zero."""
+    is_used = units != 0
+    has_both_arms = (is_used[0::2].any(axis=0) & is_used[1::2].any(axis=0)).any()
+    scaled = units / ONE
+    products = np.zeros(len(_PAIRS), np.int64)
+    for place, (i, j) in enumerate(_PAIRS):
+        if has_both_arms or i % 2 == j % 2:
+            products[place] = summed(np.rint(scaled[i] * units[j]))
     return np.concatenate([summed(units), products])
 
 
