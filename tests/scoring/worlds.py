@@ -14,8 +14,10 @@ from fedeffect.combining.totals.figures import Pooled
 from fedeffect.disclosure.sums import protected, total_of
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.score.plan import FINE_EDGES, OutcomePlan, PopulationPlan, ScorePlan
+from fedeffect.messages.score.plan import OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.sealed import score_layout
+from fedeffect.planning.course_plan import course_plan
+from fedeffect.scoring.totals.course import course_parts
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.scoring.totals.weighted import tilt
 
@@ -104,12 +106,10 @@ class Rows:
         return OtherOutcome(rows, np.ones(len(rows)), follow_up, NOWHERE, np.flatnonzero(excluded))
 
 
-def time_scale_of(rows):
-    edges = np.array(FINE_EDGES)
-    events = np.histogram(rows.outcome[rows.ending == Ending.EVENT], edges)[0] + np.diff(edges)
-    exposed = np.clip((rows.outcome[:, None] - edges[:-1]) / np.diff(edges), 0, 1).sum(0) + 1
-    hazard = np.cumsum(events / exposed)
-    return (0.0, *(hazard / hazard[-1]).tolist())
+def course_of(rows):
+    time_scale, patient_scale, uncensored = course_plan(**course_parts(rows, rows), noise=0.0)
+    scales = {"time_scale": tuple(time_scale.tolist()), "patient_scale": tuple(patient_scale.tolist())}
+    return scales | {"uncensored": tuple(map(tuple, uncensored.tolist()))}
 
 
 def plan_of(rows, is_risk=True):
@@ -135,7 +135,7 @@ def plan_of(rows, is_risk=True):
         tuple(outcome(values) for values in [main, *(values for values, _ in rows.others)]),
         rows_each=rows.rows / rows.first.sum(),
         rows_in_cluster=0.0 if rows.clusters is None else rows.rows / len(np.unique(rows.clusters)),
-        time_scale=() if rows.ending is None else time_scale_of(rows),
+        **({} if rows.ending is None else course_of(rows)),
     )
 
 

@@ -102,7 +102,8 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
         memo = to_message(dataclasses.replace(memory, learning=None, models=state), _MEMO)
-        models = memory.with_sparse_model(state.message()) if header.question.proxies else None
+        needs_models = header.question.proxies or header.question.follow_up
+        models = memory.with_sparse_model(state.message()) if needs_models else None
         return Step("census", replace(header, step="census", groups=()).request(models), memo=memo)
     memo = to_message(dataclasses.replace(memory, learning=state), _MEMO)
     header = replace(header, step="learn", groups=memory.groups)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.cohort.criteria import criteria
@@ -11,9 +12,10 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import EVIDENCE
 from fedeffect.messages.request import Header
 from fedeffect.messages.score import census
-from fedeffect.messages.score.plan import FINE_EDGES, OutcomePlan, PopulationPlan, ScorePlan
+from fedeffect.messages.score.plan import OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
+from fedeffect.planning.course_plan import course_plan
 from fedeffect.study.model import Estimand, OutcomeType
 from fedeffect.study.other_outcomes import other_outcomes
 
@@ -59,17 +61,17 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
 
     in_cluster = everyone / max(float(counted.sums("clusters")[0]), 2.0) if question.cluster else 0.0
     rows_each, in_cluster = _tidy([rows_each, in_cluster])
-    return ScorePlan(
+    plan = ScorePlan(
         tuple(populations),
         tuple(outcomes),
         rows_each=rows_each,
         rows_in_cluster=in_cluster,
-        time_scale=_time_scale(counted) if question.follow_up else (),
         has_competing=bool(question.follow_up and question.follow_up.competing),
         evidence=len(EVIDENCE),
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),
     )
+    return _with_course(plan, counted) if question.follow_up else plan
 
 
 class Counted:
@@ -102,16 +104,15 @@ def _outcome(kind: OutcomeType, reach: float, sums: Floats, rows: float) -> Outc
     return OutcomePlan(kind, *_tidy([risk, math.sqrt(risk * (1 - risk)), 1.0, share, rate]))
 
 
-def _time_scale(counted: Counted) -> tuple[float, ...]:
-    """The cumulative hazard's shape, drawn towards a straight line as far as chance and noise can explain."""
-    events, exposure = counted.sums("course")
-    widths = np.diff(floats(FINE_EDGES))
-    exposure = np.maximum(np.maximum.accumulate(exposure[::-1])[::-1], _LEAST_ROWS) * widths
-    expected = exposure * max(float(total(events)), 1.0) / total(exposure)
-    trust = expected * expected / (expected * expected + expected + counted.variances("course")[0])
-    relative = 1 + trust * (np.maximum(events, 0.0) / expected - 1)
-    accrued = np.add.accumulate(np.maximum(relative, 0.01) * widths)
-    return (0.0, *_tidy(accrued / accrued[-1]))
+def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
+    noise = float(counted.variances("course").max())
+    course = course_plan(counted.sums("course"), counted.sums("censoring"), noise)
+    return replace(
+        plan,
+        time_scale=_tidy(course.time_scale),
+        patient_scale=_tidy(course.patient_scale),
+        uncensored=tuple(map(_tidy, course.uncensored)),
+    )
 
 
 def _shares(encoding: Encoding, terms: Floats) -> tuple[float, ...]:

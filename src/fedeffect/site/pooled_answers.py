@@ -28,10 +28,12 @@ from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import core_of, header_of
+from fedeffect.messages.request import core_of, header_of, with_header
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums
+from fedeffect.scoring.totals.course import course_parts
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
@@ -77,11 +79,13 @@ def answer(
             return _learn(request, site, cohort, limits)
         if header.step == "score":
             return _score(request, site, cohort, limits)
-        of_proxies = None
+        of_models = None
         if header.question.proxies:
-            of_proxies = moment_parts(request, cohort, _site_models(request, cohort))
+            of_models = moment_parts(request, cohort, _site_models(request, cohort))
+        elif header.question.follow_up:
+            of_models = course_parts(cohort, _site_models(request, cohort))
         kind = header.question.outcome_type
-        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, of_proxies)
+        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, of_models)
         return Draft(Message(), sums=sums)
 
 
@@ -91,7 +95,10 @@ def _name(request: Message, cohort: EncodedCohort) -> str:
 
 
 def _site_models(request: Message, cohort: _Rows) -> SiteFit:
-    key = sha256(core_of(request).encode()), cohort.encoded.coding
+    """Census and Score share one fit."""
+    core = core_of(request)
+    core = with_header(core, replace(header_of(core), step="score", features=0, method=METHOD))
+    key = sha256(core.encode()), cohort.encoded.coding
     return cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
 
 

@@ -1,21 +1,19 @@
 """Which rows a study keeps, at a bit a row, and the counts that follow from that."""
 
 from collections.abc import Callable
-from operator import gt
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from fedeffect.cohort.flat.selection import Census, condition_masks, first_rows, numbers, select
-from fedeffect.cohort.flat.short_follow_up import STEPS, Followed
+from fedeffect.cohort.flat.selection import Census, condition_masks, numbers, select
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.table.masks import Masks
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.rows import Words, pack
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import LARGEST_OUTCOME, Question
-from fedeffect.study.table import Table, spans
+from fedeffect.study.table import Table
 
 _CENSUS_ROWS = 1 << 19
 
@@ -90,29 +88,7 @@ class CohortMembership:
         )
         asked = self._question
         about = [asked.cohort, asked.treatment, asked.outcome, asked.follow_up, asked.derived or None]
-        is_short = asked.follow_up and any(map(gt, census.unknown, census.reached))
-        return replace(
-            census,
-            followed=self._followed() if is_short else (),
-            about=canonical_json(about).decode(),
-        )
-
-    def _followed(self) -> tuple[Followed, ...]:
-        """By each patient's first row in each arm."""
-        left, ended = np.zeros((2, 2, STEPS + 1), np.int64)
-        for span in spans(self._table):
-            rows, keys = select(self._question, self._table, *span), self._table.keys(*span)
-            assert rows.ending is not None
-            steps = np.minimum(np.nan_to_num(rows.outcome) * STEPS, STEPS - 1).astype(np.intp)
-            steps[rows.ending == Ending.HORIZON] = STEPS
-            for arm in (0, 1):
-                own = np.flatnonzero(rows.kept & (rows.treated == arm))
-                own = own[first_rows(keys[own])]
-                left[arm] += np.bincount(steps[own], minlength=STEPS + 1)
-                ended[arm] += np.bincount(
-                    steps[own[rows.ending[own] <= Ending.COMPETING]], minlength=STEPS + 1
-                )
-        return tuple(map(Followed.of, [*left, left.sum(0)], [*ended, ended.sum(0)]))
+        return replace(census, about=canonical_json(about).decode())
 
     def _members(self, start: int, stop: int, everyone: Words) -> Members:
         eligible = self._cohort.read(start, stop, 1)[0] if self._cohort else everyone

@@ -9,7 +9,6 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
-from fedeffect.cohort.flat.short_follow_up import Followed
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.table.masks import Masks
@@ -54,7 +53,6 @@ class Census(Struct, frozen=True):
     lost: tuple[int, ...]  # rows at each of STEPS
     lost_patients: tuple[int, ...]
     eligible_patients: int
-    followed: tuple[Followed, ...] = ()  # each arm and then both, if most were censored in either
     about: str = ""  # all in the question that decides these counts, which keys the decisions on them
 
     def attrition(self, limits: Limits) -> NDArray[np.int64]:

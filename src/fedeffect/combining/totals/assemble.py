@@ -86,7 +86,7 @@ def combine(
         whole_network=whole_network,
         whole_network_assumes=assumption,
         arms=arms,
-        warnings=tuple(warnings(network, entries, checks, omissions, spanned)),
+        warnings=(*warnings(network, entries, checks, omissions, spanned), *controls.warnings()),
         diagnostics=tuple(checks),
         attrition=table.attrition(everyone),
         criteria=table.criteria(question, everyone),

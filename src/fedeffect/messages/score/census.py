@@ -8,7 +8,6 @@ from functools import lru_cache
 
 import numpy as np
 
-from fedeffect.exact.maths import floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.messages.score.sealed import part
@@ -28,14 +27,15 @@ ABSENT, EVENTS, LIVED = range(3)
 @lru_cache(maxsize=4)
 def census_layout(encoding: Encoding, subgroups: int, outcomes: int) -> Layout:
     intervals = len(FINE_EDGES) - 1
-    course = floats([[NOISE], [NOISE * math.sqrt(intervals)]]) * np.ones(intervals)
+    course = np.full((2, intervals), NOISE)
     return Layout(
         (
             part("further rows", [NOISE]),  # beyond each patient's first
             part("clusters", [NOISE]),
             part("subgroups", np.full((subgroups, 2), NOISE * math.sqrt(max(subgroups, 1)))),
             part("outcomes", np.full((outcomes, 3), NOISE)),
-            part("course", course),  # the main outcome's events and exposure, by interval
+            part("course", course),  # the main outcome's events, and those that the models expect
+            part("censoring", [course, course * math.sqrt(intervals)]),  # each arm's censored, and at risk
             part("terms", np.full(term_count(encoding), NOISE)),
         )
     )

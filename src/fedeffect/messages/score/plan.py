@@ -65,6 +65,10 @@ class ScorePlan(Struct, frozen=True):
     """The mean number of a cluster's rows, if the study names a column of clusters."""
     time_scale: tuple[float, ...] = ()
     """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
+    patient_scale: tuple[float, ...] = ()
+    """The same for one patient. The network's hazard also falls as its sickest patients leave."""
+    uncensored: tuple[tuple[float, ...], ...] = ()
+    """For survival: each arm's chance of not having been censored, in each of those intervals."""
     has_competing: bool = True
     evidence: int = 0
     """How many kinds of evidence of bias the learner gives."""

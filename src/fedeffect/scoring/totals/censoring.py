@@ -5,9 +5,9 @@ event by the horizon for a patient still followed at t. The event's indicator Y 
 
     Y* = 1{not censored} Y / G(T-) + integral of Q(t) dM(t) / G(t),
 
-whose mean is Y's if either G or Q is right. Q comes from the shared models alone, with hazards that are
-constant on the network's time scale, less its change of case mix. So it is as good at a site of ten patients
-as at one of a million. G is the site's own, since each has its own reasons for losing patients.
+whose mean is Y's if either G or Q is right. Q comes from the models, with hazards that are constant on the
+plan's `patient_scale`. So it is as good at a site of ten patients as at one of a million. G is the site's
+own, since each has its own reasons for losing patients. journal/unequal-follow-up.md has the trials.
 """
 
 from collections.abc import Mapping
@@ -19,10 +19,11 @@ from fedeffect.cohort.rows import Block, Cohort, Ending
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.interface import SiteFit
 from fedeffect.messages.learner.stages.problem import EVENT
-from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.plan import FINE_EDGES, ScorePlan
 from fedeffect.scoring.score import hazards
 from fedeffect.scoring.score.hazards import CELLS, Hazard
-from fedeffect.scoring.totals.measures import Modelled
+from fedeffect.scoring.totals.measures import Modelled, shares_lived
+from fedeffect.study.conditions import Mask
 
 _FIT_ROWS = 1 << 15
 """Of each arm. The score is doubly robust, so the errors of this fit enter only as a product."""
@@ -30,7 +31,8 @@ _MOST_WEIGHT = 20.0
 """For not being censored. Beyond it, the shared models stand in for the patients who were."""
 _MOST_HAZARD = 10.0
 _EDGE_CELLS = np.rint(floats(FINE_EDGES) * CELLS).astype(np.intp)
-_FEW_AT_RISK = 10.0  # so many usual patients steady the mean hazard of those at risk
+_MOST_RAISED = 3.0
+"""A site's follow-up stands for at most so many times as much as it has."""
 _CENSORED, _EVENT = 0, 1  # their places among the `_log_hazards`
 
 
@@ -43,41 +45,86 @@ def _log_hazards(means: Mapping[str, Floats]) -> Floats:
 
 
 @dataclass(frozen=True)
+class _Prospects:
+    """Some rows' hazards on a patient's time scale: of the event, and of either kind of event."""
+
+    event: Floats
+    leaving: Floats
+    scale: Floats
+
+    @classmethod
+    def of(cls, log_hazards: Floats, scale: Floats) -> "_Prospects":
+        plain = exp(log_hazards[:-1])
+        by_cause = plain / _stretch(total(plain, 0), scale)
+        return cls(by_cause[_EVENT], total(by_cause[_EVENT:], 0), scale)
+
+    def in_own_arm(self, treated: Mask) -> "_Prospects":
+        event, leaving = (np.where(treated, each[1], each[0]) for each in (self.event, self.leaving))
+        return _Prospects(event, leaving, self.scale)
+
+    def risk(self) -> Floats:
+        return _risk_ahead(self.event, self.leaving, 1.0)
+
+    def ahead(self) -> Floats:
+        """(intervals, rows): Q in the middle of each."""
+        return _risk_ahead(self.event, self.leaving, 1 - self._middles)
+
+    def accruing(self) -> Floats:
+        """(intervals, rows): the hazard of the event over each."""
+        return self.event * np.diff(self.scale)[:, None]
+
+    def events(self) -> Floats:
+        """(intervals, rows): the chance of the event in each, if nobody were censored."""
+        return self.accruing() * _surviving(self.leaving * self._middles)
+
+    @property
+    def _middles(self) -> Floats:
+        return (self.scale[:-1, None] + self.scale[1:, None]) / 2
+
+
+@dataclass(frozen=True)
 class Censoring:
     """A site's Cox model of censoring in each arm."""
 
-    arms: tuple[Hazard, Hazard]
-    case_mix: Floats
-    """In each interval, the mean hazard of the event that the models give to those who are still at risk."""
+    arms: tuple[Hazard, ...]
+    patient_scale: Floats
+    unseen: Floats
+    """In each arm, the events in time that next to nobody is followed for, over those that are seen."""
+    evening: Floats
+    """(arms, intervals): weights that give the site the same share of both arms' patients at risk.
+
+    Without them, a risky hospital that follows one arm for less time makes that arm's late hazard look low.
+    """
 
     @classmethod
-    def fit(cls, cohort: Cohort, models: SiteFit) -> "Censoring":
+    def fit(cls, cohort: Cohort, models: SiteFit, plan: ScorePlan) -> "Censoring":
         """From each arm's leading rows, which are a random sample."""
         samples: tuple[list[Floats], list[Floats]] = ([], [])
-        at_risk = np.zeros((2, len(FINE_EDGES) - 1))
         for start in range(0, min(cohort.rows, 8 * _FIT_ROWS), _FIT_ROWS):
             block = cohort.block(start, start + _FIT_ROWS, ())
             indices = _log_hazards(models.predict(cohort.read(start, start + _FIT_ROWS)).means)
             last = hazards.last_at_risk_of_censoring(
                 hazards.cells_of(block.outcome, block.known), block.ending
             )
-            at_risk += _at_risk(block, exp(indices[_EVENT]))
             for arm, sample in enumerate(samples):
                 columns = np.vstack([last, block.ending == Ending.CENSORED, indices[:, arm]])
                 sample.append(columns[:, block.treated == arm])
             if all(sum(part.shape[1] for part in sample) >= _FIT_ROWS // 2 for sample in samples):
                 break
-        control, treated = (np.hstack(sample)[:, :_FIT_ROWS] for sample in samples)
-        rows, expected = at_risk
-        usual = total(expected) / max(float(total(rows)), 1e-9) + 1e-9
-        case_mix = (expected + _FEW_AT_RISK * usual) / (rows + _FEW_AT_RISK)
-        return cls((_fit_arm(control), _fit_arm(treated)), case_mix)
+        scale = floats(plan.patient_scale)
+        arms = []
+        unseen = []
+        for sample in samples:
+            columns = np.hstack(sample)[:, :_FIT_ROWS]
+            hazard = hazards.fit_hazard(columns[2:], columns[0].astype(np.intp), columns[1] > 0, _CENSORED)
+            arms.append(hazard)
+            unseen.append(_unseen(hazard, columns[2:], scale))
+        followed = floats([_uncensored(hazard) for hazard in arms]) / floats(plan.uncensored)
+        evening = np.minimum(_MOST_RAISED * followed.min(axis=0), 1.0) / followed
+        return cls(tuple(arms), scale, floats(unseen), evening)
 
-    def scores(
-        self, block: Block, means: Mapping[str, Floats], time_scale: Floats
-    ) -> tuple[Modelled, Floats]:
-        """The main outcome, and each row's `WeightedRows.retention`."""
-        time_scale = self._for_one_patient(time_scale)
+    def scores(self, block: Block, means: Mapping[str, Floats]) -> tuple[Modelled, Floats]:
+        """The main outcome, and each row's `WeightedRows.retention` within the site."""
         indices = _log_hazards(means)
         cells = hazards.cells_of(block.outcome, block.known)
         endured, excess = self._cumulative(block, indices, cells)
@@ -85,25 +132,21 @@ class Censoring:
         # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
         standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGE_CELLS[:, None] < cells))
 
-        hazards_by_cause = exp(indices[:-1]) / _stretch(total(exp(indices[:-1]), 0), time_scale)
-        event = hazards_by_cause[1]
-        leaving = total(hazards_by_cause[1:], 0)
-        risks = _risk_ahead(event, leaving, 1.0)
-        own_event = np.where(block.treated, event[1], event[0])
-        own_leaving = np.where(block.treated, leaving[1], leaving[0])
-        own_risk = np.where(block.treated, risks[1], risks[0])
-        time_left = 1 - (time_scale[:-1] + time_scale[1:]) / 2
-        ahead = _risk_ahead(own_event, own_leaving, time_left[:, None])
-        imputed = own_risk * (1 - standing[0]) + total(ahead * (standing[:-1] - standing[1:]), 0)
-        pseudo = inverse[-1] * (block.ending == Ending.EVENT) + imputed
+        in_both = _Prospects.of(indices, self.patient_scale)
+        own = in_both.in_own_arm(block.treated)
+        had_event = block.ending == Ending.EVENT
+        imputed = total(own.ahead() * (standing[:-1] - standing[1:]), 0)
+        residual = inverse[-1] * had_event + imputed - own.risk() * standing[0]
+        # The models' error in the time that was seen is taken to last through the time that was not.
+        surprise = had_event - total(own.accruing() * shares_lived(block.outcome), 0)
+        residual += self.unseen[block.treated.astype(np.intp)] * surprise
 
         retention = np.minimum(exp(np.clip(excess, -_MOST_HAZARD, _MOST_HAZARD)), _MOST_WEIGHT)
-        return Modelled(risks, pseudo - own_risk, np.ones(len(pseudo))), retention
+        return Modelled(in_both.risk(), residual, np.ones(len(residual))), retention
 
-    def _for_one_patient(self, time_scale: Floats) -> Floats:
-        """The network's hazard falls as its sickest patients leave, which says nothing of any one's own."""
-        accrued = np.add.accumulate(np.diff(time_scale) / self.case_mix)
-        return np.append(0.0, accrued / accrued[-1])
+    def across_sites(self, block: Block, retention: Floats) -> Floats:
+        """The retention for the network's sums."""
+        return retention * self.evening.T[:, block.treated.astype(np.intp)]
 
     def _cumulative(self, block: Block, indices: Floats, cells: hazards.Cells) -> tuple[Floats, Floats]:
         """The hazard of censoring that each row has endured by each edge, and by how much that of such a
@@ -122,16 +165,28 @@ class Censoring:
         return endured, excess
 
 
-def _at_risk(block: Block, event_hazards: Floats) -> Floats:
-    """(2, intervals): the rows at risk, and the sum of their hazards."""
-    edges = floats(FINE_EDGES)[:, None]
-    shares = np.clip((block.outcome - edges[:-1]) / np.diff(edges, axis=0), 0.0, 1.0)
-    own = np.where(block.treated, event_hazards[1], event_hazards[0])
-    return total([shares, shares * own])
+def _surviving(cumulative: Floats) -> Floats:
+    return exp(-np.minimum(cumulative, _MOST_HAZARD))
 
 
-def _fit_arm(sample: Floats) -> Hazard:
-    return hazards.fit_hazard(sample[2:], sample[0].astype(np.intp), sample[1] > 0, _CENSORED)
+def _uncensored(hazard: Hazard) -> Floats:
+    """A usual patient's mean chance, in each interval, of not having been censored."""
+    by_cell = _surviving(hazard.baseline[:-1])
+    return floats([total(cells) / len(cells) for cells in np.split(by_cell, _EDGE_CELLS[1:-1])])
+
+
+def _unseen(hazard: Hazard, indices: Floats, scale: Floats) -> float:
+    prospects = _Prospects.of(indices, scale)
+    steps = (
+        hazard.ratios_at(indices, _EDGE_CELLS) * np.diff(hazard.baseline[_EDGE_CELLS], prepend=0.0)[:, None]
+    )
+    at_edges = _surviving(np.add.accumulate(steps))
+    uncensored = (at_edges[:-1] + at_edges[1:]) / 2
+    beyond_weights = np.maximum(1 - _MOST_WEIGHT * uncensored, 0.0)
+    events = prospects.events()
+    unseen = total(total(events * (1 - prospects.ahead()) * beyond_weights))
+    seen = total(total(events * uncensored))
+    return min(float(unseen / (seen + 1e-300)), _MOST_RAISED - 1)
 
 
 def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
@@ -150,4 +205,4 @@ def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
 
 
 def _risk_ahead(event: Floats, leaving: Floats, time_left: Floats | float) -> Floats:
-    return event / leaving * (1 - exp(-np.minimum(leaving * time_left, _MOST_HAZARD)))
+    return event / leaving * (1 - _surviving(leaving * time_left))

@@ -9,9 +9,9 @@ from fedeffect.cohort.rows import Block, Cohort, Ending, OtherOutcome
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import census
-from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.messages.sums import Layout, Vector
 from fedeffect.scoring.totals import table
+from fedeffect.scoring.totals.course import counted_rows
 from fedeffect.scoring.totals.weighted import ONE, Named, added, rounded, summed
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import OutcomeType
@@ -22,8 +22,10 @@ def census_sums(
     encoding: Encoding,
     kind: OutcomeType,
     cohort: Cohort,
-    of_proxies: dict[str, Floats] | None = None,
+    modelled: dict[str, Floats] | None = None,
 ) -> Vector:
+    """`modelled` has the parts that need the models: those of proxies, or of a survival study's course."""
+
     def of_block(start: int, stop: int) -> Named:
         return _block_sums(cohort.block(start, stop, ()), kind)
 
@@ -36,20 +38,18 @@ def census_sums(
     histograms = table.histograms(encoding, leading, floats([leading.first]))
     terms = table.term_sums(encoding, histograms, reach=0.0)  # only the flags are counted
     parts["terms"] = terms[0, 0] + terms[0, 1]
-    return layout.pack(sums["patients"] / ONE, parts | (of_proxies or {}))
+    parts |= dict.fromkeys(("course", "censoring"), floats(0.0))
+    return layout.pack(sums["patients"] / ONE, parts | (modelled or {}))
 
 
 def _block_sums(block: Block, kind: OutcomeType) -> Named:
-    places = np.arange(len(block.first))
-    counted = places - np.maximum.accumulate(places * block.first) < census.MOST_ROWS
+    counted = counted_rows(block.first)
     arms = np.stack([~block.treated, block.treated]) & counted
     main = np.zeros((3, len(counted)))
     main[census.ABSENT] = ~block.known
-    course = np.zeros((2, len(FINE_EDGES) - 1))
     if kind == "survival":
         main[census.EVENTS] = block.ending == Ending.EVENT
         main[census.LIVED] = block.outcome
-        course = _course(block.outcome[counted], block.ending[counted] == Ending.EVENT)
     elif kind == "binary":
         main[census.EVENTS] = block.outcome
     outcomes = [summed(rounded(main * counted))]
@@ -61,17 +61,9 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
         "further rows": summed(rounded(floats([counted & ~block.first]))),
         "subgroups": summed(rounded(floats(block.subgroups.reshape(-1, 1, len(counted)) & arms))),
         "outcomes": np.array(outcomes, np.int64),
-        "course": course.astype(np.int64),
         "rows by cluster": np.bincount(np.zeros(0, int) if block.clusters is None else block.clusters),
     }
     return {name: each.ravel() for name, each in sums.items()}
-
-
-def _course(lived: Floats, had_event: Mask) -> Floats:
-    edges = floats(FINE_EDGES)
-    last = np.maximum(np.searchsorted(edges, lived[had_event]) - 1, 0)
-    exposure = np.clip((lived - edges[:-1, None]) / np.diff(edges)[:, None], 0.0, 1.0)
-    return floats([np.bincount(last, minlength=len(edges) - 1) * ONE, summed(rounded(exposure))])
 
 
 def _of_other(outcome: OtherOutcome, counted: Mask, at_risk: Floats, in_all: float) -> list[float]:

@@ -1,17 +1,20 @@
 """What some rows add to the parts of one measure."""
 
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 import numpy as np
 
-from fedeffect.cohort.rows import Ending, FollowUp
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.cohort.rows import Ending, FollowUp, Places
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, Measure
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.ratios import ratio_sums
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, rounded, summed
 from fedeffect.study.conditions import Mask
+
+WIDTHS = np.diff(floats(FINE_EDGES))
 
 
 @dataclass(frozen=True)
@@ -38,38 +41,50 @@ def weighted_means(rows: WeightedRows, values: Floats) -> Whole:
     return ratio_sums(rows, weights, weights * values, rows.weights)
 
 
+def shares_lived(lived: Floats) -> Floats:
+    """(fine intervals, rows): the share of each for which a row was at risk."""
+    return np.clip((lived - floats(FINE_EDGES)[:-1, None]) / WIDTHS[:, None], 0.0, 1.0)
+
+
+def last_interval(lived: Floats) -> Places:
+    """The fine interval in which each row's follow-up ended."""
+    return np.maximum(np.searchsorted(FINE_EDGES, lived - 1 / ONE) - 1, 0)
+
+
 def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
-    """Weighted events and time at risk: in all for their variance, and by interval for their course."""
-    weights = rows.weights
+    """Weighted events and time at risk: in all for their variance, and by interval for their course.
+
+    A weight changes from one fine interval to the next, even where the measure's own intervals are coarse.
+    """
     edges = measure.edges
+    lengths = np.diff(edges)
     ends = np.searchsorted(FINE_EDGES, edges)
     scale = floats(measure.plan.time_scale)[ends] if measure.outcome == 0 else edges
-    last = np.maximum(np.searchsorted(edges, follow_up.lived - 1 / ONE) - 1, 0)
-    had_event = follow_up.ending == Ending.EVENT
-    had_competing = follow_up.ending == Ending.COMPETING
+    weights = rows.weights * (np.ones((len(WIDTHS), 1)) if rows.retention is None else rows.retention)
+    times = weights * shares_lived(follow_up.lived) * WIDTHS[:, None]
+    exposed = floats([total(times[start:stop], 0) for start, stop in pairwise(ends)]) / lengths[:, None]
+    time_at_risk = total(exposed * np.diff(scale)[:, None], 0)
 
-    events = np.zeros(len(weights))
-    time_at_risk = np.zeros(len(weights))
-    intervals = np.empty((3, 2, len(edges) - 1), np.int64)
-    timing = np.zeros((2, 2, len(edges) - 1), np.int64)
-    for at in range(len(edges) - 1):
-        middle = (ends[at] + ends[at + 1]) // 2
-        current = weights if rows.retention is None else weights * rows.retention[middle]
-        lived = np.clip((follow_up.lived - edges[at]) / (edges[at + 1] - edges[at]), 0.0, 1.0)
-        struck = had_event & (last == at)
-        removed = had_competing & (last == at)
-        events += current * struck
-        time_at_risk += current * lived * (scale[at + 1] - scale[at])
-        in_arms = rows.arms * current
-        intervals[sealed.EVENTS, :, at] = summed(rounded(in_arms[:, struck]))
-        intervals[sealed.COMPETING, :, at] = summed(rounded(in_arms[:, removed]))
-        intervals[sealed.EXPOSED, :, at] = summed(rounded(in_arms * np.where(struck | removed, 1.0, lived)))
-        if measure.is_headline:
-            for kind, ended in ((sealed.EVENTS, struck), (sealed.COMPETING, removed)):
-                timing[kind, :, at] = summed(rounded(in_arms[:, ended] * (lived[ended] - 0.5)))
+    events = np.zeros(len(time_at_risk))
+    intervals = np.empty((3, 2 * len(lengths)), np.int64)
+    timing = np.empty((2, 2 * len(lengths)), np.int64)
+    for kind, ending in ((sealed.EVENTS, Ending.EVENT), (sealed.COMPETING, Ending.COMPETING)):
+        ended = np.flatnonzero(follow_up.ending == ending)
+        last = last_interval(follow_up.lived[ended])
+        final = weights[last, ended]
+        places = np.searchsorted(ends, last, side="right") - 1
+        lived = np.clip((follow_up.lived[ended] - edges[places]) / lengths[places], 0.0, 1.0)
+        exposed[places, ended] += final * (1 - lived)
+        cells = places + len(lengths) * rows.treated[ended]
+        intervals[kind] = np.bincount(cells, rounded(final), 2 * len(lengths))
+        timing[kind] = np.bincount(cells, rounded(final * (lived - 0.5)), 2 * len(lengths))
+        if ending == Ending.EVENT:
+            events[ended] = final
+    whole = rounded(exposed).astype(np.int64)
+    intervals[sealed.EXPOSED] = (rows.arms.astype(np.int64) @ whole.T).ravel()
     return {
         "timing": timing.ravel(),
-        "rates": ratio_sums(rows, rows.arms * time_at_risk, rows.arms * events, weights),
+        "rates": ratio_sums(rows, rows.arms * time_at_risk, rows.arms * events, rows.weights),
         "intervals": intervals.ravel(),
     }
 

@@ -61,7 +61,7 @@ def score_vectors(
     bridges: SiteBridges | None = None,
 ) -> list[Vector]:
     """The exact sums in each plan's layout. The plans must be of one study."""
-    censoring = Censoring.fit(cohort, models) if plans[0].is_survival else None
+    censoring = Censoring.fit(cohort, models, plans[0]) if plans[0].is_survival else None
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
@@ -69,13 +69,16 @@ def score_vectors(
         if censoring is None:
             scored = _Scored(block, fitted, _uncensored(plans[0], block, fitted), None)
         else:
-            scored = _Scored(
-                block, fitted, *censoring.scores(block, fitted.means, floats(plans[0].time_scale))
-            )
+            scored = _Scored(block, fitted, *censoring.scores(block, fitted.means))
         if bridges:
             proximal = bridges.scores(plans[0].outcomes[0], block, fitted, scored.outcome)
             scored = replace(scored, proximal=proximal)
-        return [added(_block_sums(plan, encoding, features, scored)) for plan in plans]
+        pooled = scored
+        if censoring and scored.retention is not None:
+            pooled = replace(scored, retention=censoring.across_sites(block, scored.retention))
+        return [
+            added(_block_sums(plan, encoding, features, scored if plan.is_own else pooled)) for plan in plans
+        ]
 
     sums: list[Named] = [{} for _ in plans]
     for terms in blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace):

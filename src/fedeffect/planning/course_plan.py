@@ -1,0 +1,52 @@
+"""From the Census round's totals to the course of a survival study's hazards."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedeffect.exact.maths import Floats, exp, floats, total
+from fedeffect.messages.score.plan import FINE_EDGES
+
+_WIDTHS = np.diff(floats(FINE_EDGES))
+_LEAST_AT_RISK = 11.0
+_LEAST_RELATIVE = 0.01
+_MOST_CENSORING = 10.0  # cumulative hazard
+_HAZARD_DOUBT, _CASE_MIX_DOUBT = 1.0, 0.3
+"""How far each may be from constant, as a share of itself, before any sums are read."""
+
+
+class CoursePlan(NamedTuple):
+    """`ScorePlan` describes these fields."""
+
+    time_scale: Floats
+    patient_scale: Floats
+    uncensored: Floats
+
+
+def course_plan(course: Floats, censoring: Floats, noise: float) -> CoursePlan:
+    """From the parts of those names. `noise` is the variance of that on a count."""
+    events, expected = course
+    censored, at_risk = censoring
+    never_rising = np.maximum.accumulate(at_risk[:, ::-1], axis=1)[:, ::-1]
+    by_arm = np.maximum(never_rising, _LEAST_AT_RISK) * _WIDTHS
+    exposure = total(by_arm, 0)
+
+    case_mix = _hazards(expected, exposure, noise, _CASE_MIX_DOUBT)
+    of_a_patient = _hazards(events, exposure * case_mix, 2 * noise)
+    steps = _hazards(censored, by_arm, noise) * _WIDTHS
+    by_middles = np.minimum(np.add.accumulate(steps, axis=1) - steps / 2, _MOST_CENSORING)
+    return CoursePlan(_scale(_hazards(events, exposure, noise)), _scale(of_a_patient), exp(-by_middles))
+
+
+def _hazards(counts: Floats, exposure: Floats, noise: float, doubt: float = _HAZARD_DOUBT) -> Floats:
+    """In each interval, drawn towards their mean as far as chance and noise can explain."""
+    mean = (np.maximum(total(counts), 1.0) / total(exposure))[..., None]
+    expected = exposure * mean
+    prior = np.square(doubt * expected)
+    trust = prior / (prior + expected + noise)
+    return mean * np.maximum(1 + trust * (np.maximum(counts, 0.0) / expected - 1), _LEAST_RELATIVE)
+
+
+def _scale(hazards: Floats) -> Floats:
+    accrued = np.add.accumulate(hazards * _WIDTHS)
+    return np.append(0.0, accrued / accrued[-1])

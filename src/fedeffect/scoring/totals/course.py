@@ -1,0 +1,43 @@
+"""A site's sums for the Census on how the hazards of the event and of censoring change during follow-up."""
+
+import numpy as np
+
+from fedeffect.cohort.rows import Cohort, Ending
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.learner.interface import SiteFit
+from fedeffect.messages.learner.stages.problem import EVENT
+from fedeffect.messages.score import census
+from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.scoring.totals.measures import WIDTHS, last_interval, shares_lived
+from fedeffect.study.conditions import Mask
+
+_LEADING_ROWS = 1 << 15
+_EARLY = slice(0, FINE_EDGES.index(0.2))
+
+
+def counted_rows(first: Mask) -> Mask:
+    """Those of each patient's that the Census counts."""
+    places = np.arange(len(first))
+    return places - np.maximum.accumulate(places * first) < census.MOST_ROWS
+
+
+def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
+    """The expected events are those of the patients still at risk, had each kept her early hazard.
+
+    Every site sees the early part, so the length of its follow-up does not change their scale.
+    """
+    block = cohort.block(0, _LEADING_ROWS, ())
+    hazards = models.predict(cohort.read(0, _LEADING_ROWS)).means[EVENT]
+    counted = counted_rows(block.first)
+    course = np.zeros((2, len(WIDTHS)))
+    censoring = np.zeros((2, 2, len(WIDTHS)))
+    for arm in (0, 1):
+        rows = counted & (block.treated == arm)
+        shares = shares_lived(block.outcome[rows])
+        last = last_interval(block.outcome[rows])
+        events = np.bincount(last, block.ending[rows] == Ending.EVENT, len(WIDTHS))
+        censored = np.bincount(last, block.ending[rows] == Ending.CENSORED, len(WIDTHS))
+        expected = total(shares * hazards[arm, rows]) * WIDTHS
+        course += floats([events, expected * (total(events[_EARLY]) / (total(expected[_EARLY]) + 1e-300))])
+        censoring[:, arm] = censored, total(shares)
+    return {"course": course, "censoring": censoring}

@@ -1,0 +1,60 @@
+"""Hospitals that differ in both their patients' risk and the length of their follow-up."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.pooled.hospitals import Hospitals, errors, width
+
+STUDY = {"treatment": "treated", "outcome": "stroke", "outcome_type": "survival", "covariates": ["severity"]}
+STUDY["secondary_outcomes"] = ["bleed"]
+STUDY["follow_up"] = {"time": "to_stroke", "horizon": 1, "times": {"bleed": "to_bleed"}}
+
+
+def network(seed, rows, hazard, lost_at_risky, ratio=1.0, shape=1.0):
+    """Two of four hospitals have three times the hazard. `lost_at_risky` gives their times of censoring."""
+    rng = np.random.default_rng(seed)
+    sites = {}
+    for site, is_risky in enumerate([True, True, False, False]):
+        severity = rng.normal(size=rows)
+        treated = rng.random(rows) < expit(0.5 * severity)
+        own = hazard * np.exp(0.4 * severity) * 3**is_risky
+        lost = np.minimum(lost_at_risky(rng, treated) if is_risky else rng.exponential(3, rows), 1.01)
+        columns = {"severity": severity, "treated": treated, "_risk": 1 - np.exp(-own * ratio)}
+        columns["_effect"] = np.exp(-own) - np.exp(-own * ratio)
+        for outcome in ("stroke", "bleed"):
+            time = rng.exponential(1 / (own * ratio**treated)) ** (1 / shape)
+            columns |= {outcome: time < lost, f"to_{outcome}": np.minimum(time, lost)}
+        sites[f"site_{site}"] = columns
+    return Hospitals(sites)
+
+
+def stopping_short(rng, treated):
+    return rng.uniform(0.3, 0.55, len(treated))
+
+
+def test_a_drug_does_not_look_good_for_being_followed_less_at_risky_hospitals():
+    sites = network(0, 8000, 0.15, lambda rng, treated: rng.exponential(np.where(treated, 0.7, 3)))
+    estimate = sites.run(STUDY).estimate
+    bleed = estimate.secondary_outcomes["bleed"]
+    for ratio in (estimate.estimands.hazard_ratio, bleed.hazard_ratio, bleed.risk_ratio):
+        assert errors(ratio, 1) < 3 and width(ratio) < 0.13
+    assert errors(bleed.arms.treated.outcome, sites.pooled("_risk").mean()) < 3
+    assert errors(estimate.survival.curve[7].difference, 0) < 3
+
+
+def test_the_hazard_ratio_is_right_where_risky_hospitals_took_up_the_drug_late():
+    sites = network(1, 8000, 0.15, lambda rng, treated: np.where(treated, stopping_short(rng, treated), 2))
+    estimate = sites.run(STUDY).estimate
+    for ratio in (estimate.estimands.hazard_ratio, estimate.secondary_outcomes["bleed"].hazard_ratio):
+        assert errors(ratio, 1) < 3 and width(ratio) < 0.15
+
+
+@pytest.mark.parametrize(("hazard", "shape"), [(1.2, 1.0), (0.3, 0.5), (0.3, 1.6)])
+def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, shape):
+    """The first is like the outside case survival_site_short_of_horizon."""
+    sites = network(2, 10_000, hazard, stopping_short, ratio=0.5, shape=shape)
+    estimate = sites.run(STUDY).estimate
+    assert errors(estimate.face_value, sites.pooled("_effect").mean()) < 3
+    assert estimate.arms.treated.outcome.estimate == pytest.approx(sites.pooled("_risk").mean(), abs=0.015)
+    assert width(estimate.face_value) < 0.04
