@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from tests.estimation.pipeline.declaring import declaring
 from tests.pooled.hospitals import Hospitals, errors, width
 
 STUDY = {"treatment": "treated", "outcome": "stroke", "outcome_type": "survival", "covariates": ["severity"]}
@@ -54,7 +55,9 @@ def test_the_hazard_ratio_is_right_where_risky_hospitals_took_up_the_drug_late()
 def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, shape):
     """The first is like the outside case survival_site_short_of_horizon."""
     sites = network(2, 10_000, hazard, stopping_short, ratio=0.5, shape=shape)
-    estimate = sites.run(STUDY).estimate
+    # Shorter times with more events could as well be other units, so the dictionary settles it.
+    lines = [f'columns.to_{name}.at.site_{at} = "checked"' for name in ("stroke", "bleed") for at in (0, 1)]
+    estimate = sites.run(STUDY, **declaring("\n".join(lines))).estimate
     assert errors(estimate.face_value, sites.pooled("_effect").mean()) < 3
     assert estimate.arms.treated.outcome.estimate == pytest.approx(sites.pooled("_risk").mean(), abs=0.015)
     assert width(estimate.face_value) < 0.04
