@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 
 import msgspec
+from msgspec.structs import replace
 
 FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
 LOGS = "logs"
@@ -208,6 +209,8 @@ class Sent(Part, frozen=True, kw_only=True):
     sha256: str
     note: str
     recovered: bool = False
+    is_sealed: bool = False
+    """Its envelopes are the line before it."""
 
 
 @dataclass(frozen=True)
@@ -220,6 +223,8 @@ class Episode:
     ended: float
     whole: float
 
+
+RESIZES = ("grow", "shrink", "lone-folder", "lone-home")
 
 Line = Began | Posed | Content | Call | Audited | Cold | Stalled | Phase
 
@@ -243,6 +248,7 @@ class Record:
         began, *rest = lines
         assert isinstance(began, Began)
         record = cls(began)
+        with_envelopes = set()
         for line in rest:
             match line:
                 case Posed():
@@ -261,9 +267,18 @@ class Record:
                     record.phases[line.name] = line.at
                 case Episode():
                     record.episodes.append(line)
+                case Sent(kind="envelopes"):
+                    with_envelopes.add((line.site, line.study, line.round))
                 case Sent(kind="summary"):
-                    record.sent[line.site, line.study].append(line)
+                    task = line.site, line.study, line.round
+                    record.sent[line.site, line.study].append(replace(line, is_sealed=task in with_envelopes))
+                    with_envelopes.discard(task)
         return record
+
+    def first_resized(self) -> float:
+        """When a coordinator was first added or removed. No hospital here accepts the new list."""
+        starts = (each.start - self.began.unix for each in self.episodes if each.kind in RESIZES)
+        return min(starts, default=math.inf)
 
     def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:
         """By study, every status that any answer held. Studies from before this run are left out."""

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from benchmarks.promises.estimates import CONTRIBUTED, COUNT_NOISE, SIGMAS, Counts, versions
 from benchmarks.promises.record import Record
 from benchmarks.promises.service import BLAMES_A_FAULT
+from fedeffect.site.access.coordinators import LEAST_COORDINATORS
 
 
 def summaries_recompute(record: Record) -> Iterator[str]:
@@ -19,17 +20,33 @@ def summaries_recompute(record: Record) -> Iterator[str]:
 
 
 def sites_log_what_they_sent(record: Record) -> Iterator[str]:
-    """A site's log has each summary that was used, whatever became of its disk, and no rival to it."""
+    """A site's log has each summary that was used, whatever became of its disk, and no rival to it.
+
+    If the coordinators change during a round, a site must protect the sums that it had sealed, and send them
+    again.
+    """
+    was_resized = record.first_resized() < math.inf
     for version in versions(record).values():
         for name, site in version.sites(*CONTRIBUTED).items():
             if site.summary not in {line.sha256 for line in record.sent[name, version.seen.study]}:
                 yield f"{version} has {site.summary} from {name}, whose release log lacks it"
     for (name, study), lines in record.sent.items():
+        sealed = {line.sha256 for line in lines if line.is_sealed}
         hashes = defaultdict(set)
         for line in lines:
-            hashes[line.round].add(line.sha256)
-        for number in (number for number, found in hashes.items() if len(found) > 1):
+            hashes[line.round, was_resized and line.sha256 in sealed].add(line.sha256)
+        for number in (number for (number, _), found in hashes.items() if len(found) > 1):
             yield f"{study}: {name} sent different summaries in round {number}"
+
+
+def sites_keep_sealing(record: Record) -> Iterator[str]:
+    """No fault but a change of coordinators makes a site protect its own sums."""
+    if len(record.began.coordinators) < LEAST_COORDINATORS:
+        return
+    for study, sightings in record.sightings().items():
+        early = (seen for call, seen in sightings if call.end < record.first_resized())
+        if unsealed := {site for seen in early for site in seen.unsealed}:
+            yield f"{study}: {sorted(unsealed)} did not seal"
 
 
 def rows_count_once(record: Record, truth: list[Counts]) -> Iterator[str]:

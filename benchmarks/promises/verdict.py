@@ -29,6 +29,7 @@ OF_THE_RECORD = (
     estimates.one_summary_a_site,
     summaries.summaries_recompute,
     summaries.sites_log_what_they_sent,
+    summaries.sites_keep_sealing,
     estimates.rounds_are_not_mixed,
     estimates.summaries_are_one_size,
     estimates.stragglers_get_their_time,

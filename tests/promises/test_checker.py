@@ -304,6 +304,14 @@ DOCTORED = [
     ("sites_log_what_they_sent", drop("score late mid")),
     ("sites_log_what_they_sent", change("score late mid", sha256="another")),
     ("sites_log_what_they_sent", add(sent("mid", "late", "score", "a second one"))),
+    (
+        "sites_log_what_they_sent",
+        both(add(Episode("shrink", ("a",), 0, 0, 0)), add(sent("mid", "late", "score", "a second one"))),
+    ),
+    (
+        "sites_keep_sealing",
+        both(change("began", coordinators=("a", "b", "c")), everywhere("late", unsealed=("mid",))),
+    ),
     ("missed_planning_is_told", drop("profile twin small")),
     ("waits_only_for_its_sites", everywhere("late", missed_planning=("stranger",))),
     ("versions_never_change", change_seen("second", missed_planning=("small",))),
