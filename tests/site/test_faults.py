@@ -103,13 +103,15 @@ async def test_a_log_that_is_removed_under_the_node_is_begun_again_before_any_an
     assert "t" in {entry.study for entry in operator.release_log(site.home.path)}
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-async def test_a_table_that_is_away_is_reported_and_waited_for(site, restarts):
+@pytest.mark.parametrize(("restarts", "lost"), [(False, []), (True, []), (True, ["data", "record"])])
+async def test_a_table_that_is_away_is_reported_and_waited_for(site, restarts, lost):
     site.start()
     await site.script.ask("s", first_step(question()))
     away = (site.home.path / "table.parquet").rename(site.folder / "away")
     if restarts:
         site.kill()
+        for folder in lost:
+            shutil.rmtree(site.home.path / folder)
         site.start()
     site.script.post("t", first_step(question(seed=1)))
     await until(lambda: b'"stuck"' in site.script.sent("poll")[-1].body and last_trouble(site) == "table")

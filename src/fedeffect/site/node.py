@@ -86,12 +86,19 @@ def _run_node(home: SiteHome, events: Events) -> None:
             events.log("damaged", file=str(home.log_file))
 
 
+def _has_run(home: SiteHome, gate: Gate) -> bool:
+    """Any of these may be all that a lost folder has left."""
+    return (
+        bool(gate.log.head.size) or home.decisions_file.exists() or any(home.snapshots_folder.glob("*.state"))
+    )
+
+
 def _starting_policy(home: SiteHome, gate: Gate) -> Policy:
     """A mistake in the policy stops a new site. One that has run starts with nothing allowed, and waits."""
     try:
         return home.policy()
     except PolicyError:
-        if not gate.log.head.size:
+        if not _has_run(home, gate):
             raise
         return Policy()
 
@@ -140,7 +147,7 @@ class SiteNode:
             return self._responder.registration(self._home.policy())
         except (PolicyError, *PASSING_FAULTS) as error:
             trouble = self._troubles["tidying"] = trouble_of(error)
-            has_run = self._gate.log.head.size or any(self._home.snapshots_folder.glob("*.state"))
+            has_run = _has_run(self._home, self._gate)
             if not (has_run or isinstance(error, Damaged)) or (
                 trouble == "table" and self._responder.table_is_there()
             ):
