@@ -12,6 +12,7 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
+from fedeffect.messages.score.effect_traits import LevelTrait
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Mask, Test, conjuncts
 from fedeffect.study.dates import TEMPORAL
@@ -69,7 +70,9 @@ def _values(request: PooledScore, profiles: Table, margin: int) -> Findings:
     in_subgroups = {name for text in question.subgroups.values() for name in parse_condition(text).columns()}
     sources = {each.values.name: each for each in header_of(request.message).source_columns}
     others = [each.values for name, each in sources.items() if name not in question.covariates]
-    for index, column in enumerate((*request.encoding.columns, *others)):
+    traits = request.features.traits if request.features else ()
+    told_apart = {each.name: each.named for each in traits if isinstance(each, LevelTrait) and each.column}
+    for column in (*request.encoding.columns, *others):
         is_modifier = column.name in question.modifiers
         if not (is_modifier or column.name in in_subgroups) or column.name not in profiles.kinds:
             continue
@@ -80,19 +83,15 @@ def _values(request: PooledScore, profiles: Table, margin: int) -> Findings:
         if source and (source.is_open or source.temporal or column.name not in question.covariates):
             continue  # `_sources` judges its values
         if isinstance(column, Category):
-            told_apart = {0, *request.basis.levels(index)}
-            if column.blanks and index in request.basis.rests and column.size - 1 not in told_apart:
-                yield is_blank(values), f"Column {column.name!r} is blank, for which the study has no effect."
-            levels = [at for at in range(len(column.levels)) if at in told_apart or not is_modifier]
-            yield _other_levels(column, values, levels)
+            yield _other_levels(column, values, told_apart.get(column.name, len(column.levels)))
         elif not isinstance(values, Labels):
             yield _out_of_range(column, values, margin)
 
 
-def _other_levels(column: Category, values: Values, levels: list[int]) -> tuple[Mask, str]:
-    known = some_of((repr(column.levels[at]) for at in levels), _MOST_NAMED)
+def _other_levels(column: Category, values: Values, named: int) -> tuple[Mask, str]:
+    known = some_of(map(repr, column.levels[:named]), _MOST_NAMED)
     return (
-        ~np.isin(column.positions(values), levels) & ~is_blank(values),
+        (column.positions(values) >= named) & ~is_blank(values),
         f"Column {column.name!r} has a value for which the study has no effect. It has one for {known}.",
     )
 
@@ -171,7 +170,7 @@ def _unlike(source: SourceColumn, values: Values, margin: int | None) -> Finding
             rows = np.isin(values.codes, [at for at, level in enumerate(values.levels) if level in words])
             yield rows, f"Column {name!r} has a word that seems to mean a blank. Leave the cell empty."
     elif isinstance(column, Category):
-        yield _other_levels(column, values, [*range(len(column.levels))])
+        yield _other_levels(column, values, len(column.levels))
     elif source.temporal:
         rows = np.ones(len(values), bool)
         if isinstance(values, Labels):

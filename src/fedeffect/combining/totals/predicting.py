@@ -3,17 +3,22 @@
 from collections.abc import Mapping, Sequence
 from itertools import chain
 
+import numpy as np
+
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.estimate.unseen import Findings, PredictionError, first_causes, unlike_any_patient
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
+from fedeffect.combining.totals.site_profiles import at_site
 from fedeffect.combining.totals.sites import site_entries
 from fedeffect.exact.message import Message
-from fedeffect.messages.cohort.encoding import Codes
+from fedeffect.messages.cohort.encoding import Category, Codes, Number
 from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.score.effect_traits import MOST_LEVELS, Bins, Trait
 from fedeffect.messages.sums import Total
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import Table
+from fedeffect.study.table import Labels, Table, read_columns
 
 
 def predicted(
@@ -26,7 +31,7 @@ def predicted(
     """A profile for which the study has no effect gets a sentence that says why."""
     asked = PooledScore.read(request)
     try:
-        codes = asked.basis.codes(profiles)
+        bins = _bins(asked, profiles)
     except ValueError as error:
         raise PredictionError(str(error)) from error
     network = Network.of(asked, summaries, totals)
@@ -35,19 +40,83 @@ def predicted(
     entry = next((each for each in site_entries(network, ()) if each.site == site), None)
     function = Profiles.of(network)
     findings = unlike_any_patient(asked, profiles, [network.rows_of(each) for each in network.sites])
-    if function is None:
+    if function is None or not bins or not profiles.rows:
         overall = (entry.effect or entry.borrowed) if entry else network.headline
         assert overall is not None
         effects = [overall] * profiles.rows
+        cause = "The study has too few patients to say how the effect varies."
+        findings = chain(findings, [(np.full(profiles.rows, bool(bins)), cause)])
     else:
-        effects = function.at_site(codes, entry) if entry else function.at(codes)
-        findings = chain(findings, _unseen_levels(function, codes))
-    causes = first_causes(profiles.rows, findings)
+        effects = at_site(function, bins, entry) if entry else function.at(bins)
+        findings = chain(findings, _unseen(function, bins, site))
+    causes = first_causes(profiles.rows, chain(findings, _in_small_subgroups(asked, profiles, bins)))
     return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
 
 
-def _unseen_levels(function: Profiles, codes: Mapping[int, Codes]) -> Findings:
-    for source in function.features.sources:
-        name = function.network.request.question.covariates[source]
-        cause = f"Column {name!r} has a value that next to nobody in the study had."
-        yield ~function.seen(source, codes[source]), cause
+def _bins(request: PooledScore, profiles: Table) -> dict[Trait, Bins]:
+    """For every modifier, and for each subgroup whose columns the profiles give."""
+    columns = [each for each in request.encoding.columns if each.name in request.question.modifiers]
+    codes = {column.name: _encoded(column, profiles) for column in columns}
+    inside = _given_subgroups(request, profiles)
+    bins = {}
+    for trait in request.features.traits if request.features else ():
+        given = codes if trait.column else inside
+        if trait.name in given:
+            bins[trait] = trait.bins(given[trait.name])
+    return bins
+
+
+def _given_subgroups(request: PooledScore, profiles: Table) -> dict[str, Codes]:
+    inside = {}
+    for name, text in request.question.subgroups.items():
+        condition = parse_condition(text)
+        if all(column in profiles.kinds for column in condition.columns()):
+            columns = read_columns(profiles, condition.columns(), 0, profiles.rows)
+            inside[name] = condition.evaluate(columns).holds.astype(np.int16)
+    return inside
+
+
+def _encoded(column: Number | Category, profiles: Table) -> Codes:
+    if column.name not in profiles.kinds:
+        raise ValueError(f"The profiles have no column {column.name!r}, which is one of the study's modifiers.")
+    values = profiles.read(column.name, 0, profiles.rows)
+    if isinstance(column, Category):
+        # An unnamed value may be a rare level. But in a flag, or with no known value, it is a mistake.
+        positions = column.positions(values)
+        named = len(column.levels)
+        if (positions == named).any() and (column.levels == ("0", "1") or not (positions < named).any()):
+            known = ", ".join(map(repr, column.levels[:MOST_LEVELS]))
+            raise ValueError(f"Column {column.name!r} has values that the study lacks. It has {known}.")
+        return column.encode(values)
+    if isinstance(values, Labels):
+        raise ValueError(f"Column {column.name!r} holds text in the profiles, but numbers in the study.")
+    return column.encode(values)
+
+
+def _unseen(function: Profiles, bins: Mapping[Trait, Bins], site: str | None) -> Findings:
+    for trait, its in bins.items():
+        is_unseen = ~function.seen(trait, its)
+        off_scale = function.off_scale(trait)
+        if trait.column is None:
+            yield is_unseen, _too_few(trait.name)
+        elif site in off_scale:
+            yield np.ones_like(is_unseen), f"Column {trait.name!r} is not on the network's scale at this site."
+        elif off_scale:
+            yield is_unseen, f"Column {trait.name!r} is not on one scale at enough sites to have an effect for this value."
+        else:
+            yield is_unseen, f"Column {trait.name!r} has a value that next to nobody in the study had."
+
+
+def _in_small_subgroups(request: PooledScore, profiles: Table, bins: Mapping[Trait, Bins]) -> Findings:
+    """The profiles on the smaller side of a subgroup that was too small, or too large, to be a trait."""
+    fitted = {trait.name for trait in bins if trait.column is None}
+    everyone, *others = request.plan.populations
+    rows = [sum(each.rows) for each in others if each.subgroup is not None]
+    by_name = dict(zip(sorted(request.question.subgroups), rows, strict=True))
+    for name, inside in _given_subgroups(request, profiles).items():
+        if name not in fitted:
+            yield inside != (2 * by_name[name] > sum(everyone.rows)), _too_few(name)
+
+
+def _too_few(subgroup: str) -> str:
+    return f"The study has too few patients on this side of the subgroup {subgroup!r} to have an effect for them."

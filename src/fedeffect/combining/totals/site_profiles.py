@@ -1,0 +1,98 @@
+"""The effect for patients with given traits at one site."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from fedeffect.combining.estimate.types import Interval, Site
+from fedeffect.combining.totals.effect_function import EffectFunction, positive_part, symmetric
+from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.profile_fit import ProfileFit, ProfileSums
+from fedeffect.combining.totals.profiles import Profiles
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Z_95, Floats, floats, total
+from fedeffect.messages.score.effect_traits import Bins, Trait
+from fedeffect.messages.sums import COUNT_NOISE
+
+
+def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[Interval]:
+    """The site's effect, moved as the network's is from the site's own mix of patients.
+
+    The way that its effect varies may be as unlike the network's as the sites' levels are.
+    """
+    network = profiles.network
+    agreement = network.agreement
+    fit = ProfileFit(_within_sites(network, profiles.sums[0]), bins)
+    mix = fit.sums.scores.mix
+    shift = doubt = np.zeros(len(fit.values))
+    if site.site in agreement.names:
+        own = agreement.own[agreement.names.index(site.site)].totals
+        sums = own.part("mix")
+        assert sums is not None
+        mix = sums.values / max(float(sums.values[0]), COUNT_NOISE) * profiles.features.scales[0]
+        lacks = network.summaries[site.site].arrays["lacks"]
+        left_open = [each for each in profiles.features.traits if each not in bins and not lacks[each.source]]
+        if left_open:
+            shift, doubt = _by_own_subgroups(fit, left_open, own, mix)
+    gaps = fit.values - mix[fit.places]
+    spread = agreement.borrowing.spread if agreement.borrowing else 0.0
+    scale = fit.sums.headline.scaling.scale
+    squares = np.square(Z_95 * scale) * (fit.variance(gaps) + doubt + spread * spread)
+    further = scale * np.maximum(fit.beyond_usual_allowance(), 0.0)
+
+    effect = site.effect or site.borrowed
+    assert effect is not None
+    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + shift)
+    cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + shift)
+    low = cautious - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
+    high = cautious + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
+    ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
+    return list(map(network.possible, map(Interval, *ends.tolist())))
+
+
+def _within_sites(network: Network, sums: ProfileSums) -> ProfileSums:
+    """The sums less the sites' levels, which would pass for effects of their mixes."""
+    agreement = network.agreement
+    inside = {site for batch in sums.reading.totals.batches for site in batch.sites}
+    places = [at for at, site in enumerate(agreement.names) if site in inside]
+    if agreement.borrowing is None or not places:
+        return sums
+    parts = (agreement.own[at].totals.part("mix") for at in places)
+    mixes = floats([part.values for part in parts if part is not None])
+    levels = agreement.borrowing.effect[places]
+    levels = levels - linalg.dot(levels, mixes[:, 0]) / total(mixes[:, 0])
+    return replace(sums, scores=replace(sums.scores, pull=sums.scores.pull - linalg.matvec(mixes.T, levels)))
+
+
+def _by_own_subgroups(fit: ProfileFit, left_open: list[Trait], own: Pooled, mix: Floats) -> tuple[Floats, Floats]:
+    """How far each profile's effect is moved if the subgroups that it leaves open go with its traits as they
+    do at the site, and not as in the network; and the variance of that."""
+    part = own.part("gram")
+    assert part is not None
+    gram = symmetric(part.values)
+    noise = math.sqrt(part.variances[0])
+    if not gram[0, 0] > noise:
+        return np.zeros(len(fit.values)), np.zeros(len(fit.values))
+    scores = fit.sums.scores
+    given = [at for at in fit.places if at < len(gram)]
+    every = [at for at in fit.sums.places([*fit.bins, *left_open]) if at < len(gram)]
+    added = np.zeros(len(gram))  # by knowing the subgroups
+    added[every] = EffectFunction.fit(scores.of(every)).likely.mean
+    added[given] -= EffectFunction.fit(scores.of(given)).likely.mean
+    plain = scores.of(range(len(gram)))
+    variance = float(linalg.dot(added, linalg.matvec(plain.positive, added))) / plain.rows
+    here = replace(
+        plain,
+        gram=gram,
+        positive=positive_part(gram),
+        pull=linalg.matvec(gram, added),
+        gram_noise=noise,
+        pull_noise=noise * math.sqrt(linalg.dot(added, added)),
+        score_variance=max(variance, plain.score_variance / plain.rows),
+    )
+    found = EffectFunction.fit(here.of(given)).likely
+    gaps = fit.values[:, : len(given)] - mix[given]
+    return found.at(gaps), found.variance(gaps)
