@@ -27,7 +27,7 @@ def bundle_of(modifier, codes=("a",), **study):
         columns["days"] += 0.002 * (columns["seen"] - columns["seen"].min()).astype(int) * columns["treated"]
         columns["lab"][::10] = np.nan
     done = run(sites, covariates=[*{*COVARIATES, modifier}], modifiers=[modifier], features=None, **study)
-    return Bundle("", 1, "", done.estimate, done.request, done.summaries)
+    return Bundle("", 1, "", done.estimate, done.request, done.summaries, opening=done.opening)
 
 
 def predict(tmp_path, bundle, *lines):
@@ -38,7 +38,7 @@ def predict(tmp_path, bundle, *lines):
 @pytest.mark.parametrize("site", [None, "site_1"])
 def test_a_profiles_effect_has_the_same_bits_whatever_others_are_asked_for(site):
     done = run(wards(20_000, 20_000, 20_000), modifiers=["age", "lab"], features=None)
-    bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries)
+    bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries, opening=done.opening)
     table = pa.table({"age": np.linspace(50, 80, 31), "lab": np.linspace(137, 142, 31)})
     together = profiles.effects(bundle, table, site)
     assert all(together)
@@ -150,7 +150,7 @@ def with_source(values, formula, **study):
         columns["source"] = np.random.default_rng([6, at]).choice(values, ROWS)
     study = {"covariates": ["age", "m"], "modifiers": ["m"], "derived": {"m": formula}} | study
     done = run(sites, features=None, **study)
-    return Bundle("", 1, "", done.estimate, done.request, done.summaries)
+    return Bundle("", 1, "", done.estimate, done.request, done.summaries, opening=done.opening)
 
 
 SMOKING = np.array(["current", "never", "former"], object)
@@ -204,7 +204,7 @@ def test_a_header_may_name_columns_after_their_values(tmp_path):
         columns["smoker"] = np.where(columns["payer"] == "a", "smoker", "non-smoker")
         columns["diabetic"] = np.where(columns["diabetes"], "diabetic", "non-diabetic")
     done = run(sites, covariates=["smoker", "diabetic"], modifiers=["smoker", "diabetic"])
-    bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries)
+    bundle = Bundle("", 1, "", done.estimate, done.request, done.summaries, opening=done.opening)
     found = predict(tmp_path, bundle, "smoker,diabetic", "smoker,non-diabetic", "non-smoker,diabetic")
     assert [*map(bool, found)] == [True, True]
 

@@ -6,8 +6,6 @@ from scipy.special import expit
 
 from fedeffect.combining.estimate.assemble import effects_or_causes
 from fedeffect.combining.estimate.types import Omission
-from fedeffect.combining.sums.decoding import read_summary
-from fedeffect.messages.request import ScoreRequest
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.declaring import declaring
 from tests.estimation.pipeline.wards import EXACT, covers, known, redrawn, run
@@ -51,7 +49,7 @@ def is_near(found, truth, width):
     return abs(found.estimate - truth) < 0.75 * (found.high - found.low) < 0.75 * width
 
 
-@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["alone", "with a number"])
 def test_levels_beyond_the_twelfth_do_not_count_as_the_commonest(modifiers):
     sites = network([40_000], kinds(3, *[1] * 19), lambda c: 1.0 * (c["kind"] != "k00"))
     finished = by_kind(sites, modifiers=modifiers)
@@ -171,17 +169,6 @@ def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():
     assert [each.estimate for each in found] == pytest.approx([0, 0, 0, 1], abs=0.25)
 
 
-@pytest.mark.parametrize("few", [(0, 0), (0, 1), (1, 0), (1, 1)])
-def test_a_product_of_flags_does_not_single_out_a_few_patients(few):
-    def flags(random, rows, at):
-        cells = np.array([cell for cell in np.ndindex(2, 2) if cell != few], float)
-        kind, other = np.vstack([[few] * 5, random.choice(cells, rows - 5)]).T
-        return {"kind": kind, "other": other}
-
-    names = ["kind", "other"]
-    finished = run(network([3000], flags, lambda c: 1.0), EXACT, covariates=names, modifiers=names)
-    gram = read_summary(ScoreRequest.read(finished.request), finished.summaries["site_0"]).basis.gram
-    assert gram.shape == (4, 4) and np.linalg.matrix_rank(gram, tol=0.01) == 3
 
 
 def test_a_site_whose_modifier_is_on_another_scale_does_not_shift_the_curve():
@@ -309,7 +296,7 @@ def test_wards_that_are_numbered_from_one_leave_the_other_curves_once_they_are_d
 
 def test_predict_names_the_column_that_no_site_has_on_the_networks_scale():
     finished, profile = with_areas(own_wards), {"kind": ["1"], "diabetes": np.ones(1)}
-    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None)
+    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None, finished.opening)
     assert "Column 'kind' is not on one scale" in cause
 
 
@@ -318,5 +305,5 @@ def test_the_range_of_years_that_a_study_saw_is_given_in_years():
         network([3000] * 2, lambda r, rows, at: {"kind": r.uniform(2000, 2020, rows)}, lambda c: 0)
     )
     profile = MemoryTable.of({"kind": np.array([2200.0])})
-    (cause,) = effects_or_causes(finished.request, finished.summaries, profile, None)
+    (cause,) = effects_or_causes(finished.request, finished.summaries, profile, None, finished.opening)
     assert "about 2000 to 2020" in cause

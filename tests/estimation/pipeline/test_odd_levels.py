@@ -30,7 +30,7 @@ def intensive_care(sites, modifiers):
     return point, finished.predict(profile)[0], finished.predict(profile, "site_0")[0]
 
 
-@pytest.mark.parametrize("modifiers", [["unit"], ["unit", "age"]], ids=["small basis", "Fourier features"])
+@pytest.mark.parametrize("modifiers", [["unit"], ["unit", "age"]], ids=["alone", "with a number"])
 def test_one_odd_level_among_many_alike_is_covered(modifiers):
     found = [intensive_care(units(seed, [0.08] * 4, 0.12, 1.0), modifiers) for seed in range(16)]
     assert np.sum([[covers(each, 0.12) for each in draw] for draw in found], 0).min() >= 14

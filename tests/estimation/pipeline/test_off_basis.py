@@ -1,4 +1,4 @@
-"""Profile intervals when the effect has ripples that no term of the basis follows."""
+"""Profile intervals when the effect has ripples as fine as the finest features."""
 
 from functools import cache
 from unittest.mock import patch
@@ -6,11 +6,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from fedeffect.combining.estimate.assemble import predict
-from fedeffect.exact.message import Message
+from fedeffect.combining.totals.profile_fit import ProfileFit
 from fedeffect.local.inprocess import run_study
-from fedeffect.messages.protocol import BadSummary
-from fedeffect.messages.summaries import check_summary
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 
@@ -42,51 +39,18 @@ def study(shape):
 
 def coverage_and_width(shape):
     run = study(shape)
-    found = predict(run.request, run.summaries, PROFILES)
+    found = run.predict(PROFILES)
     low, high = np.array([(each.low, each.high) for each in found]).T
     truth = 10 * EFFECTS[shape](*(np.asarray(PROFILES.read(name, 0, 200)) for name in "xz"))
     return np.mean((low < truth) & (truth < high)), np.mean(high - low)
 
 
-def unmeasured(shape):
-    with patch("fedeffect.combining.estimate.profiles.missed_variance", return_value=0.0):
-        return coverage_and_width(shape)
-
-
 @pytest.mark.parametrize("shape", ["ripple", "weave"])
-def test_intervals_cover_ripples_that_the_basis_cannot_see(shape):
-    assert unmeasured(shape)[0] < 0.8
+def test_intervals_cover_ripples(shape):
     assert coverage_and_width(shape)[0] > 0.9
 
 
-def test_a_linear_effect_pays_little_for_that():
-    assert coverage_and_width("linear")[1] < 1.2 * unmeasured("linear")[1]
-
-
-def test_a_site_measures_the_ripples_variance_and_a_small_one_not_at_all():
-    summaries = study("ripple").summaries
-    along_x, along_z, _ = summaries["large"].arrays["off_basis"]
-    assert along_x[0] > 8 * along_x[1] and abs(along_z[0]) < 4 * along_z[1]
-    assert not summaries["small"].arrays["off_basis"].any()
-
-
-def test_a_summary_with_a_missing_or_senseless_measure_is_refused():
-    run = study("ripple")
-    arrays = dict(run.summaries["middle"].arrays)
-    measured = arrays.pop("off_basis")
-    with pytest.raises(BadSummary, match="its arrays are not those"):
-        check_summary(run.request, "middle", Message({}, arrays))
-    for wrong in (-measured, measured[1:], measured * 1e200):
-        with pytest.raises(BadSummary, match="off_basis"):
-            check_summary(run.request, "middle", Message({}, arrays | {"off_basis": wrong}))
-
-
-def test_a_level_that_few_patients_have_is_in_no_grid():
-    rng, tables = np.random.default_rng(2), {}
-    for name, holders in {"common": 900, "rare": 4}.items():
-        x, treated = rng.normal(size=3000), 1.0 * (rng.random(3000) < 0.5)
-        columns = {"x": x, "z": 1.0 * (np.arange(3000) < holders), "treated": treated}
-        tables[name] = MemoryTable.of(columns | {"y": x + treated + rng.normal(size=3000)})
-    summaries = run_study(parse_study(STUDY), tables).summaries
-    assert summaries["common"].arrays["off_basis"][:, 1].all()
-    assert (summaries["rare"].arrays["off_basis"][:, 1] > 0).tolist() == [True, False]
+def test_a_linear_effect_pays_little_for_what_the_features_may_miss():
+    with patch.multiple(ProfileFit, _too_fine=lambda fit: 0.0, _probed=lambda fit: 0.0):
+        unmeasured = coverage_and_width("linear")[1]
+    assert coverage_and_width("linear")[1] < 1.2 * unmeasured

@@ -11,9 +11,8 @@ from tests.estimation.pipeline import test_misfit as misfit
 from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.test_barred_profiles import hospital
-from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.test_unadjusted_flags import idle_flags
-from tests.estimation.pipeline.wards import BINARY, entry, joined, run, wards
+from tests.estimation.pipeline.wards import BINARY, entry, joined, known, run, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 

@@ -12,8 +12,7 @@ from tests.estimation.pipeline.test_modifier_levels import (
     network,
     predicted,
 )
-from tests.estimation.pipeline.test_open_biases import known
-from tests.estimation.pipeline.wards import covers, entry, run, wards
+from tests.estimation.pipeline.wards import covers, entry, known, run, wards
 
 
 def placed(random, rows, at):

@@ -6,7 +6,6 @@ import pytest
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.messages.request import header_of
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.test_chosen_patient import long_stays
 from tests.estimation.pipeline.wards import BINARY, EXACT, covers, joined, run, study, ward, wards
 
 
@@ -67,8 +66,12 @@ def test_a_few_far_patients_move_neither_the_bounds_nor_the_width(changes, far):
 
 def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
     """As in the outside case divisor_of_three_terms_cut."""
-    sites = long_stays()
+    sites = wards(*[2500] * 16)
+    random = np.random.default_rng(2)
     for columns in sites.values():
+        is_long = random.random(2500) < np.where(columns["treated"], 0.001, 0.005)
+        columns["days"] = 1.0 + random.poisson(3, 2500) + is_long * random.gamma(10, 10, 2500)
+        columns["years"] = 1 + random.random(2500) / 100
         columns["sum"] = 1 / columns["days"] + columns["years"] + columns["diabetes"]
     found = run(sites, outcome="x", derived={"x": "1 / (sum - years - diabetes)"}).estimate
     assert covers(found.effect, -0.4) and found.standard_error < 0.25

@@ -9,7 +9,7 @@ from tests.estimation.pipeline.wards import run
 
 
 @pytest.mark.parametrize("rows", [600, 20_000])
-@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["alone", "with a number"])
 def test_a_profile_at_a_site_is_for_that_sites_share_of_a_subgroup(modifiers, rows):
     def flags(random, rows, at):
         kind, chance = 1.0 * (random.random(rows) < 0.5), random.random(rows)
@@ -81,7 +81,7 @@ def test_a_profile_has_a_useful_interval_at_a_site_that_lacks_a_modifier():
 
 
 @pytest.mark.parametrize("times", [0.0, 0.05], ids=["nobody", "a few"])
-@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["small basis", "Fourier features"])
+@pytest.mark.parametrize("modifiers", [["kind"], ["kind", "age"]], ids=["alone", "with a number"])
 def test_a_profile_is_covered_at_a_site_with_next_to_nobody_in_a_subgroup(modifiers, times):
     def flags(random, rows, at):
         kind = 1.0 * (random.random(rows) < 0.2)

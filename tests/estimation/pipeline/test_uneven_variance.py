@@ -1,16 +1,11 @@
 """Curves and profiles where some kinds of patient have outcomes that vary far more than the rest's."""
 
 import math
-from dataclasses import replace
 from functools import cache
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from fedeffect.combining.transfer.curve import Pooled, pooled_curve
 
-from fedeffect.messages.score.basis import UNIT
-from fedeffect.scoring.score import sampled_figures
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import run
 
@@ -83,30 +78,5 @@ def test_the_search_does_not_fit_the_noise_in_such_patients():
     assert found.standard_error < 1.15 * 2 * np.std(errors) / math.sqrt(len(errors))
 
 
-def test_one_extreme_patients_flag_hardly_moves_the_squares():
-    def squares(flag):
-        random = np.random.default_rng(0)
-        effect, flags = random.normal(0, 1, 2500), 1 * (random.random(2500) < 0.02)
-        effect[0], flags[0] = 25, flag
-        scored = SimpleNamespace(
-            effect=effect, psi=(UNIT * np.vstack([np.ones(2500), flags])).astype(np.int16)
-        )
-        return sampled_figures._mix_by_squares(scored, np.ones(2500, bool))[1]
-
-    assert abs(squares(1) - squares(0)) < 0.01
 
 
-def test_a_noisy_kinds_large_effect_is_not_shrunk_by_a_ridge_that_quiet_kinds_set():
-    rows, share = 30_000.0, np.r_[1.0, np.full(9, 0.1)]
-    variance = np.r_[np.ones(8), 16.0]
-
-    def sums(weights):
-        mass = share[1:] * weights
-        return rows * np.block([[np.array([[0.1 + mass.sum()]]), mass[None]], [mass[:, None], np.diag(mass)]])
-
-    gram, effects = sums(np.ones(9)), np.r_[np.zeros(9), 0.12]
-    pooled = Pooled(gram, gram @ effects, sums(variance), np.zeros((1, 10)), 10)
-    profile = np.r_[1.0, np.zeros(8), 1.0][None]
-    even = replace(pooled, noise=gram * pooled.noise[0, 0] / rows)
-    loose, tight = (pooled_curve(each).at(profile) for each in (pooled, even))
-    assert loose[0] > 1.2 * tight[0] and loose[1] > 1.2 * tight[1]
