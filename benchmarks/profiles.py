@@ -115,7 +115,8 @@ def trial(rows: int, sites: int, is_binary: bool, shape: str, seed: int) -> list
     asked = [each[np.asarray(table.columns["place"]).astype(int)] for each in asked]
     curve = run.estimate.modifiers["age"]
     points = (np.array([point.value for point in curve]) - 65) / 12
-    along = np.array([effect(traits(random, 400_000, np.full(400_000, a))).mean() for a in points])
+    alike = min(4 * rows, 1_000_000)
+    along = np.array([effect(traits(random, alike, np.full(alike, a))).mean() for a in points])
     return [
         *judged(ends_of(run.predict(table)), effect(asked), unit),
         *judged(regressed(design(patients, rows), scores, design(asked, rows)), effect(asked), unit),

@@ -18,7 +18,7 @@ from fedeffect.messages.score.effect_features import Feature, Kind
 
 _ROUNDS, _STEPS = 2, 12
 _FOR_ESTIMATES: dict[Kind, float] = {"plain": 0.3, "bend": 0.1, "product": 0.1, "finer product": 0.0}
-_FOR_INTERVALS: dict[Kind, float] = {"plain": 0.0, "bend": 1.0, "product": 1.0, "finer product": 0.3}
+_FOR_INTERVALS: dict[Kind, float] = {"plain": 0.0, "bend": 1.5, "product": 1.0, "finer product": 0.3}
 """By how many of its standard errors a kind's variance is raised."""
 _GROUP_TOLL = 1.0
 """The degrees of freedom that a group smaller than a kind must pay for a variance of its own."""
@@ -175,6 +175,8 @@ class _Prior:
     """(groups, coefficients): how much of each group's variance a coefficient has."""
     of_groups: Floats
     own: Floats
+    may_stand_out: Floats
+    """A wave may not, since a shape that needs one wave also needs a little of its neighbours."""
 
     @classmethod
     def at_first(cls, sums: Regression) -> "_Prior":
@@ -186,7 +188,8 @@ class _Prior:
                 groups.setdefault(group, np.zeros(len(features)))[at] = weight
         weights = [each for group, each in groups.items() if group in kinds or np.count_nonzero(each) > 1]
         table = floats(weights).reshape(len(weights), len(features))
-        return cls(kinds, table, np.full(len(weights), _AT_FIRST), np.zeros(len(features)))
+        may_stand_out = floats([each.order == 1 for each in features])
+        return cls(kinds, table, np.full(len(weights), _AT_FIRST), np.zeros(len(features)), may_stand_out)
 
     @property
     def variances(self) -> Floats:
@@ -203,7 +206,7 @@ class _Prior:
 
         unshrunk_squares = variances * squares / (determined * determined)
         expected = np.maximum(variances / determined - self.own, _LEAST)
-        chance = expit((unshrunk_squares / expected - _STANDS_OUT) / 2)
+        chance = self.may_stand_out * expit((unshrunk_squares / expected - _STANDS_OUT) / 2)
         own = chance * np.clip(unshrunk_squares - expected, 0.0, _INTERCEPT)
         return replace(self, of_groups=np.clip(self.of_groups * growth, _LEAST, _INTERCEPT), own=(self.own + own) / 2)
 
@@ -219,13 +222,10 @@ class _Prior:
 
 
 def _groups(feature: Feature) -> dict[Hashable, float]:
-    """Its kind has the spectrum of a kink, and its traits that of a jump. Each octave may hold a ripple."""
+    """Its kind and its traits have the spectrum of a jump. Each octave may hold a ripple."""
     weight = math.prod(shape.weight for shape in feature.shapes)
-    of_jump = 1 / (feature.roughness * feature.roughness)
-    groups: dict[Hashable, float] = {
-        feature.kind: weight * of_jump / feature.roughness,
-        (feature.kind == "plain", feature.traits): weight * of_jump,
-    }
+    of_jump = weight / (feature.roughness * feature.roughness)
+    groups: dict[Hashable, float] = {feature.kind: of_jump, (feature.kind == "plain", feature.traits): of_jump}
     if feature.order > 2:
         groups[feature.traits, (feature.order - 1).bit_length()] = weight
     return groups

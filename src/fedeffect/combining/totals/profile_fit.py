@@ -26,7 +26,7 @@ _DOUBT = 0.5
 _SURE = 2.0  # standard deviations of the noise
 _LEAST_RATIO = 0.7
 """Patients whose scores vary little still get most of the usual variance, since the finer features do."""
-_PROBES_CHANCE = 2.15
+_PROBES_CHANCE = 1.9
 """The probes' χ² passes so many times its degrees in one study of 200."""
 _NEARBY = (-0.2, -0.1, 0.0, 0.1, 0.2)  # normal scores
 

@@ -24,8 +24,8 @@ UNIT = 2048
 """Values are whole multiples of 1 / UNIT, so that their sums of products are exact."""
 
 Kind = Literal["plain", "bend", "product", "finer product"]
-_LENGTH: dict[Kind, float] = {"plain": 0.4, "bend": 0.22, "product": 0.2, "finer product": 0.14}
-_PROBES_LENGTH = 0.04
+_LENGTH: dict[Kind, float] = {"plain": 0.4, "bend": 0.22, "product": 0.15, "finer product": 0.18}
+_PROBES_LENGTH = 0.05
 """Each kind's share of the vector's squared length. A larger share has less noise."""
 _MOST = 160
 _LEAST_BENDS, _MOST_BENDS = 3, 32
@@ -34,7 +34,7 @@ _HIGHEST_IN_PAIR, _HIGHEST_IN_TRIPLE = 14, 3  # orders
 _IN_TRIPLES = 6  # leading traits
 _TRIPLE_COST, _SUBGROUP_COST = 4.0, 2.0
 
-_PROBES = 16
+_PROBES = 24
 _PROBED = 4  # leading numbers
 _ROWS_IN_CELL = 150
 _LEAST_CELLS = 20
@@ -95,8 +95,8 @@ class EffectFeatures:
         """What each feature is multiplied by. A smooth one is likelier to matter, so it gets more length."""
         powers = dict.fromkeys((feature.kind for feature in self.features), 0.0)
         for feature in self.features:
-            powers[feature.kind] += math.prod(shape.power for shape in feature.shapes) / feature.roughness
-        squares = [_LENGTH[each.kind] / max(powers[each.kind], 1.0) / each.roughness for each in self.features]
+            powers[feature.kind] += math.prod(shape.power for shape in feature.shapes) / math.sqrt(feature.order)
+        squares = [_LENGTH[each.kind] / max(powers[each.kind], 1.0) / math.sqrt(each.order) for each in self.features]
         squares += [_PROBES_LENGTH / _PROBES] * self.probes.count
         length = math.fsum(_LENGTH[kind] for kind in powers) + _PROBES_LENGTH * bool(self.probes.count)
         return np.sqrt(floats(squares) / length)

@@ -4,7 +4,7 @@ A trait puts each patient in a bin, and bin 0 is for a blank. Its *shapes* are f
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 
 import numpy as np
@@ -69,7 +69,8 @@ class NumberTrait:
     def bends(self, count: int) -> list[Shape]:
         """A parabola, and then a cosine series."""
         parabola = _of_number((SCORES * SCORES - 1) / math.sqrt(2), 1)
-        return [parabola, *map(_wave, range(1, count))][: int(min(count, max(self.highest_order - 1, 0)))]
+        series = [replace(_wave(1), order=2), *map(_wave, range(2, count))]  # the first is nearly a line
+        return [parabola, *series][: int(min(count, max(self.highest_order - 1, 0)))]
 
     def factors(self, order: int) -> list[Shape]:
         """The shapes of this order, by which those of other traits are multiplied."""

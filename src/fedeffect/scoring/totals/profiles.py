@@ -95,9 +95,10 @@ def _chunk_sums(
         return {"mix": values @ members, "gram": _upper((plain * members) @ plain.T)}
 
     furthest = FURTHEST * sealed.profile_noise(plan)
-    errors = rows.weights * outcome.recorded * outcome.residual * kept
-    errors *= np.minimum(rows.room(np.abs(errors) * lengths, np.full(2, furthest)), 1.0)
-    errors = np.where(rows.treated, errors, -errors)
+    weights = rows.weights * outcome.recorded * kept
+    sizes = weights * np.maximum(np.abs(outcome.residual), 1.0) * lengths  # an event must not lower a weight
+    weights *= np.minimum(rows.room(sizes, np.full(2, furthest)), 1.0)
+    errors = np.where(rows.treated, weights, -weights) * outcome.residual
     scores = errors + members / _WEIGHT_UNIT * (outcome.means[1] - outcome.means[0])
     leverages = rows.by_patient(np.rint(plain * (errors / furthest * _WEIGHT_UNIT)))
     return {
