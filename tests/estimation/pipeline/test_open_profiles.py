@@ -1,7 +1,5 @@
 """Intervals for profiles and for sites that are known to cover too seldom. docs/transfer.md lists them."""
 
-from itertools import accumulate
-
 import numpy as np
 
 from fedeffect.study.memory import MemoryTable
@@ -59,12 +57,10 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
     assert covers(found, 0.2 * 2.0)
 
 
-@known("the flags' own effects bound the joint one, and by chance this draw shows only half of one of them")
 def test_a_pair_of_flags_is_covered_among_many_modifiers():
     assert covers(both_flags_among_many_modifiers(0), 1)
 
 
-@known("the levels leave no room for the flags' product, so a joint effect has to be allowed for")
 def test_idle_categories_do_not_widen_the_profiles_of_flags_that_add_up():
     flags, idle = ["kind", "other"], {"age": [0], "payer": ["k00"], "ward": ["k00"], "region": ["k00"]}
 
@@ -80,7 +76,6 @@ def test_idle_categories_do_not_widen_the_profiles_of_flags_that_add_up():
     assert many.high - many.low < 3 * (few.high - few.low)
 
 
-@known("nothing shows the effect in the subgroup, so the profile has to allow for it")
 def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
     def widening(seed):
         sites, random = wards(3000, 900, 1500, seed=seed), np.random.default_rng(seed)
@@ -99,7 +94,7 @@ def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
     assert np.median([*map(widening, range(5))]) < 1.5
 
 
-def test_a_withheld_subgroups_effect_does_not_pass_for_a_modifiers():
+def test_a_small_subgroups_effect_does_not_pass_for_a_modifiers():
     def is_covered(seed):
         sites, random = wards(*[1500] * 12, seed=seed), np.random.default_rng(seed)
         for columns in sites.values():
@@ -109,7 +104,6 @@ def test_a_withheld_subgroups_effect_does_not_pass_for_a_modifiers():
         profile = MemoryTable.of({"age": np.array([65.0]), "diabetes": np.ones(1), "copd": np.zeros(1)})
         finished = run(sites, modifiers=["age", "diabetes"], subgroups={"lungs": "copd = 1"})
         inside = MemoryTable.of({"age": np.array([65.0]), "diabetes": np.ones(1), "copd": np.ones(1)})
-        assert finished.predict(inside) == [None]
-        return covers(finished.predict(profile)[0], 0)
+        return covers(finished.predict(profile)[0], 0), covers(finished.predict(inside)[0], 2)
 
-    assert all(misses <= 1 for misses in accumulate(not is_covered(seed) for seed in range(10)))
+    assert np.sum([is_covered(seed) for seed in range(10)], axis=0).min() >= 9

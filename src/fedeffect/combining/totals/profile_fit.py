@@ -159,7 +159,7 @@ class ProfileFit:
         return beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
 
     def _too_fine(self) -> Floats:
-        """A jump has as much beyond the last wave as in the last octave, so that is measured nearby."""
+        """A jump has as much variance beyond the last wave as in the last octave, and in half the space."""
         features = [self.sums.features.features[at] for at in self.places]
         highest = {each.traits: each.order for each in sorted(features, key=lambda each: each.order)}
         is_last = floats(
@@ -170,7 +170,7 @@ class ProfileFit:
         )
         last_octave = self.function.likely.mean * is_last
         moves = [linalg.matvec(self._values_at(_shifted(self.bins, by)), last_octave) for by in _NEARBY]
-        return total(np.square(moves), 0) / len(_NEARBY)
+        return 2 * total(np.square(moves), 0) / len(_NEARBY)
 
     def _probed(self) -> float:
         """The variance over patients of a pattern that no feature follows, if the probes clearly show one."""

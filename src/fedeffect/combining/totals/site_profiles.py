@@ -27,16 +27,17 @@ def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[
     agreement = network.agreement
     fit = ProfileFit(_within_sites(network, profiles.sums[0]), bins)
     mix = fit.sums.scores.mix
-    shift = doubt = np.zeros(len(fit.values))
+    shift = untied = doubt = np.zeros(len(fit.values))
     if site.site in agreement.names:
         own = agreement.own[agreement.names.index(site.site)].totals
         sums = own.part("mix")
         assert sums is not None
         mix = sums.values / max(float(sums.values[0]), COUNT_NOISE) * profiles.features.scales[0]
         lacks = network.summaries[site.site].arrays["lacks"]
-        left_open = [each for each in profiles.features.traits if each not in bins and not lacks[each.source]]
-        if left_open:
-            shift, doubt = _by_own_subgroups(fit, left_open, own, mix)
+        left_open = [each for each in profiles.features.traits if each not in bins]
+        # A site that shows nobody in a subgroup may have the usual share of them, or truly none.
+        shift, _ = _by_own_subgroups(fit, [each for each in left_open if not lacks[each.source]], own, mix)
+        untied, doubt = _by_own_subgroups(fit, left_open, own, mix)
     gaps = fit.values - mix[fit.places]
     spread = agreement.borrowing.spread if agreement.borrowing else 0.0
     scale = fit.sums.headline.scaling.scale
@@ -46,9 +47,9 @@ def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[
     effect = site.effect or site.borrowed
     assert effect is not None
     likely = effect.estimate + scale * (fit.function.likely.at(gaps) + shift)
-    cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + shift)
-    low = cautious - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
-    high = cautious + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
+    cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + np.stack([shift, untied]))
+    low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
+    high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
     ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
     return list(map(network.possible, map(Interval, *ends.tolist())))
 
@@ -74,7 +75,7 @@ def _by_own_subgroups(fit: ProfileFit, left_open: list[Trait], own: Pooled, mix:
     assert part is not None
     gram = symmetric(part.values)
     noise = math.sqrt(part.variances[0])
-    if not gram[0, 0] > noise:
+    if not (left_open and gram[0, 0] > noise):
         return np.zeros(len(fit.values)), np.zeros(len(fit.values))
     scores = fit.sums.scores
     given = [at for at in fit.places if at < len(gram)]
