@@ -1,7 +1,7 @@
 """What a continuous outcome's bounds cut, and what that means for the estimate.
 
 Declared bounds define the outcome, so the result only says how many values they cut. Bounds from the profile
-are meant to cut next to none. If they surely cut more, every interval allows for that.
+are meant to cut next to none. Every interval allows for what they may have cut.
 """
 
 import math
@@ -19,6 +19,8 @@ from fedeffect.messages.cohort.encoding import Outcome
 
 _TO_SHOW, _TO_ALLOW, _TO_ALLOW_FAR = 2.0, 3.0, 4.5
 """Standard deviations of a count's noise. The more that a false alarm costs, the more it takes."""
+_SHORT_TAIL = 4.0
+"""The standard deviations that default bounds reach at the least. A normal outcome loses nothing there."""
 
 
 @dataclass(frozen=True)
@@ -29,13 +31,19 @@ class Cut:
     counts: Floats
     variance: float
 
-    def allowance(self, rows: float) -> float:
-        """How far cutting could move the mean of so many rows, were all the values at their bins' ends."""
+    def allowance(self, rows: Floats) -> float:
+        """How far cutting could move the mean of either arm, in standardised units.
+
+        Values that were surely cut are taken to be at their bins' ends, and all in the smaller arm. But a long
+        tail always loses a few, whom the noise hides. The longer it is, the further beyond the bound they lie.
+        """
         if self.outcome.bounds_from != "profile":
             return 0.0
+        low, high = self.outcome.standard_bounds
         widths = self._sure(_TO_ALLOW)[0] + dot(self._far(), FAR_EDGES * FAR_STEP)
-        low, high = self.outcome.bounds
-        return float(widths) * (high - low) / rows
+        hidden = max(float(self.counts[0]), math.sqrt(self.variance))
+        beyond = max(self.outcome.reach - _SHORT_TAIL, 0.0)
+        return float(max(widths * (high - low) / rows.min(), hidden * beyond / (total(rows) / 2)))
 
     def bounds(self) -> OutcomeBounds:
         most = max(round(self.counts[0]), 0) + math.ceil(Z_95 * math.sqrt(self.variance))

@@ -78,6 +78,10 @@ class Regression:
         """More than rounding can take from `positive` in any direction."""
         return 1e-6 * abs(self.rows)
 
+    def solved(self, pulls: Floats) -> Floats:
+        """Least squares, with only the ridge that the noise calls for."""
+        return linalg.solve(self.positive + (self.gram_noise + self.ridge) * np.eye(len(self.pull)), pulls)
+
     def pull_covariance(self, coefficients: Floats) -> Floats:
         from_gram = self.gram_noise * self.gram_noise * float(linalg.dot(coefficients, coefficients))
         noise = self.pull_noise * self.pull_noise + from_gram + self.score_variance * self.ridge

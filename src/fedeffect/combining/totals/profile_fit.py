@@ -149,9 +149,7 @@ class ProfileFit:
     def variance(self, values: Floats) -> Floats:
         """Of each profile's error, if its effect is taken at these values of the features."""
         plain = [at for at in self.places if at < self.sums.features.plain]
-        scores = self.sums.scores.of(plain)
-        steadied = scores.positive + (scores.gram_noise + scores.ridge) * np.eye(len(plain))
-        influence = linalg.solve(steadied, self.values[:, : len(plain)].T).T
+        influence = self.sums.scores.of(plain).solved(self.values[:, : len(plain)].T).T
         ratios = np.maximum(self.sums.relative_variance(plain, influence), _LEAST_RATIO)
         return self.function.cautious.variance(values) * ratios + self._too_fine() + self._probed()
 
@@ -169,6 +167,9 @@ class ProfileFit:
             ]
         )
         last_octave = self.function.likely.mean * is_last
+        scores = self.sums.scores.of(self.places)
+        coarser = np.flatnonzero(is_last == 0).tolist()
+        last_octave[coarser] -= scores.of(coarser).solved(linalg.matvec(scores.positive[coarser], last_octave))
         moves = [linalg.matvec(self._values_at(_shifted(self.bins, by)), last_octave) for by in _NEARBY]
         return 2 * total(np.square(moves), 0) / len(_NEARBY)
 

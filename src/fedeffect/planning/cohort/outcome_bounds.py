@@ -115,6 +115,8 @@ def agree_outcome(
         seen = Outcome().bounds
     if declared and declared[0] == declared[1]:
         declared = None
+    if seen is None and declared is None and column.mean:  # nearly everyone's value is then the only scale
+        seen = _rounded(column.mean - abs(column.mean), column.mean + abs(column.mean))
     if place == 0 and question.outcome_bounds:
         chosen: tuple[Bounds, BoundsSource] | None = question.outcome_bounds, "study"
     else:
