@@ -11,7 +11,6 @@ from tests.estimation.pipeline import test_misfit as misfit
 from tests.estimation.pipeline import test_modifier_levels as levels
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.test_barred_profiles import hospital
-from tests.estimation.pipeline.test_unadjusted_flags import idle_flags
 from tests.estimation.pipeline.wards import BINARY, entry, joined, known, run, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
@@ -60,6 +59,9 @@ def test_sites_with_eleven_patients_in_each_arm_contribute():
 
 @known("Table 1's noise is far more than a rare flag's gap, so idle flags look like confounders")
 def test_many_idle_rare_flags_widen_an_interval_by_under_a_half():
+    def idle_flags(random, rows, at):
+        return {f"rare_{flag}": 1.0 * (random.random(rows) < 0.01) for flag in range(30)}
+
     sites = levels.network([400] * 8, idle_flags, lambda c: 1.0)
     without, listed = (
         run(sites, covariates=["age", *(f"rare_{flag}" for flag in range(count))]).estimate.effect

@@ -158,3 +158,12 @@ def test_an_event_has_no_bounds_to_report():
 def test_bad_bounds_are_refused_by_name(changes):
     with pytest.raises(StudyError, match="outcome_bounds"):
         study(**changes)
+
+
+def test_an_arms_mean_of_a_very_skewed_cost_is_covered():
+    def is_covered(seed):
+        sites = with_days([1000] * 2, lambda random, rows: random.lognormal(-1.125, 1.5, rows), seed)
+        arms = run(sites, covariates=[]).estimate.arms
+        return covers(arms.treated.outcome, 1), covers(arms.control.outcome, 1)
+
+    assert np.mean([is_covered(seed) for seed in range(50)]) > 0.9

@@ -22,4 +22,5 @@ def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows():
 
     sites = network([8000] * 2 + [600] * 12, harm, lambda c: c["harm"])
     entries = run(sites, covariates=["age"]).estimate.sites
-    assert sum(covers(site.own, 0.4) and covers(site.effect, 0.4) for site in entries) >= 13
+    given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
+    assert sum(all(covers(each, 0.4) for each in intervals) for intervals in given) >= 13
