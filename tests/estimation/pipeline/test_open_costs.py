@@ -14,12 +14,13 @@ from tests.estimation.pipeline.test_barred_profiles import hospital
 from tests.estimation.pipeline.wards import BINARY, entry, joined, known, run, wards
 from tests.machine import PUBLIC_DATA, needs_public_data
 
+FLEXIBLE = known("flexible models find less harm than the published linear ones, and allow for more bias")
+
 
 def width(interval):
     return interval.high - interval.low
 
 
-@known("the estimate is not moved by the bias that is expected, so the interval must hold all of it")
 def test_a_small_study_with_harsh_confounding_is_within_half_again_of_the_oracles_width():
     def ratio(seed):
         rows = joined(sites := misfit.network(seed, 0.8, 0.8))
@@ -31,8 +32,7 @@ def test_a_small_study_with_harsh_confounding_is_within_half_again_of_the_oracle
 
 
 @needs_public_data
-@known("flexible models find less harm than the published linear ones, and allow for more bias")
-@pytest.mark.parametrize(("name", "widest"), [("rhc", 1.3), ("rhc-proxies", np.inf)])
+@pytest.mark.parametrize(("name", "widest"), [pytest.param("rhc", 1.3, marks=FLEXIBLE), ("rhc-proxies", np.inf)])
 def test_a_default_study_of_catheterisation_is_near_the_published_figure(name, widest):
     reference = real.REFERENCES[name]
     found = real.estimate_of(reference, PUBLIC_DATA, Limits(mu=np.inf)).effect
@@ -40,7 +40,6 @@ def test_a_default_study_of_catheterisation_is_near_the_published_figure(name, w
     assert width(found) < widest * 3.92 * reference.standard_error
 
 
-@known("a draw of the noise can look like bias, and is then allowed for")
 def test_no_draw_of_the_noise_widens_an_interval_by_a_quarter():
     sites = small.network((5000,) * 3, small.barring("band", 0), 1)
     for seed in range(20):
@@ -48,7 +47,6 @@ def test_no_draw_of_the_noise_widens_an_interval_by_a_quarter():
         assert width(found.estimands.overlap) < 0.045
 
 
-@known("the threshold has noise of 0 to 10, so that no patient decides it")
 def test_sites_with_eleven_patients_in_each_arm_contribute():
     sites = wards(800, 22, 22, 22)
     for name in [*sites][1:]:
@@ -57,7 +55,6 @@ def test_sites_with_eleven_patients_in_each_arm_contribute():
     assert {entry(estimate, name).status for name in sites} == {"included"}
 
 
-@known("Table 1's noise is far more than a rare flag's gap, so idle flags look like confounders")
 def test_many_idle_rare_flags_widen_an_interval_by_under_a_half():
     def idle_flags(random, rows, at):
         return {f"rare_{flag}": 1.0 * (random.random(rows) < 0.01) for flag in range(30)}
@@ -70,7 +67,6 @@ def test_many_idle_rare_flags_widen_an_interval_by_under_a_half():
     assert width(listed) < 1.5 * width(without)
 
 
-@known("noise in the bound's slopes on a number looks like a step")
 def test_noise_is_not_taken_for_a_step_among_barred_patients():
     sites = {f"site_{at}": hospital(at, share=lambda age: 0.1 * (np.arange(8000) % 2)) for at in range(4)}
     for columns in sites.values():
