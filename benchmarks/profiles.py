@@ -2,9 +2,9 @@
 
 python -m benchmarks.profiles [--rows N] [--sites N] [--draws N] [--binary] [SHAPE]...
 
-There are four modifiers: a normal number, a skewed one, a flag and three levels. The pooled analysis knows the
-true propensity and outcome models. It regresses the scores on splines and all products of two modifiers, with a
-sandwich variance. Widths and errors are in standard errors of the pooled mean effect.
+There are four modifiers: a normal number, a skewed one, a flag and three levels. The pooled analysis knows
+the true propensity and outcome models. It regresses the scores on splines and all products of two modifiers,
+with a sandwich variance. Widths and errors are in standard errors of the pooled mean effect.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -108,7 +108,9 @@ def trial(rows: int, sites: int, is_binary: bool, shape: str, seed: int) -> list
     modifiers = columns_of(*patients)
     study = {"treatment": "treated", "outcome": "y", "outcome_type": "binary" if is_binary else "continuous"}
     question = parse_study(study | {"covariates": [*modifiers, "severity"], "modifiers": [*modifiers]})
-    run = run_study(question, tables_of(modifiers | {"severity": severity, "treated": treated, "y": outcome}, sites))
+    run = run_study(
+        question, tables_of(modifiers | {"severity": severity, "treated": treated, "y": outcome}, sites)
+    )
 
     asked = traits(random, PROFILES)
     table = MemoryTable.of(columns_of(*asked) | {"place": np.arange(PROFILES)})
@@ -138,12 +140,16 @@ def _line(name: str, figures: Array) -> str:
 @click.option("--first-seed", default=0)
 @click.option("--binary", is_flag=True)
 @click.option("--jobs", default=4)
-def main(shapes: tuple[str, ...], rows: int, sites: int, draws: int, first_seed: int, binary: bool, jobs: int) -> None:
+def main(
+    shapes: tuple[str, ...], rows: int, sites: int, draws: int, first_seed: int, binary: bool, jobs: int
+) -> None:
     print("coverage, width and error: profiles | pooled | the curve along age | pooled")
     every = []
     with ProcessPoolExecutor(jobs) as pool:
         seeds = range(first_seed, first_seed + draws)
-        trials = {shape: pool.map(partial(trial, rows, sites, binary, shape), seeds) for shape in shapes or SHAPES}
+        trials = {
+            shape: pool.map(partial(trial, rows, sites, binary, shape), seeds) for shape in shapes or SHAPES
+        }
         for shape, found in trials.items():
             every.append(np.mean(list(found), axis=0))
             print(_line(shape, every[-1]), flush=True)

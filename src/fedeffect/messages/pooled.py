@@ -18,9 +18,9 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import Header, header_of
-from fedeffect.messages.score.basis import Basis
 from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import EffectFeatures
+from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.sealed import MOST_NOISE, Protection
@@ -37,7 +37,6 @@ class PooledScore:
     message: Message
     header: Header
     encoding: Encoding
-    basis: Basis
     plan: ScorePlan
     sparse: SparseModel | None
     features: EffectFeatures | None
@@ -46,12 +45,11 @@ class PooledScore:
     @lru_cache(maxsize=4)
     def read(message: Message) -> "PooledScore":
         header = header_of(message)
-        if header.encoding is None or header.basis is None or header.totals is None:
+        if header.encoding is None or header.totals is None:
             raise ValueError("This is not the request of a Score round.")
-        basis = Basis(header.basis, header.question, header.encoding)
         sparse = SparseModel.of(message)
         features = effect_features(header, header.totals)
-        return PooledScore(message, header, header.encoding, basis, header.totals, sparse, features)
+        return PooledScore(message, header, header.encoding, header.totals, sparse, features)
 
     @property
     def question(self) -> Question:
@@ -76,11 +74,10 @@ class PooledScore:
 
 
 def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
-    """None if the study has no modifier that the sites could describe."""
-    assert header.basis is not None and header.encoding is not None
-    terms = [term for term in header.basis.terms if term.kind != "subgroup"]
-    rows = sum(plan.populations[0].rows)
-    return EffectFeatures(terms, header.encoding, rows, header.question.seed) if terms else None
+    """None if the study has no trait by which the effect may vary."""
+    assert header.encoding is not None
+    traits = traits_of(header.question, header.encoding, plan)
+    return EffectFeatures(traits, sum(plan.populations[0].rows), header.question.seed) if traits else None
 
 
 @lru_cache(maxsize=4)

@@ -13,7 +13,6 @@ from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.gaps import Gap
-from fedeffect.messages.score.basis_plan import BasisPlan
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import modelled
@@ -37,7 +36,6 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     dry_run: bool = False
     """In Profile: no round follows, and sites also count their events and each criterion's rows."""
     encoding: Encoding | None = None
-    basis: BasisPlan | None = None
     source_columns: tuple[SourceColumn, ...] = ()
     """For judging profiles."""
     unplanned: tuple[str, ...] = ()
@@ -98,7 +96,6 @@ def core_of(request: Message) -> Message:
         replace(
             header,
             question=question,
-            basis=None,
             gaps=(),
             groups=(),
             totals=None,

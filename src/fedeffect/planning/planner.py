@@ -20,7 +20,6 @@ from fedeffect.planning.cohort.measurements import with_common_measurements
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.planning.cohort.secondary_bounds import agree_secondary
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
-from fedeffect.planning.effect_basis import plan_basis
 from fedeffect.planning.step import Step
 from fedeffect.study.model import Question
 from fedeffect.study.roles import profile_sources
@@ -124,5 +123,4 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     unplanned |= {site_mark(each.site) for each in standing.unheard}
     header = replace(header, unplanned=tuple(sorted(unplanned)))
     header = replace(header, source_columns=standing.source_columns)
-    header = replace(header, basis=plan_basis(question, encoding, list(sizes.values())))
     return header, sizes

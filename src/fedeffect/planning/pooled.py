@@ -78,7 +78,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     layout = pooled.sums_layout(step.request)
     plan = score_plan(header, layout, step.totals, expected / max(counted, 1))
     if features := pooled.effect_features(header, plan):
-        plan = replace(plan, features=(features.plain, len(features.features)))
+        plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
     models = memory.with_sparse_model(memory.models.message())
     if header.question.proxies:
         moments = network_moments(step.request, step.totals)

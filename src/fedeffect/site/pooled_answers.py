@@ -31,6 +31,7 @@ from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of, with_header
+from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums
 from fedeffect.scoring.totals.course import course_parts
@@ -139,6 +140,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         excluded_rows(question, cohort.table, limits, for_total=True),
         cut,
         np.flatnonzero(arrays["odd"]).tolist(),
+        unknown_traits=_unknown_traits(asked, cohort),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
@@ -150,6 +152,20 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         sums = np.append(sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models))
     cells = {"patients": [encoded.census.eligible_patients], "arms": census.patients if own_plan else ()}
     return Draft(Message({}, arrays), cells, sums=sums)
+
+
+def _unknown_traits(asked: pooled.PooledScore, cohort: _Rows) -> list[Trait]:
+    """The modifiers and subgroups for which the site has no column that means what the network's does."""
+    encoded = cohort.encoded
+    lacks = _lacks(asked.question, cohort)
+
+    def is_unknown(trait: Trait) -> bool:
+        if trait.column is None:
+            return lacks[trait.source]
+        is_misread = trait.source in encoded.odd_columns and is_misread_if_odd(trait.column)
+        return is_misread or encoded.filled[trait.name] <= FEW
+
+    return list(filter(is_unknown, asked.features.traits)) if asked.features else []
 
 
 def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[bool]:

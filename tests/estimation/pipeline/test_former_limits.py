@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from fedeffect.study.model import StudyError
 from tests.estimation.pipeline import test_blank_events as blanks
 from tests.estimation.pipeline import test_hidden_miscodings as hidden
 from tests.estimation.pipeline import test_unlike_hospitals as unlike
@@ -51,7 +50,6 @@ def test_a_site_with_no_floor_shows_an_extreme_outcome_to_a_twentieth():
     assert read_cost(1e4, UNPROTECTED) == pytest.approx(1e4, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=StudyError, reason="nothing shows its bounds, so the study must")
 @pytest.mark.parametrize("differing", [0, 1, 3])
 def test_an_outcome_that_hardly_varies_needs_no_bounds(differing):
     sites = wards(400, 400)

@@ -1,6 +1,5 @@
 """What `predict` and the curves make of effects that ripple or jump, in a large study."""
 
-
 import numpy as np
 import pytest
 from scipy.stats import norm
@@ -8,7 +7,7 @@ from scipy.stats import norm
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
-from tests.estimation.pipeline.wards import known, redrawn
+from tests.estimation.pipeline.wards import redrawn
 
 
 def ripple(a, b):

@@ -169,8 +169,6 @@ def test_an_effect_that_needs_two_flags_is_given_to_the_patients_with_both():
     assert [each.estimate for each in found] == pytest.approx([0, 0, 0, 1], abs=0.25)
 
 
-
-
 def test_a_site_whose_modifier_is_on_another_scale_does_not_shift_the_curve():
     def troponin(random, rows, at):
         return {"kind": random.lognormal(2 + 3 * (at == 2), 1.5, rows)}
@@ -296,7 +294,9 @@ def test_wards_that_are_numbered_from_one_leave_the_other_curves_once_they_are_d
 
 def test_predict_names_the_column_that_no_site_has_on_the_networks_scale():
     finished, profile = with_areas(own_wards), {"kind": ["1"], "diabetes": np.ones(1)}
-    (cause,) = effects_or_causes(finished.request, finished.summaries, MemoryTable.of(profile), None, finished.opening)
+    (cause,) = effects_or_causes(
+        finished.request, finished.summaries, MemoryTable.of(profile), None, finished.opening
+    )
     assert "Column 'kind' is not on one scale" in cause
 
 

@@ -76,7 +76,3 @@ def test_the_search_does_not_fit_the_noise_in_such_patients():
         errors += [*(days - mean)]
     found = run(sites, covariates=[*names, "icu"], features=None).estimate
     assert found.standard_error < 1.15 * 2 * np.std(errors) / math.sqrt(len(errors))
-
-
-
-

@@ -34,8 +34,9 @@ class Cut:
     def allowance(self, rows: Floats) -> float:
         """How far cutting could move the mean of either arm, in standardised units.
 
-        Values that were surely cut are taken to be at their bins' ends, and all in the smaller arm. But a long
-        tail always loses a few, whom the noise hides. The longer it is, the further beyond the bound they lie.
+        Values that were surely cut are taken to be at their bins' ends, and all in the smaller arm. But a
+        long tail always loses a few, whom the noise hides. The longer it is, the further beyond the bound
+        they lie.
         """
         if self.outcome.bounds_from != "profile":
             return 0.0

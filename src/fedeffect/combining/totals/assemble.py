@@ -65,10 +65,10 @@ def combine(
         calibrated_hazard_ratio=controls.calibrated_ratio(estimands.hazard_ratio or None, of_hazards=True),
     )
     whole_network, assumption = sites.whole_network(network, headline, entries)
-    omissions = _omissions(network)
+    profiles = Profiles.of(network)
+    omissions = (*_omissions(network), *(profiles.omissions() if profiles else ()))
     scale = asked.encoding.outcome.scale
     borrowing = network.agreement.borrowing
-    profiles = Profiles.of(network)
     statistic, degrees, p_value = profiles.variation() if profiles else (None, 0, None)
     cut = everyone.cut(0)
     return Estimate(

@@ -212,7 +212,9 @@ class _Prior:
         expected = np.maximum(variances / determined - self.own, _LEAST)
         chance = self.may_stand_out * expit((unshrunk_squares / expected - _STANDS_OUT) / 2)
         own = chance * np.clip(unshrunk_squares - expected, 0.0, _INTERCEPT)
-        return replace(self, of_groups=np.clip(self.of_groups * growth, _LEAST, _INTERCEPT), own=(self.own + own) / 2)
+        return replace(
+            self, of_groups=np.clip(self.of_groups * growth, _LEAST, _INTERCEPT), own=(self.own + own) / 2
+        )
 
     def raised(self, evidence: _Evidence, by_kind: dict[Kind, float]) -> Floats:
         """The variances, with each kind's raised by standard errors from its Fisher information."""
@@ -229,7 +231,10 @@ def _groups(feature: Feature) -> dict[Hashable, float]:
     """Its kind and its traits have the spectrum of a jump. Each octave may hold a ripple."""
     weight = math.prod(shape.weight for shape in feature.shapes)
     of_jump = weight / (feature.roughness * feature.roughness)
-    groups: dict[Hashable, float] = {feature.kind: of_jump, (feature.kind == "plain", feature.traits): of_jump}
+    groups: dict[Hashable, float] = {
+        feature.kind: of_jump,
+        (feature.kind == "plain", feature.traits): of_jump,
+    }
     if feature.order > 2:
         groups[feature.traits, (feature.order - 1).bit_length()] = weight
     return groups

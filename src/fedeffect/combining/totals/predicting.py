@@ -78,7 +78,9 @@ def _given_subgroups(request: PooledScore, profiles: Table) -> dict[str, Codes]:
 
 def _encoded(column: Number | Category, profiles: Table) -> Codes:
     if column.name not in profiles.kinds:
-        raise ValueError(f"The profiles have no column {column.name!r}, which is one of the study's modifiers.")
+        raise ValueError(
+            f"The profiles have no column {column.name!r}, which is one of the study's modifiers."
+        )
     values = profiles.read(column.name, 0, profiles.rows)
     if isinstance(column, Category):
         # An unnamed value may be a rare level. But in a flag, or with no known value, it is a mistake.
@@ -100,9 +102,15 @@ def _unseen(function: Profiles, bins: Mapping[Trait, Bins], site: str | None) ->
         if trait.column is None:
             yield is_unseen, _too_few(trait.name)
         elif site in off_scale:
-            yield np.ones_like(is_unseen), f"Column {trait.name!r} is not on the network's scale at this site."
+            yield (
+                np.ones_like(is_unseen),
+                f"Column {trait.name!r} is not on the network's scale at this site.",
+            )
         elif off_scale:
-            yield is_unseen, f"Column {trait.name!r} is not on one scale at enough sites to have an effect for this value."
+            yield (
+                is_unseen,
+                f"Column {trait.name!r} is not on one scale at enough sites that have this value.",
+            )
         else:
             yield is_unseen, f"Column {trait.name!r} has a value that next to nobody in the study had."
 
@@ -119,4 +127,4 @@ def _in_small_subgroups(request: PooledScore, profiles: Table, bins: Mapping[Tra
 
 
 def _too_few(subgroup: str) -> str:
-    return f"The study has too few patients on this side of the subgroup {subgroup!r} to have an effect for them."
+    return f"The study has too few patients on this side of the subgroup {subgroup!r}."

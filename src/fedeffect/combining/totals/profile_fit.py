@@ -140,7 +140,9 @@ class ProfileFit:
         errors = np.sqrt(self.variance(self.values))
         critical = t_quantile(UPPER_95, headline.arms.degrees)
         further = self.beyond_usual_allowance()
-        below, above = (with_bias(critical, errors, np.maximum(each + further, 0.0)) for each in headline.allowances)
+        below, above = (
+            with_bias(critical, errors, np.maximum(each + further, 0.0)) for each in headline.allowances
+        )
         likely = self.function.likely.at(self.values)
         cautious = self.function.cautious.at(self.values)
         ends = np.stack([likely, np.minimum(cautious - below, likely), np.maximum(cautious + above, likely)])
@@ -169,7 +171,9 @@ class ProfileFit:
         last_octave = self.function.likely.mean * is_last
         scores = self.sums.scores.of(self.places)
         coarser = np.flatnonzero(is_last == 0).tolist()
-        last_octave[coarser] -= scores.of(coarser).solved(linalg.matvec(scores.positive[coarser], last_octave))
+        last_octave[coarser] -= scores.of(coarser).solved(
+            linalg.matvec(scores.positive[coarser], last_octave)
+        )
         moves = [linalg.matvec(self._values_at(_shifted(self.bins, by)), last_octave) for by in _NEARBY]
         return 2 * total(np.square(moves), 0) / len(_NEARBY)
 
@@ -186,7 +190,9 @@ class ProfileFit:
         squares = float(linalg.dot(left, left))
         if squares < _PROBES_CHANCE * by_chance:
             return 0.0
-        return float((squares - by_chance) / probes.count * probes.cells / np.square(scores.rows * scores.scales[-1]))
+        return float(
+            (squares - by_chance) / probes.count * probes.cells / np.square(scores.rows * scores.scales[-1])
+        )
 
     def _values_at(self, bins: Mapping[Trait, Bins]) -> Floats:
         return self.sums.features.units(bins)[self.places].T / UNIT

@@ -79,7 +79,9 @@ class Profiles:
         """The sites whose patients count as blank in a modifier, since they code it unlike the network."""
         if trait.column is None or not is_misread_if_odd(trait.column):
             return []
-        return [site for site in self.network.sites if self.network.summaries[site].arrays["odd"][trait.source]]
+        return [
+            site for site in self.network.sites if self.network.summaries[site].arrays["odd"][trait.source]
+        ]
 
     def omissions(self) -> Iterator[Omission]:
         sites = self.network.sites
@@ -91,7 +93,8 @@ class Profiles:
                 yield Omission(f"modifiers.{trait.name}", tuple(left_out))
 
     def _compared(self, subgroup: Trait) -> tuple[bool, bool]:
-        """Whether there is an effect outside a subgroup, and inside. If it is withheld, the larger has one."""
+        """Whether there is an effect outside a subgroup, and inside. If it is withheld, the larger has
+        one."""
         plan = self.network.plan
         measure = next(each for each in plan.measures() if each.whom.subgroup == subgroup.source)
         if self.sums[0].reading.contrast(measure) is not None:
@@ -115,7 +118,8 @@ class Profiles:
 
 
 def _points(column: Number) -> Floats:
-    """A number's few values, or else some across its range, with the fewest digits that keep them in place."""
+    """A number's few values, or else some across its range, with the fewest digits that keep them in
+    place."""
     if not column.continuous:
         return floats(column.knots)
     spaced = column.decode(_POINTS * CODE_UNIT)

@@ -7,6 +7,7 @@ import numpy as np
 
 from fedeffect.combining.estimate.cut_outcomes import Cut
 from fedeffect.combining.estimate.diagnostics import FEW_EVENT_FREE
+from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
@@ -16,6 +17,7 @@ from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.score.summary import FURTHEST_MEAN
+from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
 MOST_WITHOUT_CHOICE = 0.05
@@ -52,8 +54,8 @@ class Reading:
         if arms is None:
             return None
         cut = self.cut(measure.outcome)
-        either_way = cut.allowance(float(self.rows.min())) / cut.outcome.scale if cut else 0.0
-        either_way += self._extrapolated(measure) + self.totals.plan.bridge_allowance
+        either_way = cut.allowance(self.rows) if cut else 0.0
+        either_way += self.extrapolated(measure) + self.totals.plan.bridge_allowance
         if measure.outcome:
             # Among those whom the weights leave out, the effect may be from none to twice the others'.
             either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))
@@ -104,7 +106,7 @@ class Reading:
         if tails is None:
             return np.zeros(2)
         unlikely = tails.values[sealed.UNLIKELY]
-        nobody = _EMPTY * unlikely + _SURE * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
+        nobody = _nobody(tails)
         is_empty = tails.values[sealed.AGAINST_ODDS] <= nobody
         is_many = unlikely > np.maximum(MOST_WITHOUT_CHOICE * (self.rows[0] + self.rows[1]), nobody)
         is_many[1:] &= unlikely[1] > _APART * unlikely[-1]
@@ -120,6 +122,17 @@ class Reading:
         noise = _SURE * np.sqrt(counted.variances[sealed.AGAINST_ODDS])
         is_empty = counted.values[sealed.AGAINST_ODDS] <= _EMPTY * unlikely + noise
         return np.where(is_empty & (unlikely > _MANY_NOISES * noise), unlikely, 0.0)
+
+    @cached_property
+    def barred_bands(self) -> Mask:
+        """For the part "unlikely": whether the estimand needs such rows in an arm that has none of them."""
+        tails = self.totals.part("tails")
+        assert tails is not None
+        is_barred = tails.values[sealed.UNLIKELY] <= self.off_support
+        is_barred[0] = tails.values[sealed.AGAINST_ODDS, 0] <= _nobody(tails)[0]
+        estimand = self.totals.plan.headline.whom.estimand
+        is_needed = np.array([estimand != "overlap", estimand == "ate"])
+        return np.vstack([is_barred & is_needed, self.never_recorded > 0])
 
     @cached_property
     def stops_short(self) -> bool:
@@ -146,7 +159,7 @@ class Reading:
             return 0.0
         return min(float(counted.values[0] / arms.denominators[0]), 1.0)
 
-    def _extrapolated(self, measure: Measure) -> float:
+    def extrapolated(self, measure: Measure) -> float:
         """Manski's bound on the error in the models' guess for those rows. They could all be in a
         subgroup."""
         whom = measure.whom
@@ -159,9 +172,18 @@ class Reading:
         stands_for = whom.rows[1] if whom.estimand == "att" else whom.rows[0] + whom.rows[1]
         planned = math.fsum(self.totals.plan.populations[0].rows)
         share = (needed[whom.estimand] + unrecorded) / (stands_for * (self.rows[0] + self.rows[1]) / planned)
-        mean = measure.what.mean
-        furthest = max(mean, 1 - mean) if measure.is_risk else min(FURTHEST_MEAN, measure.what.reach)
-        return min(float(share), 1.0) * furthest
+        return min(float(share), 1.0) * furthest_mean(measure)
 
     def with_bias_of(self, network: "Reading") -> "Reading":
         return replace(self, model_bias=network.bias)
+
+
+def furthest_mean(measure: Measure) -> float:
+    """How far the mean outcome of some patients can be from everyone's."""
+    mean = measure.what.mean
+    return max(mean, 1 - mean) if measure.is_risk else min(FURTHEST_MEAN, measure.what.reach)
+
+
+def _nobody(tails: Noisy) -> Floats:
+    """The most who may seem to be in an arm against the odds, if it has next to none of their kind."""
+    return _EMPTY * tails.values[sealed.UNLIKELY] + _SURE * np.sqrt(tails.variances[sealed.AGAINST_ODDS])

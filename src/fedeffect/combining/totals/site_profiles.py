@@ -68,7 +68,9 @@ def _within_sites(network: Network, sums: ProfileSums) -> ProfileSums:
     return replace(sums, scores=replace(sums.scores, pull=sums.scores.pull - linalg.matvec(mixes.T, levels)))
 
 
-def _by_own_subgroups(fit: ProfileFit, left_open: list[Trait], own: Pooled, mix: Floats) -> tuple[Floats, Floats]:
+def _by_own_subgroups(
+    fit: ProfileFit, left_open: list[Trait], own: Pooled, mix: Floats
+) -> tuple[Floats, Floats]:
     """How far each profile's effect is moved if the subgroups that it leaves open go with its traits as they
     do at the site, and not as in the network; and the variance of that."""
     part = own.part("gram")

@@ -95,8 +95,12 @@ class EffectFeatures:
         """What each feature is multiplied by. A smooth one is likelier to matter, so it gets more length."""
         powers = dict.fromkeys((feature.kind for feature in self.features), 0.0)
         for feature in self.features:
-            powers[feature.kind] += math.prod(shape.power for shape in feature.shapes) / math.sqrt(feature.order)
-        squares = [_LENGTH[each.kind] / max(powers[each.kind], 1.0) / math.sqrt(each.order) for each in self.features]
+            powers[feature.kind] += math.prod(shape.power for shape in feature.shapes) / math.sqrt(
+                feature.order
+            )
+        squares = [
+            _LENGTH[each.kind] / max(powers[each.kind], 1.0) / math.sqrt(each.order) for each in self.features
+        ]
         squares += [_PROBES_LENGTH / _PROBES] * self.probes.count
         length = math.fsum(_LENGTH[kind] for kind in powers) + _PROBES_LENGTH * bool(self.probes.count)
         return np.sqrt(floats(squares) / length)

@@ -76,8 +76,9 @@ class ScorePlan(Struct, frozen=True):
     """How many of the cohort's criteria are counted apart."""
     shares: tuple[float, ...] = ()
     """For each term of Table 1, about how many of the patients have it, or 1 for a number's."""
-    features: tuple[int, int] = (0, 0)
-    """How many of the modifiers' features are plain, and how many there are in all."""
+    features: tuple[int, int, int] = (0, 0, 0)
+    """How many of the traits' features are plain, how many there are in all, and how many bins are
+    counted."""
     bridge_allowance: Annotated[float, Meta(ge=0)] = 0.0
     """With proxies: the bias that weak or unbalanced ones may leave, in standardised units."""
     is_own: bool = False

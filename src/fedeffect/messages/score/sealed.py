@@ -50,7 +50,7 @@ _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is fa
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
 _TAIL_NOISE = 4.0
 _GRAM_NOISE = 2.0  # a usual patient's triangle of products has length 0.7
-_PROFILE_SHARE = 0.15
+_PROFILE_SHARE = 0.06
 _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
 DETAIL = 1.5
@@ -149,24 +149,34 @@ def _checks(plan: ScorePlan) -> Iterator[Part]:
 
 
 def _profiles(plan: ScorePlan) -> Iterator[Part]:
-    """The regression on the modifiers' features. A symmetric matrix is sent as its upper triangle."""
-    plain, every = plan.features
+    """The regression on the traits' features. A symmetric matrix is sent as its upper triangle.
+
+    The part "unlikely" adds up the features of those in each of `TAILS` but not in the one before, and then
+    of those whose outcome is next to never recorded, for each arm.
+    """
+    plain, every, bins = plan.features
     if not every:
         return
-    count = _GRAM_NOISE * plan.rows_each
+    count = COUNT_NOISE * plan.rows_each
     if plan.is_own:
-        yield part("mix", np.full(every, COUNT_NOISE * plan.rows_each))
+        yield part("mix", np.full(every, count))
+        yield part("gram", np.full(math.comb(plain + 1, 2), count / 2))
         return
     noise = profile_noise(plan)
-    yield part("gram", np.full(math.comb(every + 1, 2), count))
+    yield part("gram", np.full(math.comb(every + 1, 2), _GRAM_NOISE * plan.rows_each))
     yield part("pull", np.full(every, noise))
     yield part("meat", np.full(math.comb(plain + 1, 2), FURTHEST * noise * noise))
+    yield part("bins", np.full(bins, _CHECK_NOISE * plan.rows_each))
+    yield part("unlikely", np.full((len(TAILS) + 1, 2, every), count))
 
 
 def profile_noise(plan: ScorePlan) -> float:
-    """Many features share it, so in a large study it is far less than the headline's."""
+    """Many features share it, so in a large study it is far less than the headline's.
+
+    It always leaves room for a usual patient whose outcome is at a bound.
+    """
     headline = plan.headline
-    least = headline.usual_weight * LEAST_NOISE
+    least = headline.usual_weight * max(LEAST_NOISE, headline.what.reach / FURTHEST)
     return DETAIL * float(np.maximum(least, _PROFILE_SHARE * headline.noise).max())
 
 

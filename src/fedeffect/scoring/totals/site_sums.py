@@ -13,6 +13,7 @@ from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
+from fedeffect.messages.score.effect_traits import Trait
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.proximal.site_bridges import SiteBridges
@@ -21,7 +22,7 @@ from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums, unrecorded_sums
 from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
-from fedeffect.scoring.totals.profiles import profile_parts, profile_sums
+from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed
 
@@ -37,6 +38,7 @@ class Losses:
     by_criterion: Floats  # (criteria, 2): those that fail it, and those that a blank leaves out
     cut: Floats | float = 0.0  # for each continuous outcome, as `distances.cut_counts` gives them
     odd_columns: Sequence[int] = ()  # in other units or codes than the network's
+    unknown_traits: Sequence[Trait] = ()
 
 
 @dataclass(frozen=True)
@@ -77,7 +79,8 @@ def score_vectors(
         if censoring and scored.retention is not None:
             pooled = replace(scored, retention=censoring.across_sites(block, scored.retention))
         return [
-            added(_block_sums(plan, encoding, features, scored if plan.is_own else pooled)) for plan in plans
+            added(_block_sums(plan, encoding, features, losses, scored if plan.is_own else pooled))
+            for plan in plans
         ]
 
     sums: list[Named] = [{} for _ in plans]
@@ -110,7 +113,7 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
 
 
 def _block_sums(
-    plan: ScorePlan, encoding: Encoding, features: EffectFeatures | None, scored: _Scored
+    plan: ScorePlan, encoding: Encoding, features: EffectFeatures | None, losses: Losses, scored: _Scored
 ) -> Iterator[Named]:
     block = scored.block
     outcome = scored.proximal or scored.outcome
@@ -132,7 +135,8 @@ def _block_sums(
         if plan.is_survival:
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
         if features:
-            yield from profile_sums(plan, features, block, rows, outcome)
+            bins = bins_of(features, block, losses.unknown_traits)
+            yield from profile_sums(plan, features, bins, rows, scored.fitted, outcome)
         if plan.shares:
             yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
         for other, sums in other_sums(measures[populations:], whole, block.others, block.at_risk):
