@@ -162,7 +162,8 @@ def test_bad_bounds_are_refused_by_name(changes):
 
 def test_an_arms_mean_of_a_very_skewed_cost_is_covered():
     def is_covered(seed):
-        sites = with_days([1000] * 2, lambda random, rows: random.lognormal(-1.125, 1.5, rows), seed)
+        random = np.random.default_rng([seed, 2])  # not the stream of either site's ages
+        sites = with_days([1000] * 2, lambda _, rows: random.lognormal(-1.125, 1.5, rows), seed)
         arms = run(sites, covariates=[]).estimate.arms
         return covers(arms.treated.outcome, 1), covers(arms.control.outcome, 1)
 
