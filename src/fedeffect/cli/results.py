@@ -121,8 +121,15 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
     estimate, publication = result.estimate, result.publication
     if estimate.criteria:
         yield from _laid_out(tables.attrition(estimate.attrition, estimate.criteria))
-    for made in (tables.table_one, tables.rates, tables.subgroups, tables.secondary_outcomes):
+    for made in (
+        tables.table_one,
+        tables.rates,
+        tables.subgroups,
+        tables.secondary_outcomes,
+        tables.further_ratios,
+    ):
         yield from _laid_out(made(estimate))
+    yield from _laid_out(tables.site_ratios(estimate, MOST_SITES))
     yield ""
     yield from _sites(estimate, truths)
     if estimate.subgroups:

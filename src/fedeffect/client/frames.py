@@ -31,6 +31,7 @@ from fedeffect.wire.shown import NotPublished, Shown
 from fedeffect.wire.study_api import Series
 
 _ENDS, _ARMS = ["estimate", "low", "high"], ["treated", "control"]
+_RATIOS = ("risk_ratio", "hazard_ratio", "rate_ratio")
 
 
 @dataclass(frozen=True)
@@ -43,15 +44,17 @@ class Frames:
         frame = _frame(sites, ["site", "status", "reason", "rows", "family", "summary_bytes"])
         for name in ("own", "effect", "borrowed"):
             frame[_ends(name)] = _intervals(getattr(site, name) for site in sites)
+        for name in ("hazard_ratio", "rate_ratio") if self._result.estimate.survival else ():
+            frame[_ends(name)] = _intervals(getattr(site, name) or None for site in sites)
         return frame.assign(extract_date=frame["site"].map(dates)).set_index("site")
 
     def secondary_outcomes(self) -> pd.DataFrame:
         """Each effect, its ratios and its arms. A `simultaneous` interval holds with all the others."""
         outcomes = self._result.estimate.secondary_outcomes or {}
         frame = _intervals(each.effect for each in outcomes.values())
-        for name in ("risk_ratio", "hazard_ratio"):
+        for name in (*_RATIOS, "calibrated_risk_ratio", "calibrated_hazard_ratio"):
             frame[_ends(name)] = _intervals(getattr(each, name) for each in outcomes.values())
-        for name in ("simultaneous", "simultaneous_hazard_ratio"):
+        for name in ("simultaneous", "simultaneous_risk_ratio", "simultaneous_hazard_ratio"):
             ranges = [getattr(each, name) for each in outcomes.values()]
             for end in _ENDS[1:]:
                 frame[f"{name}_{end}"] = pd.Series(
@@ -65,7 +68,7 @@ class Frames:
         subgroups = self._result.estimate.subgroups
         frame = _frame(subgroups.values(), [*_ENDS, "rows", "omitted"])
         _add_arms(frame, [each.arms or None for each in subgroups.values()])
-        for name in ("risk_ratio", "hazard_ratio"):
+        for name in _RATIOS:
             frame[_ends(name)] = _intervals(getattr(each, name) or None for each in subgroups.values())
         return frame.set_axis(pd.Index(list(subgroups), name="subgroup"))
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import UNSET
 
-from fedeffect.console.wording import CONTRIBUTED, MEASURES, POPULATIONS, plural
+from fedeffect.console.wording import CONTRIBUTED, MEASURES, POPULATIONS, on_treatment, plural
 from fedeffect.study.model import Study
 from fedeffect.study.omop.wording import design_in_words
 from fedeffect.study.spelling import some_of
@@ -66,6 +66,8 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
     yield "No record left its hospital: each released only summaries of a fixed size."
     if study.follow_up:
         yield "Censored records were kept, and weighted by their probability of remaining under observation."
+        if window := study.follow_up.on_treatment:
+            yield f"Follow-up was on treatment: it was censored {on_treatment(window)}."
         if study.follow_up.competing:
             yield f"The competing event was {study.follow_up.competing}."
         if study.follow_up.landmark is not None:

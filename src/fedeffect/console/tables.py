@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from statistics import median_low
 from typing import TYPE_CHECKING
@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from fedeffect.combining.estimate import types as t
 
 _POWER_DEVIATIONS = 1.96 + 0.84  # for a two-sided test at 5%, in Schoenfeld's formula
+_OF_TIME = ("hazard_ratio", "rate_ratio")
 _WEIGHTS = {
     "ate": "Weights are inverse probabilities of treatment.",
     "att": "The controls are weighted to resemble the treated.",
@@ -119,24 +120,17 @@ def _notes(table: "t.TableOne", estimand: str) -> Iterator[str]:
 
 def subgroups(estimate: "t.Estimate") -> TextTable | None:
     """Everyone, and then each subgroup, by arm."""
-    groups = {
-        name: (each.arms, each.risk_ratio, each.hazard_ratio)
-        for name, each in estimate.subgroups.items()
-        if each.arms
-    }
+    groups = {name: (each.arms, each) for name, each in estimate.subgroups.items() if each.arms}
     if not groups:
         return None
     is_risk, lines = estimate.outcome_type != "continuous", []
-    has_hazards = bool(estimate.estimands.hazard_ratio)
-    for name, (arms, risk_ratio, hazard_ratio) in [
-        ("Everyone", (estimate.arms, estimate.estimands.risk_ratio, estimate.estimands.hazard_ratio)),
-        *groups.items(),
-    ]:
+    ratios = ["risk_ratio"] * is_risk + [each for each in _OF_TIME if getattr(estimate.estimands, each)]
+    for name, (arms, figures) in [("Everyone", (estimate.arms, estimate.estimands)), *groups.items()]:
         assert arms
         both, places = (arms.treated, arms.control), decimals(arms.treated.outcome, arms.control.outcome)
         cells = [f"{count(arm.events)} / " * is_risk + count(arm.rows) for arm in both]
-        cells += [interval(arm.outcome, places) for arm in both] + [ratio(risk_ratio or None)] * is_risk
-        cells += [ratio(hazard_ratio or None)] * has_hazards
+        cells += [interval(arm.outcome, places) for arm in both]
+        cells += [ratio(getattr(figures, each) or None) for each in ratios]
         lines.append(Line(name, cells))
     size, outcome = ("events / rows", "risk") if is_risk else ("rows", "mean")
     headings = ["Subgroup", *(f"{arm} {what}" for what in (size, outcome) for arm in ("Treated", "Control"))]
@@ -146,7 +140,7 @@ def subgroups(estimate: "t.Estimate") -> TextTable | None:
         note += f" Sites that could not release their part are left out of {some_of(partial, 12)}."
     return TextTable(
         "Subgroups by arm",
-        headings + ["Risk ratio"] * is_risk + ["Hazard ratio"] * has_hazards,
+        [*headings, *map(label, ratios)],
         lines,
         [note],
     )
@@ -183,6 +177,30 @@ def secondary_outcomes(estimate: "t.Estimate") -> TextTable | None:
         f"allow for the study's {len(outcomes) + 1:,} outcomes: they hold all together at 95%."
     )
     return TextTable("Secondary outcomes", headings, lines, [note])
+
+
+def further_ratios(estimate: "t.Estimate") -> TextTable | None:
+    """The secondary outcomes' ratios for which their own table has no room."""
+    fields = ("rate_ratio", "calibrated_risk_ratio", "calibrated_hazard_ratio")
+    note = "All are adjusted. A calibrated ratio also allows for the bias that the negative controls show."
+    return _ratios("Further ratios", "Outcome", estimate.secondary_outcomes or {}, fields, note)
+
+
+def site_ratios(estimate: "t.Estimate", most: int | None = None) -> TextTable | None:
+    """Those of the largest sites, first."""
+    sites = sorted((site for site in estimate.sites if site.hazard_ratio), key=lambda site: -(site.rows or 0))
+    note = "Each is adjusted, and from the site's own patients alone. A site with too few events has none."
+    return _ratios("Ratios by site", "Site", {site.site: site for site in sites[:most]}, _OF_TIME, note)
+
+
+def _ratios(
+    title: str, kind: str, records: Mapping[str, object], fields: Sequence[str], note: str
+) -> TextTable | None:
+    shown = [field for field in fields if any(getattr(each, field) for each in records.values())]
+    if not shown:
+        return None
+    lines = [Line(name, [ratio(getattr(each, field)) for field in shown]) for name, each in records.items()]
+    return TextTable(title, [kind, *map(label, shown)], lines, [note])
 
 
 def rates(estimate: "t.Estimate") -> TextTable | None:

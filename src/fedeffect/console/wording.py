@@ -14,7 +14,7 @@ from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
     from fedeffect.combining.estimate.types import Estimate
-    from fedeffect.study.model import Coverage
+    from fedeffect.study.model import Coverage, OnTreatment
     from fedeffect.wire.network_api import SiteHealth
     from fedeffect.wire.study_api import Status
 
@@ -200,6 +200,12 @@ def coverage_rule(rule: "Coverage | None") -> str:
     return f"After {exact_duration(rule.wait_s)}: at least {needs or 'one site'}{including}"
 
 
+def on_treatment(window: "OnTreatment") -> str:
+    stop = f"{window.lag:g} after {window.stop}" if window.lag else f"at {window.stop}"
+    ends = [stop] * bool(window.stop) + [f"at {window.switch}"] * bool(window.switch)
+    return " or ".join(ends)
+
+
 def concept_set(concepts: ConceptIds | ConceptSet) -> str:
     return set_in_words(as_set(concepts), str)
 
@@ -263,6 +269,16 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         yield "Risk ratio", ratio(estimate.estimands.risk_ratio)
     if estimate.survival and estimate.estimands.hazard_ratio is not UNSET:
         yield "Hazard ratio", ratio(estimate.estimands.hazard_ratio)
+    if estimate.estimands.rate_ratio:
+        yield "Rate ratio, adjusted", ratio(estimate.estimands.rate_ratio)
+    if estimate.sensitivity.calibrated_hazard_ratio:
+        yield "Hazard ratio, calibrated", ratio(estimate.sensitivity.calibrated_hazard_ratio)
+    elif estimate.sensitivity.calibrated_risk_ratio:
+        yield "Risk ratio, calibrated", ratio(estimate.sensitivity.calibrated_risk_ratio)
+    if estimate.estimands.simultaneous_hazard_ratio:
+        yield "Hazard ratio, allowing for all outcomes", span(estimate.estimands.simultaneous_hazard_ratio)
+    elif estimate.estimands.simultaneous:
+        yield "Effect, allowing for all outcomes", span(estimate.estimands.simultaneous, places)
     if estimate.survival:
         yield "Time free of any event, difference", interval(estimate.survival.restricted_mean)
     if history := estimate.history:
@@ -285,6 +301,7 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
         "Effect with hospitals weighted equally": others.equal_hospitals,
         "Risk ratio": others.risk_ratio,
         "Hazard ratio": others.hazard_ratio or None,
+        "Adjusted rate ratio": others.rate_ratio or None,
         "Odds ratio": others.odds_ratio,
         "Time lost to the outcome, difference": estimate.survival.time_lost if estimate.survival else None,
     }

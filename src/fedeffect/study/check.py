@@ -71,6 +71,8 @@ def _check_baseline(question: Question, plan: FollowUp) -> None:
         raise StudyError(
             f"The covariate {plan.time!r} is the time to the outcome, so it would hide the effect."
         )
+    if later := [column for column in plan.endings if column in question.covariates]:
+        raise StudyError(f"The covariate {later[0]!r} ends follow-up, so it is not known before treatment.")
     endings = [condition_of(question, text) for text in (question.outcome, plan.competing) if text]
     for role, condition in conditions(question):
         for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():
@@ -84,7 +86,7 @@ def _check_baseline(question: Question, plan: FollowUp) -> None:
 def _selects_by_time(test: Test, sign: bool, plan: FollowUp) -> bool:
     """A threshold at the very start, as in `days >= 1`, only asks for some time at risk. Keeping the times
     below one that lies past the horizon only drops a code for unknown."""
-    if test.column not in (plan.time, *(plan.times or {}).values()) or test.operator[0] not in "<>":
+    if test.column not in plan.endings or test.operator[0] not in "<>":
         return False
     start = plan.landmark or 0.0
     threshold = as_number(str(test.constants[0]))

@@ -31,6 +31,19 @@ class Proxies(_Section, frozen=True, kw_only=True):
     outcome: tuple[str, ...]
 
 
+class OnTreatment(_Section, frozen=True, kw_only=True):
+    """Ends follow-up when treatment does. Its columns hold times, with a blank for one that never came."""
+
+    stop: str | None = None
+    lag: float = 0.0
+    """The time at risk after the stop."""
+    switch: str | None = None
+
+    @property
+    def columns(self) -> tuple[str, ...]:
+        return tuple(column for column in (self.stop, self.switch) if column)
+
+
 class FollowUp(_Section, frozen=True, kw_only=True):
     """Time to the outcome. The horizon and the landmark are in the time column's units."""
 
@@ -41,6 +54,13 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     landmark: float | None = None
     times: dict[str, str] | UnsetType = UNSET
     """The time column of each secondary outcome or negative control that has its own."""
+    on_treatment: OnTreatment | UnsetType = UNSET
+
+    @property
+    def endings(self) -> tuple[str, ...]:
+        """The columns of the times at which follow-up can end."""
+        stops = self.on_treatment.columns if self.on_treatment else ()
+        return (self.time, *(self.times or {}).values(), *stops)
 
 
 class Coverage(_Section, frozen=True, kw_only=True):

@@ -15,6 +15,7 @@ from fedeffect.study.model import (
     LARGEST_OUTCOME,
     LONGEST_HORIZON,
     Coverage,
+    OnTreatment,
     Proxies,
     SiteChoice,
     Study,
@@ -118,6 +119,7 @@ def folded(study: Study) -> Study:
             time=fold(follow_up.time),
             treatment_time=start and fold(start),
             competing=competing,
+            on_treatment=_folded_window(follow_up.on_treatment) if follow_up.on_treatment else UNSET,
         )
     fold_outcome = fold if study.outcome_type == "continuous" else folded_condition
     return replace(
@@ -138,6 +140,12 @@ def folded(study: Study) -> Study:
         derived=_folded_formulas(study.derived or {}) or UNSET,
         cluster=UNSET if study.cluster is UNSET else fold(study.cluster),
         sites=UNSET if study.sites is UNSET else _in_order(study.sites),
+    )
+
+
+def _folded_window(window: OnTreatment) -> OnTreatment:
+    return replace(
+        window, stop=window.stop and fold(window.stop), switch=window.switch and fold(window.switch)
     )
 
 
@@ -201,6 +209,19 @@ def _check_follow_up(study: Study) -> None:
         raise StudyError("`follow_up.treatment_time` and `follow_up.landmark` need each other.")
     if follow_up.landmark is not None and not 0 <= follow_up.landmark < follow_up.horizon:
         raise StudyError("`follow_up.landmark` must be at least 0, and before the horizon.")
+    if follow_up.on_treatment:
+        _check_window(follow_up.on_treatment)
+
+
+def _check_window(window: OnTreatment) -> None:
+    if not window.columns:
+        raise StudyError(
+            "[follow_up.on_treatment] needs a column of times in `stop`, in `switch` or in both."
+        )
+    if not 0 <= window.lag <= LONGEST_HORIZON:
+        raise StudyError(f"`follow_up.on_treatment.lag` must be from 0 to {LONGEST_HORIZON:g}.")
+    if window.lag and not window.stop:
+        raise StudyError("`follow_up.on_treatment.lag` counts from the `stop`, so it needs one.")
 
 
 def _check_bounds(study: Study) -> None:

@@ -80,8 +80,7 @@ def measures(question: Question) -> Iterator[tuple[Role, str]]:
         yield "outcome", question.outcome
         yield from (("outcome", column) for column in question.secondary_outcomes or ())
     if question.follow_up:
-        own_times = (question.follow_up.times or {}).values()
-        times = (question.follow_up.time, question.follow_up.treatment_time, *own_times)
+        times = (*question.follow_up.endings, question.follow_up.treatment_time)
         yield from (("follow_up", column) for column in times if column is not None)
 
 

@@ -22,7 +22,7 @@ from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
-from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, Question
+from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, OnTreatment, Question
 from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision
 
 _SHOWS_AN_EMPTY_ARM = 100
@@ -183,10 +183,22 @@ def follow_up_of(
     if plan.competing:
         ending[truth(plan.competing, table, *span).holds] = Ending.COMPETING
     ending[event.holds] = Ending.EVENT
+    if plan.on_treatment:
+        last = _last_on_treatment(plan.on_treatment, table, span)
+        is_cut = last < time
+        time[is_cut] = last[is_cut]
+        ending[is_cut] = Ending.CENSORED
     ending[(time > horizon) | ((time == horizon) & (ending == Ending.CENSORED))] = Ending.HORIZON
     recorded = time >= 0  # were those with a blank event dropped too, only early endings would be
     ending[~recorded] = Ending.CENSORED
     return np.where(recorded, np.clip((time - origin) / (horizon - origin), 0.0, 1.0), np.nan), ending
+
+
+def _last_on_treatment(window: OnTreatment, table: Table, span: blocks.Span) -> Floats:
+    """Each row's last time at risk, which is NaN if its treatment never ended."""
+    lags = ((window.stop, window.lag), (window.switch, 0.0))
+    ends = [floats(numbers(table, column, *span)) + lag for column, lag in lags if column]
+    return floats(to_precision(np.fmin.reduce(ends)))
 
 
 def _followed_up(

@@ -40,6 +40,18 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
         own = structs.replace(plan, time=(plan.times or {}).get(outcome, plan.time), times=UNSET)
         alone = structs.replace(question, outcome=outcome, secondary_outcomes=UNSET, follow_up=own)
         _check_outcome(replace(inquiry, question=alone), own)
+    for column in plan.on_treatment.columns if plan.on_treatment else ():
+        _check_stops(inquiry, column)
+
+
+def _check_stops(inquiry: Inquiry, column: str) -> None:
+    """A code such as -1 for "never" would end the follow-up of just those who stay on treatment."""
+    numbers(inquiry.table, column, 0, 0)  # refuses text
+    early = sum(batch.patients(np.asarray(batch.columns[column]) < 0) for batch in inquiry.batches({column}))
+    if not _is_checked(inquiry, column) and inquiry.is_enough(early, "stopped early", column):
+        finding = f"has treatment end before it began, by negative times in {column!r}"
+        remedy = "It must be blank where treatment never ended."
+        raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
 
 
 def _check_outcome(inquiry: Inquiry, plan: FollowUp) -> None:

@@ -63,6 +63,7 @@ class Subgroup(msgspec.Struct, frozen=True):
     arms: Arms | UnsetType | None = UNSET
     risk_ratio: Interval | UnsetType | None = UNSET
     hazard_ratio: Interval | UnsetType | None = UNSET
+    rate_ratio: Interval | UnsetType | None = UNSET
 
 
 class OutcomeBounds(msgspec.Struct, frozen=True):
@@ -88,6 +89,10 @@ class SecondaryOutcome(msgspec.Struct, frozen=True):
     simultaneous: Range | None
     simultaneous_hazard_ratio: Range | None
     outcome_bounds: OutcomeBounds | None = None
+    rate_ratio: Interval | None = None
+    simultaneous_risk_ratio: Range | None = None
+    calibrated_risk_ratio: Interval | None = None
+    calibrated_hazard_ratio: Interval | None = None
 
 
 class Contrast(msgspec.Struct, frozen=True):
@@ -294,6 +299,7 @@ class Site(msgspec.Struct, frozen=True):
     attrition: tuple[Attrition, ...] = ()
     diagnostics: tuple[Diagnostic, ...] = ()
     hazard_ratio: Interval | UnsetType | None = UNSET
+    rate_ratio: Interval | UnsetType | None = UNSET
 
 
 class NumberNeeded(msgspec.Struct, frozen=True):
@@ -315,6 +321,11 @@ class Estimands(msgspec.Struct, frozen=True):
     overlap: Interval | None = None
     equal_hospitals: Interval | None = None
     hazard_ratio: Interval | UnsetType | None = UNSET
+    rate_ratio: Interval | UnsetType | None = UNSET
+    # These are as in `SecondaryOutcome`, and are set if the study has any.
+    simultaneous: Range | UnsetType | None = UNSET
+    simultaneous_risk_ratio: Range | UnsetType | None = UNSET
+    simultaneous_hazard_ratio: Range | UnsetType | None = UNSET
 
 
 class Heterogeneity(msgspec.Struct, frozen=True):

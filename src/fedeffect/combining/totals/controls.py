@@ -5,11 +5,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.combining.estimate import sensitivity as bounds
 from fedeffect.combining.estimate.diagnostics import FALSE_ALARM, MOST_CONTROL_RATIO, verdict
 from fedeffect.combining.estimate.intervals import around
-from fedeffect.combining.estimate.types import Diagnostic, Interval, Sensitivity
+from fedeffect.combining.estimate.types import Diagnostic, Interval, SecondaryOutcome, Sensitivity
 from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.outcomes import omitted, other_measures
@@ -19,6 +20,7 @@ from fedeffect.messages.score import sealed
 from fedeffect.messages.score.moments import Moments
 from fedeffect.messages.score.plan import Measure
 from fedeffect.study.spelling import some_of
+from fedeffect.support.caching import cached_property
 
 _MOST_NAMED = 5
 _MOST_EMPTY_NAMED = 10
@@ -77,13 +79,20 @@ class Controls:
 
     def calibrated_ratio(self, ratio: Interval | None, *, of_hazards: bool) -> Interval | None:
         """A ratio, if its bias is one more draw from the distribution of the controls' own."""
-        errors = self._systematic_error(of_hazards)
+        errors = self._errors_of_hazards if of_hazards else self._errors_of_risks
         if ratio is None or errors is None:
             return None
         bias, doubt = errors
         centre, low, high = log([ratio.estimate, ratio.low, ratio.high]).tolist()
         found = around(centre - bias, math.sqrt((high - low) * (high - low) / 4 + doubt * doubt))
         return Interval(*exp(np.clip([found.estimate, found.low, found.high], -50, 50)).tolist())
+
+    def with_calibrated(self, outcome: SecondaryOutcome) -> SecondaryOutcome:
+        return replace(
+            outcome,
+            calibrated_risk_ratio=self.calibrated_ratio(outcome.risk_ratio, of_hazards=False),
+            calibrated_hazard_ratio=self.calibrated_ratio(outcome.hazard_ratio, of_hazards=True),
+        )
 
     def calibrated(self, headline: Interval, risk_ratio: Interval | None) -> Interval | None:
         """The same for the headline. Risks are compared as ratios, and other outcomes in standard
@@ -119,6 +128,14 @@ class Controls:
             for name, contrast in self.contrasts.items()
             if sum(map(network.rows_of, omitted(network, self.measures[name]))) <= _MOST_OMITTED * rows
         }
+
+    @cached_property
+    def _errors_of_risks(self) -> tuple[float, float] | None:
+        return self._systematic_error(of_hazards=False)
+
+    @cached_property
+    def _errors_of_hazards(self) -> tuple[float, float] | None:
+        return self._systematic_error(of_hazards=True)
 
     def _systematic_error(self, of_hazards: bool) -> tuple[float, float] | None:
         ratios: list[LogRatio | None] = []

@@ -1,14 +1,15 @@
 """The figures of one measure: its arms, its ratios, and the subgroups and outcomes that are made of them."""
 
 import math
+from collections.abc import Callable
 from functools import partial
 from itertools import combinations
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED, number_needed, shown_events
-from fedeffect.combining.estimate.intervals import UPPER_95, around
+from fedeffect.combining.estimate.intervals import UPPER_95, around, spanning
 from fedeffect.combining.estimate.types import (
     Arm,
     Arms,
@@ -21,6 +22,7 @@ from fedeffect.combining.estimate.types import (
 )
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
+from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import t_quantile, total
@@ -67,12 +69,22 @@ def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -
     return network.of_measure(measure, lambda contrast: contrast.risk_ratio(quantile))
 
 
-def hazard_ratio_in(reading: Reading, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
+def _ratio_in(
+    which: Callable[[Course], LogRatio | None], reading: Reading, measure: Measure, quantile: float = UPPER_95
+) -> Interval | None:
     course = reading.course(measure)
-    contrast = reading.while_followed(measure)
+    contrast = reading.while_followed(measure) if course else None
     if course is None or contrast is None:
         return None
-    return contrast.ratio(course.hazard_ratio(), quantile)
+    return contrast.ratio(which(course), quantile)
+
+
+hazard_ratio_in = partial(_ratio_in, Course.hazard_ratio)
+rate_ratio_in = partial(_ratio_in, Course.rate_ratio)
+
+
+def rate_ratio(network: Network, measure: Measure) -> Interval | None:
+    return network.state(partial(rate_ratio_in, measure=measure))
 
 
 def hazard_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
@@ -90,7 +102,7 @@ def estimands(network: Network, headline: Interval, equal_hospitals: Interval | 
         measures = (each for each in network.plan.measures() if each.is_restated)
         return network.difference(next(each for each in measures if each.whom.estimand == estimand))
 
-    return Estimands(
+    found = Estimands(
         risk_ratio=risk_ratio(network, main),
         odds_ratio=network.of_measure(main, stating.Contrast.odds_ratio),
         number_needed_to_treat=number_needed(headline) if main.is_risk else None,
@@ -98,7 +110,21 @@ def estimands(network: Network, headline: Interval, equal_hospitals: Interval | 
         overlap=restated("overlap"),
         equal_hospitals=equal_hospitals,
         hazard_ratio=hazard_ratio(network, main),
+        rate_ratio=rate_ratio(network, main),
     )
+    if not network.request.question.secondary_outcomes:
+        return found
+    together = _for_every_outcome(network)
+    return structs.replace(
+        found,
+        simultaneous=_range(spanning(headline, network.difference(main, together) or headline)),
+        simultaneous_risk_ratio=_range(risk_ratio(network, main, together)),
+        simultaneous_hazard_ratio=_range(hazard_ratio(network, main, together)),
+    )
+
+
+def _for_every_outcome(network: Network) -> float:
+    return stating.for_all_of(1 + len(network.request.question.secondary_outcomes or ()))
 
 
 def subgroup_measures(network: Network) -> dict[str, Measure]:
@@ -145,6 +171,7 @@ def subgroups(network: Network) -> dict[str, Subgroup]:
             by_arm,
             risk_ratio(network, measure),
             hazard_ratio(network, measure) if measure.has_hazards else UNSET,
+            rate_ratio(network, measure) if measure.has_hazards else UNSET,
         )
     return found
 
@@ -152,7 +179,7 @@ def subgroups(network: Network) -> dict[str, Subgroup]:
 def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
     names = network.request.question.secondary_outcomes or ()
     measures = other_measures(network)
-    together = stating.for_all_of(1 + len(names))
+    together = _for_every_outcome(network)
     found = {}
     for name in names:
         measure = measures[name]
@@ -161,8 +188,10 @@ def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
             effect=network.difference(measure),
             risk_ratio=risk_ratio(network, measure),
             hazard_ratio=hazard_ratio(network, measure),
+            rate_ratio=rate_ratio(network, measure),
             arms=arms(network, measure),
             simultaneous=_range(network.difference(measure, together)),
+            simultaneous_risk_ratio=_range(risk_ratio(network, measure, together)),
             simultaneous_hazard_ratio=_range(hazard_ratio(network, measure, together)),
             outcome_bounds=cut.bounds() if cut else None,
         )

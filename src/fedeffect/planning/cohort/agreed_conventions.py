@@ -91,7 +91,7 @@ def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[
         if use.is_measured and {*kinds.values()} - {"number"}:
             found.append(_clock(use.column, kinds))
             continue
-        is_time = question.follow_up and use.column == question.follow_up.time
+        is_time = question.follow_up and use.column in question.follow_up.endings
         found += _units(use, numbers, _event_shares(question, sites, registered) if is_time else {})
         found += _words(use, sites)
         found += _numbered(use, numbers)

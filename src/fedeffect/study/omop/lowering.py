@@ -46,6 +46,10 @@ def with_implied_keys(document: object) -> object:
     follow_up = document.get("follow_up")
     if not isinstance(follow_up, dict) or "horizon" not in follow_up:
         raise StudyError(f"[{designs[0]}] needs a [follow_up] section with a `horizon`, in days.")
+    if "on_treatment" in follow_up:
+        raise StudyError(
+            "[follow_up.on_treatment] is for flat tables. A design takes [new_users.on_treatment]."
+        )
     timing: dict[str, Any] = {
         "time": columns.days_to(fold(str(document.get("outcome")))),
         "competing": columns.DIED,
