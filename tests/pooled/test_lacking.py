@@ -21,15 +21,14 @@ def without(column, seed, sizes, **settings):
 
 def test_a_lacking_sites_own_effects_allow_for_its_bias():
     """The outside case lacking_site_has_other_mix."""
-    world = without("age", 1, [40_000] * 4, risk=0.35)
+    world = hospitals(1, [6000, *[40_000] * 3], risk=0.35)
+    del world.columns["site_00"]["age"]
     estimate = world.run(BINARY).estimate
     assert holds(estimate.effect, world.truth("ill"))
-    biases = []
-    for lacking in estimate.sites[:2]:
-        truth = world.columns[lacking.site]["_ill"].mean()
-        biases.append(lacking.own.estimate - truth)
-        assert all(holds(each, truth) for each in (lacking.own, lacking.effect, lacking.borrowed))
-    assert abs(np.mean(biases)) > 0.025
+    lacking = estimate.sites[0]
+    truth = world.columns[lacking.site]["_ill"].mean()
+    assert all(holds(each, truth) for each in (lacking.own, lacking.effect, lacking.borrowed))
+    assert abs(lacking.own.estimate - truth) > 0.025
 
 
 def test_a_covariate_in_which_the_arms_are_alike_widens_nothing():
@@ -44,7 +43,7 @@ def test_a_covariate_in_which_the_arms_are_alike_widens_nothing():
             del world.columns[site]["sodium"]
         estimate = world.run(study).estimate
         ratios.append(width(estimate.effect) / width(whole.effect))
-        assert any("The arms are alike" in warning for warning in estimate.warnings)
+        assert any(check.name == "lacking_columns" for check in estimate.diagnostics)
     assert np.mean(ratios) < 1.1
 
 
@@ -62,5 +61,9 @@ def test_only_a_column_that_is_never_measured_needs_no_allowance(note):
     lines = [f'columns.age.at.{site} = "{note}"' for site in ("site_00", "site_01")]
     undeclared, declared = (world.run(BINARY, **declaring(*each)).estimate for each in ((), lines))
     is_said = any("nobody measures 'age' at 'site_00'" in warning for warning in declared.warnings)
-    is_narrow = width(declared.effect) < 0.6 * width(undeclared.effect)
-    assert is_said == is_narrow == (note == "never measured")
+    allowed = [
+        any(check.name == "lacking_columns" for check in each.diagnostics) or each.sites[0].reason
+        for each in (undeclared, declared)
+    ]
+    assert allowed[0]
+    assert is_said == (not allowed[1]) == (note == "never measured")

@@ -14,6 +14,7 @@ from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.score.sealed import DETAIL, profile_noise, score_layout
+from fedeffect.messages.score.traits import traits_layout
 
 _ROWS_NOISE = 5.0  # patients
 
@@ -35,8 +36,10 @@ def stated_rows(
 def with_noise(request: PooledScore, site: str, exact: Message, limits: Limits) -> Message:
     protection = protection_of(limits)
     arrays = {**exact.arrays, "own_protection": floats([protection.min_cell, protection.noise_scale])}
+    context = site.encode() + request.message.encode()
+    traits = traits_layout(int(exact.arrays["rows"][0]))
+    arrays["traits"] = protected(traits, exact.arrays["traits"], limits, context)
     if plan := request.own_plan(exact):
-        context = site.encode() + request.message.encode()
         arrays["own"] = protected(score_layout(plan), exact.arrays["own"], limits, context)
     return Message({}, arrays)
 

@@ -23,6 +23,7 @@ from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout
+from fedeffect.messages.score.traits import traits_layout
 from fedeffect.messages.sealed import MOST_NOISE, Protection
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
@@ -111,6 +112,7 @@ def open_shapes(request: Message, site: str) -> layout.Shapes:
         "rows": ("int64", (1,)),
         "arms": ("int64", (2,)),
         "own": ("int64", (score_layout(PooledScore.read(request).plan.for_site((1.0, 1.0))).size,)),
+        "traits": ("int64", (traits_layout(1).size,)),
         "own_protection": ("float64", (2,)),
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it
         "odd": ("uint8", (len(question.covariates),)),  # in other units or codes than the network's
@@ -124,6 +126,7 @@ def check_open(request: Message, summary: Message) -> None:
     layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
     layout.check_range(summary, "arms", 0, layout.MOST_ROWS)
     layout.check_range(summary, "own_protection", (1, 0), (layout.MOST_ROWS, MOST_NOISE))
-    layout.require((np.abs(summary.arrays["own"] / LARGEST) < 2).all(), "its own sums are out of range")
+    for name in ("own", "traits"):
+        layout.require((np.abs(summary.arrays[name] / LARGEST) < 2).all(), "its own sums are out of range")
     for name in ("odd", "lacks"):
         layout.check_range(summary, name, 0, 1)

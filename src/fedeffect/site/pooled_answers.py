@@ -38,6 +38,7 @@ from fedeffect.scoring.totals.course import course_parts
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
+from fedeffect.scoring.totals.traits import traits_vector
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
@@ -147,6 +148,9 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features, bridges)
     if own_plan:
         arrays["own"] = vectors[1]
+    arrays["traits"] = traits_vector(
+        SharedModels.of(request), asked.encoding, cohort, int(arrays["rows"][0]), has_both_arms=bool(own_plan)
+    )
     sums = vectors[0]
     if asked.sparse and cohort.source:
         sums = np.append(sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models))

@@ -1,12 +1,12 @@
 """Networks of site sums with known effects, drawn from rows but with no models to fit."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedeffect.combining.transfer.evidence import EvidenceSums
-
-NAMED = 3
+from fedeffect.local.inprocess import _opened
+from fedeffect.messages.protocol import Limits
 
 
 def basis(x):
@@ -37,9 +37,9 @@ def draw(seed, sites=24, shifts=0.0, bias=0.0, largest=8000):
         x = rng.normal(size=2) * 0.8 + rng.normal(size=(n, 2))
         psi, effect = basis(x), common_effect(x) + shift
         score = effect + slip + rng.normal(size=n)
-        parts.append((score.mean(), score.var() / n, psi.sum(0), psi.T @ psi, psi.T @ score, effect.mean()))
+        parts.append((score.mean(), score.var() / n, psi.T @ psi, psi.T @ score, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(EvidenceSums(rows, *sums, NAMED), truth)
+    return Draw(EvidenceSums(rows, *sums, 0 * rows, 0 * rows), truth)
 
 
 def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
@@ -54,11 +54,22 @@ def summed(seed, rows, shifts=0.0, bias=0.0, sign=1.0):
         psi, effect = basis(x), common_effect(x) + 0.02 * np.sin(2 * x[:, 1]) - 0.1 + shift
         gram = psi.T @ psi * n / 1000
         pull = psi.T @ (flip * effect + slip) * n / 1000 + np.linalg.cholesky(gram) @ rng.normal(size=7)
-        parts.append((pull[0] / n, 1 / n, gram[0], gram, pull, effect.mean()))
+        parts.append((pull[0] / n, 1 / n, gram, pull, effect.mean()))
     *sums, truth = map(np.array, zip(*parts, strict=True))
-    return Draw(EvidenceSums(rows, *sums, NAMED), truth)
+    return Draw(EvidenceSums(rows, *sums, 0 * rows, 0 * rows), truth)
+
+
+def weights_of(borrowing):
+    factors = borrowing.low_rank()
+    return factors.left @ factors.right.T + np.diag(factors.own)
 
 
 def outside(borrowing):
     """The sites whose probability of being in the main family's core is under 0.1."""
     return borrowing.model.next.core[:, borrowing.labels[0]] < 0.1
+
+
+def reopened(study, summaries, non_contributors=()):
+    """The study, had its Score round closed on these summaries."""
+    opening = _opened(study.request, summaries, Limits())
+    return replace(study, summaries=summaries, non_contributors=tuple(non_contributors), opening=opening)

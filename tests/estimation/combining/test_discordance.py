@@ -4,36 +4,23 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from fedeffect.combining.estimate.contributors import Contributors
 
-from fedeffect.combining.estimate.discordance import OUTLIER
+from fedeffect.combining.estimate.discordance import OUTLIER, judge
+from fedeffect.combining.totals.agreement import Level
 from fedeffect.combining.transfer.outliers import outlier_chances
 from fedeffect.combining.transfer.posterior import borrow
-from fedeffect.messages.score.moments import BIAS, PRODUCTS, Effect
-from tests.estimation.combining.sums import NAMED, outside, summed
+from tests.estimation.combining.sums import outside, summed, weights_of
 
 SHARES = np.r_[0.3, 0.7 * np.geomspace(12, 1, 9) / np.geomspace(12, 1, 9).sum()]
 ODD = np.isin(np.arange(10), [0, 4])
 
 
 def verdict(sums):
-    sites = {}
-    for index, (n, mean, variance) in enumerate(zip(sums.rows, sums.own, sums.variance, strict=True)):
-        totals = np.array([n, 0, n * mean])
-        products = np.outer(totals, totals) / n + np.diag([0, 0, n * n * variance])
-        basis = SimpleNamespace(
-            mix=sums.mix[index], gram=sums.gram[index], scores=sums.pull[index], effective=None
-        )
-        effect = Effect(np.zeros(BIAS.start + 1))
-        effect.figures[: PRODUCTS.stop] = [int(n), *totals, *products.ravel()]
-        sites[f"{index:03}"] = SimpleNamespace(
-            everyone=effect, basis=basis, off_scale=(), baseline=None, sensitivity=None
-        )
-    request = SimpleNamespace(
-        question=SimpleNamespace(outcome_type="continuous"),
-        basis=SimpleNamespace(size=7, blocks=2 * (np.arange(7) >= NAMED)),
+    levels = [Level(*each, 0.0) for each in zip(sums.own, np.sqrt(sums.variance), sums.rows, strict=True)]
+    found = judge(borrow(sums), levels)
+    return SimpleNamespace(
+        discordance=found, discordant=found.discordant, borrowing=borrow(sums, found.discordant)
     )
-    return Contributors.of(request, sites)
 
 
 def flipped(seed):
@@ -42,7 +29,8 @@ def flipped(seed):
 
 def headline_error(each):
     network = verdict(each.sums)
-    found = network.headline(network.part(lambda site: site.everyone), 0).estimate
+    replaced = np.where(network.discordant, network.borrowing.implied, each.sums.own)
+    found = np.average(replaced, weights=each.sums.rows)
     return network, found - np.average(each.truth, weights=each.sums.rows)
 
 
@@ -76,7 +64,7 @@ def test_a_moderately_biased_largest_site_is_found_beside_others():
     found = [verdict(summed(seed, rows, bias=bias).sums) for seed in range(40)]
     assert np.mean([network.discordant[0] for network in found]) >= 0.85
     for network in found:
-        donated = np.abs(network.borrowing.weights()[~network.discordant][:, network.discordant])
+        donated = np.abs(weights_of(network.borrowing)[~network.discordant][:, network.discordant])
         assert donated.max(initial=0.0) < 0.1
 
 
@@ -101,5 +89,5 @@ def test_a_stray_is_sure_however_far_out_and_among_a_thousand():
 def test_a_off_support_site_gives_nothing_and_keeps_its_own_effect():
     sums = summed(0, 2e5 * SHARES, bias=0.03 * ODD).sums
     found = borrow(sums, off_support=ODD)
-    assert np.abs(found.weights()[~ODD][:, ODD]).max() < 1e-3
+    assert np.abs(weights_of(found)[~ODD][:, ODD]).max() < 1e-3
     assert found.effect[0] == pytest.approx(sums.own[0], abs=0.005)

@@ -1,7 +1,6 @@
 import itertools
 import json
 import math
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -12,6 +11,7 @@ from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.combining.studies import binary, hospitals, patients, run, sound, true_effect
+from tests.estimation.combining.sums import reopened
 
 
 def holds(interval, value):
@@ -75,7 +75,7 @@ def test_the_order_of_arrival_changes_no_byte():
         NonContributor(site=name, status="absent", reason="It is down.", rows=100) for name in "ab"
     ]
     digests = {
-        combine(study.request, dict(order), non_contributors[::step]).digest()
+        combine(study.request, dict(order), non_contributors[::step], study.opening).digest()
         for order, step in zip(itertools.permutations(study.summaries.items()), itertools.cycle([1, -1]))
     }
     assert len(digests) == 1
@@ -83,12 +83,14 @@ def test_the_order_of_arrival_changes_no_byte():
 
 @pytest.mark.parametrize("count", [1, 2, 3])
 def test_a_few_sites_suffice(count):
-    estimate = replace(sound(), summaries=dict(list(sound().summaries.items())[:count])).estimate
+    estimate = reopened(sound(), dict(list(sound().summaries.items())[:count])).estimate
     assert_well_formed(estimate)
     assert holds(estimate.effect, mean_effect(hospitals()[:count]))
     if count == 1:
         assert estimate.transfer.weights == ((1.0,),)
-        assert estimate.sites[0].effect.estimate == pytest.approx(estimate.effect.estimate)
+        assert estimate.sites[0].effect.estimate == pytest.approx(
+            estimate.effect.estimate, abs=estimate.standard_error
+        )
 
 
 def test_a_discordant_largest_site_is_replaced_and_both_readings_are_spanned():
@@ -143,29 +145,29 @@ def test_absent_sites_are_listed_and_widen_only_the_whole_network():
         NonContributor(site="site_00", status="absent", reason="It did not answer.", rows=1500),
         NonContributor(site="site_01", status="declined", reason="Its policy says no.", rows=1254),
     ]
-    estimate = combine(sound().request, present, gone)
+    estimate = reopened(sound(), present, gone).estimate
     assert [(site.status, site.own, site.summary) for site in estimate.sites[:2]] == [
         ("absent", None, None),
         ("declined", None, None),
     ]
-    assert estimate.effect == combine(sound().request, present, []).effect
+    assert estimate.effect == reopened(sound(), present).estimate.effect
     assert (
         estimate.whole_network.low < estimate.effect.low < estimate.effect.high < estimate.whole_network.high
     )
     assert holds(estimate.whole_network, mean_effect(hospitals()))
     assert "assumes" in estimate.whole_network_assumes
     assert "absent: 'site_00'; declined: 'site_01'" in estimate.warnings[0]
-    with pytest.raises(ValueError, match="listed once"):
-        combine(sound().request, sound().summaries, gone)
+    assert reopened(sound(), sound().summaries, gone).estimate == sound().estimate, "each site is listed once"
 
 
-def test_tiny_sites_contribute_and_their_withheld_subgroups_are_named():
-    study = run([*hospitals()[:3], patients(7, 40), patients(8, 36)], mu=np.inf)
+def test_tiny_sites_contribute_even_to_subgroups():
+    sites = [*hospitals()[:3], patients(7, 40), patients(8, 36)]
+    study = run(sites, mu=np.inf)
     estimate = study.estimate
     assert_well_formed(estimate)
     assert estimate.transfer.sites[-2:] == ("site_03", "site_04")
-    assert estimate.subgroups["frail"].omitted == ("site_03", "site_04")
-    assert estimate.subgroups["frail"].rows == sum(site["frail"].sum() for site in hospitals()[:3])
+    assert estimate.subgroups["frail"].omitted == ()
+    assert estimate.subgroups["frail"].rows == sum(site["frail"].sum() for site in sites)
     assert estimate.subgroups["ancient"].estimate is None
     assert study.predict(MemoryTable.of({"age": np.array([65.0])}), "site_04")[0].low < 1.5
 

@@ -3,33 +3,53 @@
 import numpy as np
 import pytest
 
-from fedeffect.combining.estimate.assemble import combine
+from fedeffect.combining.totals.assemble import combine
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
-from fedeffect.messages.score import summary as at
+from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.score.sealed import DENOMINATORS, NUMERATORS, score_layout
 from fedeffect.study.model import StudyError
+from tests.estimation.combining.sums import reopened
 from tests.estimation.pipeline.follow_up import SURVIVAL, network
 from tests.estimation.pipeline.wards import BINARY, run, wards
 
 
-def altered(finished, effect, figures, values):
-    """The estimate if every site had sent these figures for one effect."""
-    summaries = {}
-    for name, summary in finished.summaries.items():
-        effects = summary.arrays["effects"].copy()
-        effects[effect, figures] = values
-        summaries[name] = Message(summary.meta, {**summary.arrays, "effects": effects})
-    return combine(finished.request, summaries, [])
+def with_risks(layout, vector, risks, centre):
+    """The same sums, but for the arms' means."""
+    values = vector * layout.units
+    means = values[layout.places["means 0.0"]]
+    means[NUMERATORS] = (np.array(risks) - centre) * means[DENOMINATORS]
+    return np.rint(values / layout.units).astype(np.int64)
+
+
+def altered(finished, risks):
+    """The estimate if the total had given these risks."""
+    asked = PooledScore.read(finished.request)
+    (total,) = totals_of(finished.request, finished.summaries, finished.opening)
+    vector = with_risks(
+        asked.layout, asked.layout.pack(total.patients, total.sums), risks, asked.plan.outcomes[0].mean
+    )
+    return combine(finished.request, finished.summaries, [asked.layout.read(vector, total.sites, 0, 1.0)], [])
 
 
 @pytest.mark.parametrize("risks", [(0.2, 102.0), (0.2, 1.4), (-0.24, 0.3)])
 def test_a_risk_far_outside_fails_the_study_and_is_not_clipped(risks):
     with pytest.raises(StudyError, match="far outside"):
-        altered(run(wards(4000, 4000), **BINARY), 0, at.MEANS, risks)
+        altered(run(wards(4000, 4000), **BINARY), risks)
+
+
+def test_a_site_whose_own_risk_is_far_outside_is_left_out():
+    finished = run(wards(4000, 4000), **BINARY)
+    summary = finished.summaries["site_0"]
+    plan = PooledScore.read(finished.request).own_plan(summary)
+    own = with_risks(score_layout(plan), summary.arrays["own"], (0.2, 1.4), plan.outcomes[0].mean)
+    faulty = Message(summary.meta, {**summary.arrays, "own": own})
+    found = reopened(finished, finished.summaries | {"site_0": faulty}).estimate
+    assert "far outside" in found.sites[0].reason and found.rows == pytest.approx(4000, abs=20)
 
 
 def test_an_interval_that_is_just_outside_is_brought_to_the_edge():
-    finished = run(network(4000, 4000), **SURVIVAL)
-    point = altered(finished, -1, at.MEANS, (-0.04, 1.04)).survival.curve[-1]
+    point = altered(run(network(4000, 4000), **SURVIVAL), (-0.04, 1.04)).survival.curve[-1]
     assert point.control.low == point.control.estimate == 0 < point.control.high
     assert point.treated.low < point.treated.estimate == point.treated.high == 1
     assert point.difference.low < point.difference.estimate == point.difference.high == 1

@@ -6,26 +6,26 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from fedeffect.combining.estimate.assemble import combine
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.messages.summaries import check_summary
 from fedeffect.planning import planner
 from tests.estimation.combining.studies import binary, hospitals, run, sound
+from tests.estimation.combining.sums import reopened
 
 SEEDS = 40
 
 
 def spoilt(request, site, summary, rng):
     """Scales runs of numbers by wild factors, and keeps each change that the checks let through."""
-    names = [name for name, array in summary.arrays.items() if array.dtype == float and array.size]
-    for _ in range(40):
+    names = ["own", "own", "traits", "traits", "rows", "arms", "filled"]
+    for _ in range(12):
         name = rng.choice(names)
         array = summary.arrays[name].copy()
-        flat = array[rng.integers(len(array))] if array.ndim > 1 else array
-        start = rng.integers(flat.size)
-        factor = rng.choice([0.0, -1.0, 1e-300, 1e-30, 1e-6, 1e6, -1e12, 1e30, 1e90])
-        flat.reshape(-1)[start : start + rng.choice([1, 2, 6, 1000])] *= factor
+        start = rng.integers(array.size)
+        run = slice(start, start + rng.choice([1, 2, 6, 1000]))
+        factor = rng.choice([0.0, -1.0, 1e-3, 0.1, 10, 1e3, -1e6, 1e9])
+        array[run] = np.clip(array[run] * factor + rng.integers(9), -1e18, 1e18).astype(np.int64)
         changed = Message(summary.meta, {**summary.arrays, name: array})
         with suppress(BadSummary):
             check_summary(request, site, changed)
@@ -40,7 +40,7 @@ def test_an_accepted_summary_never_stops_the_estimate(make, count):
     summaries = dict(list(study.summaries.items())[:count])
     for seed in range(SEEDS):
         odd = spoilt(study.request, "site_00", summaries["site_00"], np.random.default_rng(seed))
-        assert combine(study.request, summaries | {"site_00": odd}, []).encode(), seed
+        assert reopened(study, summaries | {"site_00": odd}).estimate.encode(), seed
 
 
 @pytest.mark.parametrize("factor", [1e-3, 1e3])

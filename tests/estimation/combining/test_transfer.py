@@ -2,14 +2,13 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from fedeffect.combining.transfer.curve import Pooled, fill_unknown, pooled_curve, variation
 
-from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, weigh_evidence
+from fedeffect.combining.transfer.evidence import LEVEL, SHAPE, weigh_evidence
 from fedeffect.combining.transfer.families import FIRST_RIDGE, fit_families, forecast
 from fedeffect.combining.transfer.family_prior import family_priors
 from fedeffect.combining.transfer.posterior import borrow
-from tests.estimation.combining import sums as network
-from tests.estimation.combining.sums import basis, common_effect, draw, outside, summed
+from fedeffect.combining.transfer.shapes import departure
+from tests.estimation.combining.sums import basis, draw, outside, summed, weights_of
 
 SMALL = slice(16, None)
 SMALL_FAMILY = 0.2 * (np.arange(24) >= 16)
@@ -20,24 +19,33 @@ def error_ratio(draws, sites=SMALL):
     return np.sqrt(after / sum(each.error(each.sums.own, sites) for each in draws))
 
 
-def test_a_sites_three_parts_add_up_to_its_regression_misfit():
+def test_a_sites_two_parts_add_up_to_its_regression_misfit():
     sums = draw(0, sites=4).sums
     evidence = weigh_evidence(sums)
     scaling, beta = evidence.scaling, np.random.default_rng(0).normal(size=7) / 10
-    parts = sum(evidence.misfit(part, beta) for part in (LEVEL, NAMED, FOURIER))
+    parts = evidence.misfit(LEVEL, beta) + evidence.misfit(SHAPE, beta)
+    slopes = scaling.rotation @ beta[1:]
+    plain = np.append(beta[0] - slopes @ sums.gram[:, 0, 1:].sum(0) / sums.rows.sum(), slopes)
     for site in range(4):
-        gram, pull = scaling.products(sums.gram[site]), scaling.sums(sums.pull[site]) / scaling.unit
-        miss = beta - np.linalg.solve(gram, pull)
-        assert parts[site] == pytest.approx(miss @ gram @ miss / sums.rows[site], rel=1e-6)
+        miss = plain - np.linalg.solve(sums.gram[site], sums.pull[site] / scaling.unit)
+        assert parts[site] == pytest.approx(miss @ sums.gram[site] @ miss / sums.rows[site], rel=1e-6)
+
+
+def test_noise_on_a_sites_shape_is_not_taken_for_a_departure():
+    sums = summed(0, np.full(200, 400.0)).sums
+    noise = 40 * np.random.default_rng(1).normal(size=sums.pull.shape) * (np.arange(7) > 0)
+    evidence = weigh_evidence(replace(sums, pull=sums.pull + noise, pull_noise=np.full(200, 1600.0)))
+    beta, _ = fit_families(evidence, np.ones((200, 1)), np.zeros(2), FIRST_RIDGE).function(0)
+    assert np.mean(evidence.misfit(SHAPE, beta) / evidence.variance) == pytest.approx(6, abs=0.7)
 
 
 def test_a_forecast_is_the_fit_without_the_sites_level():
     evidence = weigh_evidence(draw(1, sites=6).sums)
-    core, spread = np.ones((6, 2)) * [1.0, 0.0], np.full(3, 1e-4)
+    core, spread = np.ones((6, 2)) * [1.0, 0.0], np.full(2, 1e-4)
     predicted = forecast(evidence, fit_families(evidence, core, spread, FIRST_RIDGE))
     moved = replace(evidence, own=evidence.own + np.eye(6)[0], forms=evidence.forms.copy())
     point = np.append(moved.mix[0], moved.own[0])
-    moved.forms[LEVEL, 0] = np.outer(point, point)[np.triu_indices(len(point))]
+    moved.forms[LEVEL, 0] = np.outer(point, point)
     again = forecast(moved, fit_families(moved, core, spread, FIRST_RIDGE))
     assert again.level[0, 0] == pytest.approx(predicted.level[0, 0], abs=1e-5)
     assert abs(again.level[1, 0] - predicted.level[1, 0]) > 0.05
@@ -45,7 +53,7 @@ def test_a_forecast_is_the_fit_without_the_sites_level():
 
 @pytest.mark.parametrize("sites", [1, 2, 3, 24])
 def test_weights_sum_to_one_unaided(sites):
-    weights = borrow(draw(2, sites, shifts=SMALL_FAMILY[:sites]).sums).weights()
+    weights = weights_of(borrow(draw(2, sites, shifts=SMALL_FAMILY[:sites]).sums))
     assert weights.sum(1) == pytest.approx(np.ones(sites), abs=1e-5)
 
 
@@ -53,17 +61,17 @@ def test_a_weight_is_how_far_a_shift_at_the_donor_moves_the_borrower():
     sums, step = draw(3).sums, 1e-4
     before = borrow(sums)
     shift = step * np.eye(24)[1]
-    after = borrow(replace(sums, own=sums.own + shift, pull=sums.pull + shift[:, None] * sums.mix))
+    after = borrow(replace(sums, own=sums.own + shift, pull=sums.pull + shift[:, None] * sums.gram[:, 0]))
     moved = (after.effect - before.effect) / step
     # A full refit also relearns the spreads and memberships, which the weights hold fixed.
-    assert np.median(np.abs(moved - before.weights()[:, 1])) < 0.02
+    assert np.median(np.abs(moved - weights_of(before)[:, 1])) < 0.02
     assert np.median(moved) > 0.05
 
 
 def test_units_and_a_common_shift_do_not_matter():
     sums = draw(4).sums
     other = replace(
-        sums, own=50 * sums.own + 7, variance=2500 * sums.variance, pull=50 * sums.pull + 7 * sums.mix
+        sums, own=50 * sums.own + 7, variance=2500 * sums.variance, pull=50 * sums.pull + 7 * sums.gram[:, 0]
     )
     assert borrow(other).effect == pytest.approx(50 * borrow(sums).effect + 7, abs=1e-3)
 
@@ -87,7 +95,7 @@ def test_small_sites_that_differ_borrow_from_each_other():
     draws = [draw(seed, shifts=SMALL_FAMILY) for seed in range(8)]
     found = borrow(draws[0].sums)
     assert found.family.tolist() == [0] * 16 + [1] * 8
-    assert found.weights()[SMALL, SMALL].sum(1).min() > 0.85
+    assert weights_of(found)[SMALL, SMALL].sum(1).min() > 0.85
     assert error_ratio(draws) < 0.65
 
 
@@ -96,7 +104,7 @@ def test_a_biased_largest_site_is_outvoted_and_does_not_donate(slip):
     each = draw(5, bias=slip * np.eye(24)[0], largest=100_000)
     found = borrow(each.sums)
     assert outside(found)[0] and found.outlier_chance[0] > 0.9999
-    assert np.abs(found.weights()[1:, 0]).max() < 1e-3
+    assert np.abs(weights_of(found)[1:, 0]).max() < 1e-3
     assert found.implied[0] == pytest.approx(each.truth[0], abs=0.02)
 
 
@@ -120,20 +128,6 @@ def test_one_gross_small_site_does_not_stop_the_others_borrowing():
     assert error_ratio(draws, slice(20, 29)) < 0.3
 
 
-def test_sites_that_sent_only_their_mean_still_borrow():
-    each = draw(6)
-    sent = (np.arange(24) < 20).astype(float)
-    sums = replace(
-        each.sums,
-        mix=each.sums.mix * sent[:, None],
-        gram=each.sums.gram * sent[:, None, None],
-        pull=each.sums.pull * sent[:, None],
-    )
-    found = borrow(sums)
-    own_weight = np.diag(found.weights())[20:]
-    assert (own_weight > 0.3).all() and (own_weight < 0.95).all(), "less, since their mix is unknown"
-
-
 def test_the_chain_over_sizes_agrees_with_listing_every_labelling():
     rng = np.random.default_rng(0)
     likelihood, share, rows = rng.random((4, 2)), np.array([0.7, 0.3]), np.array([3.0, 1, 4, 2])
@@ -147,32 +141,15 @@ def test_the_chain_over_sizes_agrees_with_listing_every_labelling():
     assert posterior / posterior.sum() == pytest.approx(joint.sum((1, 2, 3)) / joint.sum())
 
 
-def pooled(seed, effect, rows=20_000):
-    rng = np.random.default_rng(seed)
-    x = rng.normal(size=(rows, 2))
-    psi, spread = basis(x), 1 + 0.5 * np.tanh(x[:, 0])
-    score = effect(x) + spread * rng.normal(size=rows)
-    return Pooled(psi.T @ psi, psi.T @ score, (psi.T * spread**2) @ psi, np.zeros((1, 7)), network.NAMED)
-
-
-@pytest.mark.parametrize("effect", [common_effect, lambda x: 0.15 * (x[:, 0] > 0.5) * (x[:, 1] < 1)])
-def test_profile_intervals_cover_on_and_off_the_basis(effect):
-    profiles, covered = np.random.default_rng(0).normal(size=(200, 2)), []
-    for seed in range(10):
-        estimate, error, _ = pooled_curve(pooled(seed, effect, 100_000)).at(basis(profiles))
-        covered.append(np.abs(estimate - effect(profiles)) < 1.96 * error)
-        assert np.median(error) < effect(profiles).std(), "wide enough to cover, but not useless"
-    assert np.mean(covered) > 0.9
-
-
-def test_the_test_of_variation_has_its_stated_law_and_some_power():
-    null = [variation(pooled(seed, lambda x: 0.3, 2000)) for seed in range(300)]
-    assert np.mean([statistic / degrees for statistic, degrees in null]) == pytest.approx(1, abs=0.1)
-    assert variation(pooled(0, common_effect))[0] > 100
-
-
-def test_an_open_column_is_filled_from_the_known_ones():
-    x = np.random.default_rng(0).normal(size=(5000, 2)) @ [[1, 0.6], [0, 0.8]]
-    psi = np.column_stack([np.ones(5000), x])
-    filled = fill_unknown(np.array([[1, 2, np.nan], [1, 2, 5]]), psi.T @ psi)
-    assert filled == pytest.approx(np.array([[1, 2, 1.2], [1, 2, 5]]), abs=0.06)
+@pytest.mark.parametrize("odd", [1, 8])
+def test_sites_with_a_slope_of_their_own_depart_by_it(odd):
+    sums = summed(0, np.full(24, 3000.0)).sums
+    is_odd = np.arange(24) < odd
+    centred = sums.gram[:, 1] - sums.gram[:, 0] * sums.gram[:, :1, 1] / 3000
+    found = borrow(replace(sums, pull=sums.pull + 0.2 * is_odd[:, None] * centred))
+    assert found.family.tolist() == (is_odd & (odd > 1)).tolist()
+    contrast = np.subtract(*basis(np.array([[0.5, 0.0], [-0.5, 0.0]])))
+    for site in (0, 23):
+        mean, covariance = departure(found, site)
+        error = np.sqrt(contrast[1:] @ covariance @ contrast[1:])
+        assert abs(mean @ contrast[1:] - 0.2 * (is_odd[site] - odd / 24)) < 3 * error < 0.12

@@ -14,7 +14,7 @@ from fedeffect.combining.transfer.posterior import borrow
 from fedeffect.exact.message import canonical_json
 from fedeffect.wire.shown import Shown
 from tests.estimation.combining.studies import sound
-from tests.estimation.combining.sums import summed
+from tests.estimation.combining.sums import summed, weights_of
 
 
 def network(sites):
@@ -30,9 +30,8 @@ def stored(borrowing):
 def test_the_factors_give_the_weights_and_grow_with_the_sites_alone():
     small, large = network(300), network(600)
     found = np.array(stored(large).weights)
-    assert found == pytest.approx(large.weights(), abs=2e-4)
+    assert found == pytest.approx(weights_of(large), abs=2e-4)
     assert found.sum(axis=1) == pytest.approx(1, abs=1e-9)
-    assert large.low_rank().row(7) == pytest.approx(large.weights()[7], abs=1e-12)
     assert len(canonical_json(stored(large))) < 3 * len(canonical_json(stored(small))) < 1_000_000
 
 
@@ -55,7 +54,7 @@ def test_a_reader_gets_the_weights_in_full_and_the_same_estimates(monkeypatch):
     run, in_full = sound(), sound().estimate
     monkeypatch.setattr(weights, "MOST_IN_FULL", 5)
     monkeypatch.setattr("fedeffect.combining.estimate.types._BLOCK_ROWS", 4)
-    content = combine(run.request, run.summaries, []).encode()
+    content = combine(run.request, run.summaries, [], run.opening).encode()
     assert "weights" not in json.loads(content)["transfer"]
     head = b'{"study":"a","state":"published","title":"\\"transfer\\":{\\"factors\\":","owner":"ann",'
     shown = json.loads(b"".join(Shown(head + content[1:]).in_full()))

@@ -124,7 +124,7 @@ def test_every_effect_allows_for_a_gap_that_only_a_modifiers_scale_excuses():
     others = found.estimands.treated, found.estimands.overlap, found.estimands.equal_hospitals
     assert all(covers(each, 0.5) for each in (found.effect, found.subgroups["men"], *others))
     assert covers(found.contrasts[0].difference, 0) and covers(found.arms.treated.outcome, 0.5)
-    assert any("not on the network's scale at 'site_0'" in warning for warning in found.warnings)
+    assert any("'lab' at 'site_0'" in warning for warning in found.warnings)
 
 
 def test_the_interval_covers_when_a_miscounting_site_has_sicker_patients():

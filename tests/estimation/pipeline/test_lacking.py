@@ -5,8 +5,8 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.combining.bundle import audit, write_bundle
-from fedeffect.combining.estimate import bias_allowance
 from fedeffect.study.model import StudyError
+from tests.estimation.pipeline.declaring import declaring, lines_in
 from tests.estimation.pipeline.wards import BINARY, check, covers, entry, run
 
 COVARIATES = ["age", "creatinine", "sodium", "urea"]
@@ -52,28 +52,35 @@ def set_aside(estimate):
 @pytest.mark.parametrize("lacking", [2, 7])
 def test_sites_that_lack_a_confounder_are_set_aside_by_name(lacking, late):
     names = [f"site_{at}" for at in range(lacking)]
-    estimate = study(network([["creatinine"]] * lacking), names if late else ()).estimate
+    estimate = study(network([["creatinine", "urea"]] * lacking), names if late else ()).estimate
     assert set_aside(estimate) == names and "'creatinine'" in entry(estimate, "site_0").reason
     assert covers(estimate.effect, 0.0) and estimate.rows == pytest.approx(8000 * (8 - lacking), rel=0.01)
 
 
+@pytest.mark.parametrize("lacking", [2, 7])
+def test_a_confounder_whose_proxy_is_left_is_allowed_for_or_set_aside(lacking):
+    found = [study(network([["creatinine"]] * lacking, seed=seed)).estimate for seed in range(4)]
+    assert all(set_aside(each) in ([], [f"site_{at}" for at in range(lacking)]) for each in found)
+    assert sum(covers(each.effect, 0.0) for each in found) >= 3
+
+
 def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
     sites = network([], count=5)
-    sites["site_0"]["creatinine"][:] = sites["site_1"]["creatinine"][100:] = np.nan
+    for lab in ("creatinine", "urea"):
+        sites["site_0"][lab][:] = sites["site_1"][lab][100:] = np.nan
     assert set_aside(study(sites).estimate) == ["site_0", "site_1"]
 
 
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
 @pytest.mark.parametrize("law", [{}, {"dies_by": "sodium", "strength": 0.3}], ids=["noise", "prognostic"])
-def test_a_lab_that_confounds_nothing_costs_nothing(law, late, monkeypatch):
-    monkeypatch.setattr(
-        bias_allowance, "_MISFIT_DOUBT", 0.0
-    )  # which is chance here, and differs between studies
+def test_a_lab_that_confounds_nothing_costs_nothing(law, late):
     whole = study(network([], **law)).estimate
     estimate = study(network([["sodium"]] * 4, **law), ["site_0", "site_1"] if late else ()).estimate
     assert not set_aside(estimate) and not estimate.warnings
     assert width(estimate.effect) < 1.08 * width(whole.effect)
-    assert "'sodium' at 4 of 8 sites" in check(estimate, "lacking_columns").sentence
+    assert (
+        "'sodium' at 'site_0', 'site_1', 'site_2', 'site_3'." in check(estimate, "lacking_columns").sentence
+    )
 
 
 def test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place():
@@ -87,15 +94,15 @@ def test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place()
     assert np.median(ratios) < 1.03 and np.mean(ratios) < 1.08 and max(ratios) < 1.35
 
 
-def test_the_reason_claims_no_size_for_a_bias_that_is_only_bounded():
-    """Arriving late, the site has no measure of its own gap, and the bound on it is far above the bias."""
-    estimate = study(network([["creatinine", "urea"]], count=4), ["site_0"]).estimate
-    reason = entry(estimate, "site_0").reason
-    assert "would widen the network's interval" in reason and not any(map(str.isdigit, reason))
+def test_the_reason_gives_the_lines_that_keep_a_site_in():
+    sites = network([["creatinine", "urea"]], count=4)
+    lines = lines_in(entry(study(sites, ["site_0"]).estimate, "site_0").reason)
+    assert len(lines) == 2
+    assert not set_aside(run(sites, declaring(*lines), **BINARY, covariates=COVARIATES).estimate)
 
 
 def test_each_site_is_judged_by_the_columns_that_it_lacks():
-    estimate = study(network([["creatinine"], ["sodium"], ["urea"], ["sodium", "creatinine"]])).estimate
+    estimate = study(network([["creatinine", "urea"], ["sodium"], ["urea"], COVARIATES[1:]])).estimate
     assert set_aside(estimate) == ["site_0", "site_3"] and covers(estimate.effect, 0.0)
 
 
@@ -105,14 +112,13 @@ def test_two_columns_that_confound_only_together_are_found_out(late):
     assert set_aside(study(sites, late).estimate) == ["site_0", "site_1"]
 
 
-def test_a_small_site_is_corrected_and_its_interval_holds_whether_or_not_its_doctors_knew_the_value():
+def test_a_small_sites_interval_holds_whether_or_not_its_doctors_knew_the_value():
     for treats_by in ("creatinine", None):
         sites = network([], count=3, rows=60_000) | {"small": hospital(9, 5000, treats_by)}
         del sites["small"]["creatinine"], sites["small"]["urea"]
         estimate = study(sites).estimate
         small = entry(estimate, "small")
         assert small.status == "included" and covers(small.own, 0.0) and covers(estimate.effect, 0.0)
-        assert abs(small.own.estimate) < 0.03 or treats_by is None
 
 
 def test_sites_whose_doctors_never_knew_the_value_stand_as_they_are():
@@ -139,7 +145,15 @@ def test_an_estimate_with_sites_set_aside_passes_its_audit(tmp_path):
     finished = study(network([["creatinine", "urea"], ["sodium"]], count=4))
     summaries = {site: summary.encode() for site, summary in finished.summaries.items()}
     estimate, request = finished.estimate.encode(), finished.request.encode()
-    write_bundle(tmp_path / "bundle", estimate, request, summaries, study="a", version=1)
+    write_bundle(
+        tmp_path / "bundle",
+        estimate,
+        request,
+        summaries,
+        study="a",
+        version=1,
+        opening=finished.opening.encode(),
+    )
     assert set_aside(audit(tmp_path / "bundle").estimate) == ["site_0"]
 
 

@@ -123,7 +123,12 @@ FOLLOWED = {"outcome_type": "survival", "follow_up": {"time": "lab", "horizon": 
     ],
 )
 def test_an_outcome_that_is_known_for_one_answer_only_is_refused(study, blank_rows):
-    found = reasons(network(strokes(blank_rows), strokes(0)), **BINARY | study)
+    sites = network(strokes(blank_rows), strokes(0))
+    if "negative_controls" in study and blank_rows == ROWS:  # it lacks the control, and has no part in that
+        (omission,) = run(sites, **BINARY | study).estimate.omissions
+        assert omission.part.startswith("negative_controls") and omission.sites == ("site_0",)
+        return
+    found = reasons(sites, **BINARY | study)
     assert list(found) == ["site_0"] and "'stroke'" in found["site_0"]
 
 

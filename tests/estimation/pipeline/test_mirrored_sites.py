@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_open_miscodings import check_harmless
-from tests.estimation.pipeline.wards import BINARY, covers, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
 
 FIVE = 600, 900, 600, 600, 600
 
@@ -31,7 +31,7 @@ def test_one_of_the_two_sites_that_planned_a_study_is_the_other_way_round(column
     right = run(sites, **study).estimate
     sites["site_1"][column] = 1 - sites["site_1"][column]
     wrong = run(sites, {"late": late}, **study).estimate
-    assert is_warned(wrong)
+    assert is_warned(wrong) if count == 2 else list(refused(wrong)) == ["site_1"]
     assert not is_warned(right) and covers(wrong.effect, right.effect.estimate)
     assert covers(wrong.subgroups["old"], right.subgroups["old"].estimate)
     assert covers(wrong.modifiers["diabetes"][0].effect, right.modifiers["diabetes"][0].effect.estimate)
@@ -89,7 +89,7 @@ def test_a_contrary_policy_does_not_put_the_arms_risks_in_doubt():
 
 
 @pytest.mark.parametrize("is_reversed", [True, False])
-def test_a_site_is_cleared_by_helping_and_harming_the_same_patients(is_reversed):
+def test_a_site_whose_rate_mirrors_the_others_widens_a_subgroup_only_if_it_is_reversed(is_reversed):
     sites, random = wards(*[6000] * 3), np.random.default_rng(0)
     for name, own in sites.items():
         own["treated"], own["woman"] = 1.0 * (random.random((2, 6000)) < 0.5)
@@ -99,5 +99,23 @@ def test_a_site_is_cleared_by_helping_and_harming_the_same_patients(is_reversed)
         sites["site_1"]["died"] = 1 - sites["site_1"]["died"]
     found = run(sites, subgroups={"women": "woman = 1"}, **BINARY).estimate
     women = found.subgroups["women"]
-    assert is_warned(found) == is_reversed
+    assert is_warned(found)
     assert covers(women, 0.1) if is_reversed else women.high - women.low < 0.07
+
+
+@pytest.mark.parametrize("count", [2, 3, 6])
+def test_swapped_arms_in_a_trial_are_allowed_for(count):
+    sites, random = wards(*[2000] * count), np.random.default_rng(2)
+    for own in sites.values():
+        own["treated"] = 1.0 * (random.random(2000) < 0.5)
+        own["died"] = 1.0 * (random.random(2000) < expit(own["risk"] - 0.8 * own["treated"]))
+    check_harmless(sites, "treated", lambda own: 1 - own["treated"], **BINARY)
+
+
+def test_a_reversed_outcome_is_refused_at_a_site_with_too_few_treated_for_its_own_effect():
+    sites = wards(*[1500] * 6)
+    own = sites["site_1"]
+    own["treated"] *= np.cumsum(own["treated"]) <= 6
+    assert entry(run(sites, **BINARY).estimate, "site_1").own is None
+    own["died"] = 1.0 * (np.random.default_rng(0).random(1500) < expit(-own["risk"]))
+    assert list(refused(run(sites, **BINARY).estimate)) == ["site_1"]

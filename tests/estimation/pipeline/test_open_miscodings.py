@@ -4,13 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.declaring import settled
+from tests.estimation.pipeline.declaring import declaring, lines_in
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
-
-
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def check_harmless(sites, column, recode, **study):
@@ -32,7 +28,6 @@ def test_an_outcome_in_slightly_other_units():
     check_harmless(wards(*[6000] * 3), "days", lambda own: 1.3 * own["days"], modifiers=["age"])
 
 
-@still_open("The sound sites differ as much, through a modifier that the study does not name.")
 @pytest.mark.parametrize("factor", [1.2, 1.3])
 def test_slightly_other_units_among_sites_that_differ_anyway(factor):
     check_harmless(wards(*[6000] * 3), "days", lambda own: factor * own["days"])
@@ -42,7 +37,6 @@ def test_outcomes_that_are_shifted_in_one_arm():
     check_harmless(wards(*[3000] * 4), "days", lambda own: own["days"] + own["treated"])
 
 
-@still_open("A 0 for unknown cannot be told among values that are often near 0.")
 def test_zeros_for_unknown_among_small_values():
     sites = wards(*[3000] * 3)
     for own in sites.values():
@@ -69,7 +63,9 @@ def test_among_four_sites_one_may_treat_the_least_sick_once_that_is_declared():
     sites["site_1"]["treated"] = 1.0 * (
         np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
     )
-    assert covers(settled(sites).effect, true_effect(sites))
+    (line,) = lines_in(refused(run(sites).estimate)["site_1"])
+    found = run(sites, declaring(line)).estimate
+    assert not refused(found) and covers(found.effect, true_effect(sites))
 
 
 def test_ones_in_an_outcome_of_several_flags():

@@ -68,8 +68,5 @@ def test_tiny_sites_find_a_rule_among_dozens_of_covariates(large, rows):
     assert abs(bias) < min(reach - 1, 3)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the sites have no room to screen so many columns"
-)
 def test_a_rule_at_sites_with_about_as_many_covariates_as_rows_leaves_the_estimate_centred():
     assert abs(studied(0, (100,) * 60, large=(34_000,), idle=77)[0]) < 2

@@ -9,7 +9,6 @@ from fedeffect.combining.estimate.apart import lying_apart
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_mirrored_sites import is_warned
-from tests.estimation.pipeline.test_open_biases import known
 from tests.estimation.pipeline.wards import BINARY, covers, run, ward, wards
 
 ROWS, LATE = 6000, {"late": ["site_2"]}
@@ -87,29 +86,42 @@ def test_one_odds_ratio_among_sicker_patients_sets_no_site_apart():
 )
 def test_a_site_is_apart_only_from_two_or_more_that_agree(level, expected):
     ones = np.ones(len(level))
-    assert np.flatnonzero(lying_apart(level * ones, ones, 99 * ones, 0 * ones, 0 * ones)).tolist() == expected
+    assert np.flatnonzero(lying_apart(level * ones, ones, 99 * ones, 0 * ones)).tolist() == expected
 
 
 @pytest.mark.parametrize(("wrong", "effect"), [(0, -0.8), (1, -0.8), (1, 0.0)])
-def test_a_reversed_site_that_planned_with_one_other_is_allowed_for(wrong, effect, tmp_path):
+def test_a_reversed_site_that_planned_with_one_other_is_refused(wrong, effect, tmp_path):
     sites, truths = treating([0.8] * 3, effect)
     done = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY)
     found = done.estimate
-    assert apart(found) == [f"site_{wrong}"] * bool(effect)
-    assert covers(found.effect, truths.mean())
+    assert list(refused(found)) == [f"site_{wrong}"]
+    assert covers(found.effect, np.delete(truths, wrong).mean()) and covers(
+        found.whole_network, truths.mean()
+    )
+    assert found.effect.high - found.effect.low < 0.06
+    del sites[f"site_{wrong}"]
     for arm in ("treated", "control"):
         right = getattr(run(sites, **BINARY).estimate.arms, arm).outcome.estimate
         assert covers(getattr(found.arms, arm).outcome, right)
     summaries = {site: each.encode() for site, each in done.summaries.items()}
-    write_bundle(tmp_path / "b.zip", found.encode(), done.request.encode(), summaries, study="s", version=2)
+    write_bundle(
+        tmp_path / "b.zip",
+        found.encode(),
+        done.request.encode(),
+        summaries,
+        study="s",
+        version=2,
+        opening=done.opening.encode(),
+    )
     assert audit(tmp_path / "b.zip").estimate == found
 
 
 @pytest.mark.parametrize("policies", [(0.8, 0.8, -0.35), (0, 0, 0), (0, 0)], ids=["contrary", "trial", "two"])
-def test_where_nothing_shows_which_is_reversed_both_stay_and_the_interval_allows_for_it(policies):
+def test_a_reversed_outcome_is_refused_among_three_sites_and_allowed_for_among_two(policies):
     sites, truths = treating(policies)
     found = run(with_reversed(sites), LATE, **BINARY).estimate
-    assert not refused(found) and is_warned(found) and covers(found.effect, truths.mean())
+    assert list(refused(found)) == ["site_1"] * (len(policies) > 2)
+    assert (is_warned(found) or refused(found)) and covers(found.effect, truths.mean())
 
 
 @pytest.mark.parametrize("lost", [(0.1, 0.4), (0.5, 0.5), "the sick who are treated"])
@@ -120,8 +132,8 @@ def test_a_third_sites_missing_outcomes_do_not_set_a_sound_site_apart(lost):
     chance = 0.8 * is_treated * (late["risk"] > 0) if isinstance(lost, str) else np.take(lost, is_treated)
     late["died"] = np.where(np.random.default_rng(1).random(ROWS) < chance, np.nan, late["died"])
     found = run(with_reversed(sites), LATE, **BINARY).estimate
-    assert "site_0" not in refused(found) and covers(found.effect, truths.mean())
-    assert apart(found) == ["site_1"]
+    assert covers(found.whole_network, truths.mean())
+    assert list(refused(found)) == ["site_1"] and not apart(found)
 
 
 def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
@@ -134,10 +146,10 @@ def test_a_site_whose_patients_lie_apart_may_truly_run_the_other_way():
     assert not refused(found) and not is_warned(found)
 
 
-def test_a_reversed_site_stays_apart_when_a_fourth_with_a_contrary_policy_answers():
+def test_a_reversed_site_alone_is_refused_when_a_fourth_with_a_contrary_policy_answers():
     sites, truths = treating([0.8, 0.8, 0.4, -0.3])
     found = run(with_reversed(sites), {"late": ["site_2", "site_3"]}, **BINARY).estimate
-    assert apart(found) == ["site_1"] and covers(found.effect, truths.mean())
+    assert list(refused(found)) == ["site_1"] and covers(found.effect, truths.mean())
 
 
 def test_the_planning_sites_missing_outcomes_do_not_get_a_sound_site_refused():
@@ -146,16 +158,3 @@ def test_the_planning_sites_missing_outcomes_do_not_get_a_sound_site_refused():
         chance = 0.85 * own["treated"] * (own["risk"] > 0)
         own["died"] = np.where(random.random(ROWS) < chance, np.nan, own["died"])
     assert "site_0" not in refused(run(sites, LATE, **BINARY).estimate)
-
-
-SPANNED = known("the reversed site stays in the estimate, and the interval spans the one without it")
-
-
-@pytest.mark.parametrize(
-    ("wrong", "effect"),
-    [pytest.param(0, -0.8, marks=SPANNED), pytest.param(1, -0.8, marks=SPANNED), (1, 0.0)],
-)
-def test_a_reversed_site_that_planned_with_one_other_leaves_the_interval_narrow(wrong, effect):
-    sites, truths = treating([0.8] * 3, effect)
-    found = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY).estimate.effect
-    assert covers(found, np.delete(truths, wrong).mean()) and found.high - found.low < 0.06

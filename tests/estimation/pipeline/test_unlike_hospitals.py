@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from benchmarks.unlike_hospitals import MIXES, STUDIES, Mix, hospital
 from tests.estimation.pipeline.declaring import declaring, settled
+from tests.estimation.pipeline.mixes import MIXES, STUDIES, Mix, hospital
 from tests.estimation.pipeline.test_coding import coded, network, refused
 from tests.estimation.pipeline.wards import BINARY, run
 

@@ -9,20 +9,18 @@ import numpy as np
 from fedeffect.combining.estimate.discordance import FALSE_ALARM
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import Floats, t_quantile, total
+from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
 
 FEWEST_SITES = 3  # so that two others can agree
+_SURE = 3.0  # the log likelihood ratio at which an effect is on the others' side
 
 
-def lying_apart(
-    level: Floats, variance: Floats, degrees: Floats, explained: Floats, immaterial: Floats
-) -> Flags:
+def lying_apart(level: Floats, variance: Floats, degrees: Floats, immaterial: Floats) -> Flags:
     """At most one site: the furthest from the others, in standard errors, if neither chance nor the
     spread among those others explains its gap.
 
-    `level` is each site's effect, less what its patients' modifiers predict. Its `variance` has so many
-    `degrees` of freedom. Its patients may move it further, by anything from zero to the signed `explained`.
-    A gap up to `immaterial` never counts.
+    `level` is each site's effect, less what is expected for its patients. Its `variance` has so many
+    `degrees` of freedom. A gap up to `immaterial` never counts.
     """
     sites = len(level)
     found = np.zeros(sites, bool)
@@ -30,15 +28,29 @@ def lying_apart(
         return found
     precision = 1 / variance
     of_others = _of_others(precision)
-    gap = level - _of_others(precision * level) / of_others
-    gap = np.abs(gap) - np.clip(np.sign(gap) * explained, 0.0, np.abs(gap))
+    gap = np.abs(level - _of_others(precision * level) / of_others)
     noise = variance + 1 / of_others
     critical = t_quantile(1 - FALSE_ALARM / (2 * sites), degrees)
     site = int(np.argmax((gap > immaterial) * gap / np.sqrt(noise) / critical))
-    between = _between_sites(np.delete(level, site), np.delete(precision, site))
+    between = between_sites(np.delete(level, site), np.delete(precision, site))
     by_chance = critical[site] * np.sqrt(noise[site] + between)
     found[site] = gap[site] > max(immaterial[site], by_chance)
     return found
+
+
+def are_opposite(effect: Floats, level: Floats, variance: Floats, immaterial: Floats) -> bool:
+    """Whether there are just two sites, whose effects have opposite signs and surely differ."""
+    if len(level) != 2 or effect[0] * effect[1] > 0:
+        return False
+    by_chance = normal_quantile(1 - FALSE_ALARM / 2) * np.sqrt(total(variance))
+    return bool(abs(level[0] - level[1]) > max(by_chance, immaterial.max()))
+
+
+def on_the_others_side(effect: Floats, variance: Floats) -> Flags:
+    """The sites whose effect is far likelier to be the others' than to be its opposite."""
+    precision = np.maximum(_of_others(1 / variance), 1e-100)
+    usual = _of_others(effect / variance) / precision
+    return np.asarray(2 * effect * usual / (variance + 1 / precision) > _SURE)
 
 
 def _of_others(values: Floats) -> Floats:
@@ -48,7 +60,7 @@ def _of_others(values: Floats) -> Floats:
     return before + after
 
 
-def _between_sites(level: Floats, precision: Floats) -> float:
+def between_sites(level: Floats, precision: Floats) -> float:
     """DerSimonian and Laird's variance of the true effects."""
     deviation = level - dot(precision, level) / total(precision)
     excess = dot(precision, deviation * deviation) - (len(level) - 1)

@@ -16,6 +16,7 @@ from fedeffect.combining.transfer.posterior import Borrowing
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, t_quantile, total
 
+FEWEST_TO_OVERRULE = 5  # sites, of which 80% must agree
 MARGIN = 0.003
 """A gap under this many score SDs is immaterial: about 0.3 points of risk for a common outcome. It is a
 judgement (journal/stating-the-result.md)."""
@@ -57,19 +58,13 @@ class Discordance:
         return self.unlike & self.has_majority
 
 
-def judge(borrowing: Borrowing, effects: Sequence[Estimated], by_risk: Floats | None = None) -> Discordance:
-    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN.
-
-    A site's patients' risk may move its effect by anything up to `by_risk`, which is then no part of its gap.
-    """
+def judge(borrowing: Borrowing, effects: Sequence[Estimated]) -> Discordance:
+    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN."""
     own, error, degrees, allowance = np.array(
         [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
     ).T
     evidence, gap = borrowing.evidence, np.abs(own - borrowing.implied)
     unit, apart = evidence.scaling.unit, np.abs(borrowing.effect - borrowing.implied)
-    if by_risk is not None:
-        explained = np.clip(np.sign(own - borrowing.implied) * by_risk, 0.0, gap)
-        gap, apart = gap - explained, apart - explained
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error
     suspect = beyond_chance & (gap > MARGIN * unit + allowance)
     dissent = (borrowing.family > 0) & (apart > MARGIN * unit)
@@ -97,4 +92,6 @@ def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags
 
 
 def _is_minority(dissent: Flags, rows: Floats) -> bool:
-    return bool(5 * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows))
+    return bool(
+        FEWEST_TO_OVERRULE * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows)
+    )

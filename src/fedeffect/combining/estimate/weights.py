@@ -4,15 +4,15 @@ import numpy as np
 
 from fedeffect.combining.estimate.types import Factors, Transfer, rounded_rows
 from fedeffect.combining.transfer.posterior import LowRank
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.linalg import matmul
 
 MOST_IN_FULL = 200  # sites, by judgement: the full matrix is simpler to read, but grows with their square
 _LARGEST = 99_999  # factors are five-digit integers, good to 0.0002 in a weight (journal/large-estimates.md)
 
 
-def published(names: tuple[str, ...], weights: Floats | LowRank) -> Transfer:
-    if not isinstance(weights, LowRank):
-        rows = rounded_rows(weights, 1e8 if len(names) <= MOST_IN_FULL else 1e5)
+def published(names: tuple[str, ...], weights: LowRank) -> Transfer:
+    if len(names) <= MOST_IN_FULL:
+        rows = rounded_rows(matmul(weights.left, weights.right.T) + np.diag(weights.own), 1e8)
         return Transfer(names, tuple(map(tuple, rows.tolist())))
     steps = np.maximum(np.max(np.abs(weights.right), 0), 1e-100) / _LARGEST
     left = weights.left * steps

@@ -1,33 +1,41 @@
-"""What the sites' own effects say: who borrows from whom, and who is unlike the rest.
+"""What the sites' own effects and traits say: who borrows from whom, and who is unlike the rest.
 
 It reads only the summaries' open parts, so it can decide which sites are opened together. A site's *level* is
 its own effect less what the shared models expect for its patients, so a different mix is no disagreement.
 """
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
 
-from fedeffect.combining.estimate.apart import lying_apart
+from fedeffect.combining.estimate.apart import are_opposite, lying_apart, on_the_others_side
 from fedeffect.combining.estimate.discordance import MARGIN, judge
+from fedeffect.combining.totals.copies import same_patients
 from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.gaps import Gaps, off_scale
+from fedeffect.combining.totals.mirrors import Mirrors
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.combining.totals.unseen_history import unseen_history
+from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.linalg import diagonal, dot
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
-from fedeffect.messages.cohort.conventions import site_mark
-from fedeffect.messages.gaps import gaps_of, shares_of
 from fedeffect.messages.pooled import PooledScore
-from fedeffect.study.derived import sources
-from fedeffect.study.roles import formulas
+from fedeffect.messages.score.traits import patients_read, read_traits
+from fedeffect.messages.sums import Total
+from fedeffect.support.caching import cached_property
 
-Standing = Literal["agreeing", "discordant", "apart", "lacking"]
-"""A site is `apart` if it is unlike others that are too few to overrule it. One that is `lacking` a covariate
-may have a bias that the others do not."""
+Standing = Literal["agreeing", "discordant", "apart", "exposed", "refused"]
+"""A site is `apart` if it is unlike others that cannot overrule it. One that is `exposed` lacks a covariate,
+and may have a bias that the others do not. One that is `refused` does not contribute."""
+
+MOST_TIMES = 4.0
+"""What a site lacks can explain up to so many times the bias that the models foresee, since they know only
+the other sites' patients."""
+_IMPOSSIBLE = "Its sums give a risk far outside 0 to 1, so its models or its computation are at fault."
 
 
 @dataclass(frozen=True)
@@ -42,89 +50,169 @@ class Level:
 
 @dataclass(frozen=True)
 class Agreement:
-    """Its arrays run over `names`, the sites that have an effect of their own."""
+    """Its arrays run over `names`, the sites that have an effect of their own and are not refused."""
 
-    names: tuple[str, ...]
-    own: tuple[Reading, ...]
-    expected: Floats
-    borrowing: Borrowing | None
-    """Of the levels. It is None if no site has one."""
+    effects: dict[str, Reading]
+    traits: dict[str, Total]
+    gaps: Gaps
     standing: dict[str, Standing]
     """Of every site."""
-    has_majority: bool
-    gaps: dict[str, tuple[int, ...]]
-    """The covariates that each site lacks, if any, and that may have guided its treatment."""
-    unmeasured: dict[str, tuple[int, ...]]
-    """Those that the dictionary says that it never measures, which guided nobody."""
-    unseen: dict[str, tuple[str, ...]]
-    """What each site of OMOP tables cannot see, if anything, of all that other sites adjust for."""
+    refused: dict[str, str]
+    """With the reasons."""
+    has_majority: bool = True
+    borrowing: Borrowing | None = None
+    """Of the levels. It is None if no site has one."""
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
-        own = {}
-        filled = {}
-        for site in sorted(summaries):
-            summary = summaries[site]
-            filled[site] = shares_of(summary.arrays["filled"])
+        summaries = dict(sorted(summaries.items()))
+        effects = {}
+        traits = {}
+        impossible = {}
+        for site, summary in summaries.items():
+            if (found := read_traits(site, summary)).sums:
+                traits[site] = found
             if plan := request.own_plan(summary):
                 reading = Reading(
                     Pooled(plan, [request.own_total(site, summary, plan)]), request.encoding, 0.0
                 )
                 if reading.headline is not None:
-                    own[site] = reading
-        # A measurement that OMOP tables lack was never made, so it guided nobody.
-        lacked = [] if request.question.is_omop else gaps_of(floats([*filled.values()]))
-        gaps = {}
-        unmeasured = {}
-        for site, gap in zip(filled, lacked, strict=False):
-            if never := tuple(at for at in gap if _is_never_measured(request, site, at)):
-                unmeasured[site] = never
-            if others := tuple(at for at in gap if at not in never):
-                gaps[site] = others
-        unseen = unseen_history(request.question, summaries) if request.question.is_omop else {}
-        standing: dict[str, Standing] = {
-            site: "lacking" if site in gaps or site in unseen else "agreeing" for site in filled
-        }
-        if not own:
-            return cls((), (), np.zeros(0), None, standing, True, gaps, unmeasured, unseen)
+                    effects[site] = reading
+                if reading.headline is not None and is_impossible(reading.headline):
+                    impossible[site] = _IMPOSSIBLE
+        rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
+        gaps = Gaps.of(request, summaries, rows)
+        mirrors = Mirrors.of(request.header, traits, len(summaries))
+        unjudged = cls(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {})
+        arms = request.plan.headline.whom.rows
+        kept = unjudged.without(mirrors.refused | impossible)
+        return kept._judged(mirrors.doubted, off_scale(request, summaries), min(arms) / sum(arms))
 
-        expected = floats([_expected(reading) for reading in own.values()])
-        levels = [_level(reading, mean) for reading, mean in zip(own.values(), expected, strict=True)]
-        sums = _evidence(levels, floats([reading.rows[0] + reading.rows[1] for reading in own.values()]))
-        borrowing = borrow(sums)
-        found = judge(borrowing, levels)
-        discordant = found.discordant
-        if discordant.any():  # they would bias their own replacement
-            borrowing = borrow(sums, off_support=discordant)
-        apart = _apart(levels, ~discordant, MARGIN * borrowing.evidence.scaling.unit)
-        for site, is_discordant, is_apart in zip(own, discordant, apart, strict=True):
-            if is_discordant or is_apart:
-                standing[site] = "discordant" if is_discordant else "apart"
-        return cls(
-            tuple(own),
-            tuple(own.values()),
-            expected,
-            borrowing,
-            standing,
-            found.has_majority,
-            gaps,
-            unmeasured,
-            unseen,
+    def without(self, reasons: Mapping[str, str]) -> "Agreement":
+        """With these sites refused. The others keep their standing, which may have fixed their batches."""
+        kept = replace(
+            self,
+            effects={site: reading for site, reading in self.effects.items() if site not in reasons},
+            traits={site: traits for site, traits in self.traits.items() if site not in reasons},
+            standing=self.standing | dict.fromkeys(reasons, "refused"),
+            refused={**self.refused, **reasons},
+        )
+        return replace(kept, borrowing=kept._borrowed())
+
+    @cached_property
+    def names(self) -> tuple[str, ...]:
+        return tuple(self.effects)
+
+    @cached_property
+    def own(self) -> tuple[Reading, ...]:
+        return tuple(self.effects.values())
+
+    @cached_property
+    def expected(self) -> Floats:
+        """The effect that the shared models give each site's patients."""
+        return floats(
+            [_expected(own) - self.gaps.over([site]).of_blanks for site, own in self.effects.items()]
         )
 
-    def is_lacking(self, site: str) -> bool:
-        return site in self.gaps or site in self.unseen
+    @cached_property
+    def levels(self) -> list[Level]:
+        return list(map(_level, self.own, self.expected.tolist()))
+
+    @cached_property
+    def copies(self) -> list[tuple[str, ...]]:
+        return same_patients(self.traits, self.gaps.rows)
+
+    @property
+    def groups(self) -> dict[str, tuple[Standing, str]]:
+        """Sites are opened together if these are equal. Either of two that lie apart may be the sound one."""
+        apart = self.sites("apart")
+        return {
+            site: (its, site * (site in apart and len(apart) == 2)) for site, its in self.standing.items()
+        }
 
     def sites(self, standing: Standing) -> list[str]:
         return [site for site, its in self.standing.items() if its == standing]
 
+    def expected_over(self, sites: Collection[str]) -> float:
+        """A site with no effect of its own is taken to have the usual patients."""
+        rows = floats([self.gaps.rows[site] for site in self.names])
+        usual = float(dot(rows, self.expected)) / max(float(total(rows)), 1.0)
+        excess = dot(rows * self._among(sites), self.expected - usual)
+        return usual + float(excess) / sum(self.gaps.rows[site] for site in sites)
 
-def _is_never_measured(request: PooledScore, site: str, covariate: int) -> bool:
-    """A derived covariate is so if one of its columns is, and none was merely left out."""
-    question = request.question
-    columns = sources([question.covariates[covariate]], formulas(question))
-    notes = {request.header.dictionary.entry(column).at.get(site_mark(site)) for column in columns}
-    return "never measured" in notes and "left out" not in notes
+    def expected_outcome(self, sites: Collection[str]) -> float:
+        """The mean outcome that the shared models give these sites' patients, midway between the arms."""
+        traits = [self.traits[site] for site in sites if site in self.traits]
+        rows = floats([self.gaps.rows[each.sites[0]] for each in traits])
+        means = floats([each.sums["expected outcomes"][0] / patients_read(each) for each in traits])
+        return float(dot(rows, means)) / max(float(total(rows)), 1.0)
+
+    def _among(self, sites: Collection[str]) -> Flags:
+        chosen = set(sites)
+        return np.array([site in chosen for site in self.names], bool)
+
+    def _borrowed(self) -> Borrowing | None:
+        """Discordant sites lend nothing, or they would bias their own replacement."""
+        if not self.names:
+            return None
+        rows = floats([total(reading.rows) for reading in self.own])
+        return borrow(_evidence(self.levels, rows), off_support=self._among(self.sites("discordant")))
+
+    def _judged(
+        self, doubted: Collection[str], modifies: Mapping[str, float], smaller_arm: float
+    ) -> "Agreement":
+        exposed = self.gaps.exposed(self.sites("agreeing"), smaller_arm)
+        standing = dict(self.standing)
+        standing.update((site, "exposed") for site in exposed)
+        if self.borrowing is None:
+            return replace(self, standing=standing)
+        levels = self._excusing_gaps(exposed)
+        # A site with a modifier on a scale of its own may have patients unlike any others.
+        is_alike = (self.borrowing.effect + self.expected) * (self.borrowing.implied + self.expected) > 0
+        by_scale = floats([MOST_TIMES * modifies.get(site, 0.0) for site in self.names]) * floats(is_alike)
+        found = judge(self.borrowing, _excused(levels, by_scale))
+        apart = self._apart(levels, ~found.discordant, doubted)
+        for site, is_discordant, is_apart in zip(self.names, found.discordant, apart, strict=True):
+            if is_discordant or is_apart:
+                standing[site] = "discordant" if is_discordant else "apart"
+        judged = replace(self, standing=standing, has_majority=found.has_majority)
+        return judged.without({}) if found.discordant.any() else judged
+
+    def _excusing_gaps(self, exposed: Sequence[str]) -> list[Level]:
+        """A gap that a lacking covariate can explain is weighed as such, whichever side has more sites."""
+        if not exposed:
+            return self.levels
+        is_exposed = self._among(exposed)
+        is_fewer = is_exposed if 2 * np.count_nonzero(is_exposed) <= len(is_exposed) else ~is_exposed
+        return _excused(self.levels, floats(is_fewer) * (MOST_TIMES * self.gaps.over(exposed).most))
+
+    def _apart(self, levels: Sequence[Level], among: Flags, doubted: Collection[str]) -> Flags:
+        assert self.borrowing is not None
+        estimates, errors, degrees, allowances = floats(
+            [(each.estimate, each.standard_error, each.degrees_of_freedom, each.allowance) for each in levels]
+        )[among].T
+        variances = errors * errors
+        immaterial = allowances + MARGIN * self.borrowing.evidence.scaling.unit
+        effects = estimates + self.expected[among]
+        has_kin = self.borrowing.family.any() & (total(self.borrowing.shrinkages[0].in_core) > 0.5)
+        found = np.zeros(len(levels), bool)
+        found[among] = (
+            (lying_apart(estimates, variances, degrees, immaterial) & ~has_kin[among])
+            | are_opposite(effects, estimates, variances, immaterial)
+            | (self._among(doubted)[among] & ~on_the_others_side(effects, variances))
+        )
+        return found
+
+
+def _excused(levels: Sequence[Level], excuses: Floats) -> list[Level]:
+    pairs = zip(levels, excuses.tolist(), strict=True)
+    return [replace(level, allowance=level.allowance + excuse) for level, excuse in pairs]
+
+
+def is_impossible(effect: Contrast) -> bool:
+    """Chance and noise can take a risk a little outside 0 to 1. Only a fault takes it further."""
+    outside = np.abs(effect.arms.values - 0.5) - 0.5
+    return effect.is_risk and bool((outside > 0.05 + 6 * np.sqrt(diagonal(effect.arms.covariance))).any())
 
 
 def _expected(reading: Reading) -> float:
@@ -144,19 +232,5 @@ def _evidence(levels: list[Level], rows: Floats) -> EvidenceSums:
     own = floats([level.estimate for level in levels])
     errors = floats([level.standard_error for level in levels])
     return EvidenceSums(
-        rows, own, errors * errors, rows[:, None], rows[:, None, None], (rows * own)[:, None], 1
+        rows, own, errors * errors, rows[:, None, None], (rows * own)[:, None], 0 * rows, 0 * rows
     )
-
-
-def _apart(levels: list[Level], among: Flags, immaterial: float) -> Flags:
-    chosen = [level for level, is_among in zip(levels, among, strict=True) if is_among]
-    errors = floats([level.standard_error for level in chosen])
-    found = np.zeros(len(levels), bool)
-    found[among] = lying_apart(
-        floats([level.estimate for level in chosen]),
-        errors * errors,
-        floats([level.degrees_of_freedom for level in chosen]),
-        np.zeros(len(chosen)),
-        floats([immaterial + level.allowance for level in chosen]),
-    )
-    return found

@@ -12,7 +12,7 @@ from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.totals.proxies import proxy_diagnostics
-from fedeffect.combining.totals.warnings import warnings
+from fedeffect.combining.totals.warnings import lacking_check, warnings
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.pooled import PooledScore
@@ -50,6 +50,7 @@ def combine(
     checks += proxy_diagnostics(request) if question.proxies else []
     checks += [controls.diagnostic()] * bool(question.negative_controls)
     checks.append(coding_check(network, network.sites))
+    checks += lacking_check(network)
     risk_ratio = outcomes.risk_ratio(network, main)
     headline = network.headline
     calibrated = controls.calibrated(headline, risk_ratio)
@@ -58,7 +59,7 @@ def combine(
     if spanned is not None:
         headline = spanning(headline, spanned)
 
-    estimands = outcomes.estimands(network, headline, sites.equal_hospitals(entries))
+    estimands = outcomes.estimands(network, headline, sites.equal_hospitals(network, entries))
     robustness = structs.replace(
         sensitivity(network, headline, risk_ratio, calibrated),
         calibrated_risk_ratio=controls.calibrated_ratio(risk_ratio, of_hazards=False),

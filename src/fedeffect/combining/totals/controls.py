@@ -139,9 +139,11 @@ class Controls:
 
     def _systematic_error(self, of_hazards: bool) -> tuple[float, float] | None:
         ratios: list[LogRatio | None] = []
-        for name, contrast in self._representative().items():
-            course = self.network.readings[0].course(self.measures[name]) if of_hazards else None
-            ratios.append(course.hazard_ratio() if course else contrast.log_risk_ratio())
+        reading = self.network.soundest  # the headline allows for lacking covariates already
+        for name in self._representative():
+            course = reading.course(self.measures[name]) if of_hazards else None
+            if contrast := reading.contrast(self.measures[name]):
+                ratios.append(course.hazard_ratio() if course else contrast.log_risk_ratio())
         known = [(ratio.estimate, ratio.standard_error) for ratio in ratios if ratio is not None]
         if len(known) < bounds.FEWEST_CONTROLS:
             return None

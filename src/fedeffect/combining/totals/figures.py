@@ -23,6 +23,8 @@ class Pooled:
 
     plan: ScorePlan
     batches: Sequence[Total]
+    repeats: float = 1.0
+    """What variances are multiplied by, since several sites hold the same patients."""
 
     def part(self, name: str) -> Noisy | None:
         found = added(self.batches, name)
@@ -38,7 +40,7 @@ class Pooled:
             return None
         known = self._expectations(measure)
         if measure.outcome == 0:
-            known = replace(known, inflation=self._inflation())
+            known = replace(known, inflation=self.repeats * self._inflation())
         return two_arms(part, known)
 
     def course(self, measure: Measure) -> Course | None:
@@ -68,6 +70,7 @@ class Pooled:
             usual_weight=measure.usual_weight,
             spread=None if measure.is_risk else measure.what.spread,
             clusters=self._clusters(measure),
+            inflation=self.repeats,
         )
 
     def _clusters(self, measure: Measure) -> Clusters | None:

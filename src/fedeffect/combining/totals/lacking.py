@@ -1,77 +1,165 @@
-"""Allows for the bias at sites that lack a covariate, by what the sites that have every covariate show.
+"""Weighs the evidence that sites which lack a covariate are biased.
 
-Only the effect is in doubt. The other sites' risks are for other patients, so they bound nothing.
-journal/lacking-from-totals.md has the trials.
+A lab that a hospital never orders guides nobody there, but one that its extract leaves out does. So the bias
+is either nothing, or about what the shared models foresee, or now and then anything. The gap between the
+exposed sites' effect and the others' says which. journal/lacking-from-totals.md has the trials behind the
+constants.
 """
 
 import math
-from collections.abc import Collection
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass
 
-from fedeffect.combining.estimate.types import Comparison
+import numpy as np
+
+from fedeffect.combining.estimate.apart import between_sites
+from fedeffect.combining.totals.agreement import MOST_TIMES, Agreement
+from fedeffect.combining.totals.gaps import USUAL_SHARE
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.totals.table import table_one
-from fedeffect.exact.maths import Z_95
+from fedeffect.combining.transfer.logspace import shares
+from fedeffect.exact.maths import Z_95, Floats, floats, log, total
 from fedeffect.messages.score.plan import Measure
+from fedeffect.support.caching import cached_property
 
-_IMBALANCED, _APART = 3.0, 2.5
-"""Standard errors, from which a covariate differs between the arms, and an effect from the measuring sites'.
-Both are judgements."""
+_PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
+_IN_FULL = 0.3
+"""An interval allows in full for a kind of bias that has this probability, and in part for a less likely
+one."""
+_SHOWN = 0.95
+_OFF_CENTRE, _LITTLE = 1.5, 0.02
+"""Sites are set aside if they are biased with the first probability, move the headline by so many standard
+errors, and are themselves out by so many standard deviations of the outcome."""
 
 
 @dataclass(frozen=True)
-class Measuring:
-    """The sites that have every covariate."""
-
-    reading: Reading
-    may_confound: bool
-    """Whether their arms differ in any covariate that some site lacks."""
-
-    @classmethod
-    def of(cls, reading: Reading, lacked: Collection[str]) -> "Measuring":
-        table = table_one(reading)
-        lines = [line for line in (table.lines if table else ()) if line.before.difference is not None]
-        control, treated = reading.rows.tolist()
-        error = math.sqrt(1 / control + 1 / treated)
-        shown = {line.covariate for line in lines}
-        imbalanced = {line.covariate for line in lines if _is_imbalanced(line.before, error)}
-        return cls(reading, any(name in imbalanced or name not in shown for name in lacked))
-
-    def widened(self, own: Contrast, measure: Measure) -> Contrast:
-        """With allowances that take its interval as far as theirs, unless nothing suggests a bias."""
-        same = [each for each in self.reading.totals.plan.measures() if each.name == measure.name]
-        theirs = self.reading.while_followed(same[0]) if same else None
-        if theirs is None:
-            return own
-        gap = theirs.estimate - own.estimate
-        errors = own.standard_error, theirs.standard_error
-        chance = math.sqrt(abs(errors[1] * errors[1] - errors[0] * errors[0]))  # one total holds the other
-        if not self.may_confound and abs(gap) <= _APART * chance:
-            return own
-        further = Z_95 * (errors[1] - errors[0])
-        below = max(own.allowances[0], theirs.allowances[0] + further - gap)
-        above = max(own.allowances[1], theirs.allowances[1] + further + gap)
-        return replace(own, allowances=(below, above))
+class Weighed:
+    allowances: Floats
+    """How far below the estimate, and how far above it, an unbiased one may lie."""
+    probability: float = 0.0
+    """That there is any bias."""
 
 
-def _is_imbalanced(found: Comparison, error: float) -> bool:
-    noise = (found.margin or 0.0) / Z_95
-    return abs(found.difference or 0.0) > _IMBALANCED * math.sqrt(error * error + noise * noise)
+def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float, most: float) -> Weighed:
+    """For an estimate with this standard `error`, whose bias `gap` measures with the variance `chance`.
+
+    The shared models have taken `by_mix` out of the gap. If there is a bias, they may have learned it as
+    that.
+    """
+    centres = floats([0.0, bias, bias])
+    doubts = floats(
+        [0.0, bias * bias + most * most / 4, MOST_TIMES * MOST_TIMES * (most * most + error * error)]
+    )
+    if math.isinf(chance):
+        probabilities = _PRIOR * [1, 1, 0]
+        heed = np.zeros(3)
+    else:
+        probabilities = shares(
+            log(_PRIOR) - (np.square(gap - centres) / (doubts + chance) + log(doubts + chance)) / 2
+        )
+        heed = doubts / (doubts + chance)
+    means = centres + heed * (floats([[gap], [gap + by_mix]]) - centres)
+    further = Z_95 * (np.sqrt(error * error + (1 - heed) * doubts) - error)
+    counted = np.clip((probabilities - _PRIOR[-1]) / (_IN_FULL - _PRIOR[-1]), 0.0, 1.0)
+    sides = counted * floats([further + means, further - means])
+    return Weighed(sides.max(axis=(1, 2)), 1 - float(probabilities[0]))
 
 
-@dataclass(frozen=True, kw_only=True)
-class LackingReading(Reading):
-    """Of sites among which some lack a covariate."""
+@dataclass(frozen=True)
+class Lacking:
+    """The readings of the sites that agree: of all, of those that are exposed to a bias, and of the rest."""
 
-    measuring: Measuring
+    agreement: Agreement
+    both: Reading
+    exposed: Reading
+    measuring: Reading
 
-    def while_followed(self, measure: Measure) -> Contrast | None:
-        own = super().while_followed(measure)
-        return None if own is None else self.measuring.widened(own, measure)
+    def allowances(self, measure: Measure) -> Floats:
+        return self._weighed(measure).allowances
+
+    @cached_property
+    def is_shown(self) -> bool:
+        """Whether the exposed sites are surely biased, by what they lack, and by enough to matter."""
+        main = self.both.totals.plan.headline
+        if self.both.headline is None or self._weighed(main).probability < _SHOWN:
+            return False
+        gap, _, _, share = self._gap(main)
+        bias = min(abs(gap), MOST_TIMES * self.agreement.gaps.over(_sites(self.exposed)).most)
+        return (
+            bias > _LITTLE * main.what.spread
+            and share * bias > _OFF_CENTRE * self.both.headline.standard_error
+        )
+
+    def at_site(self, site: str) -> Floats:
+        """The allowances of a site's own effect. Its doctors may have known what those at other sites did
+        not."""
+        agreement = self.agreement
+        if site not in agreement.gaps.foreseen:
+            return np.zeros(2)
+        foreseen = agreement.gaps.foreseen[site]
+        own = agreement.levels[agreement.names.index(site)]
+        theirs = self.measuring.headline
+        gap = 0.0
+        by_mix = 0.0
+        chance = math.inf
+        if theirs is not None and agreement.gaps.over(_sites(self.measuring)).most <= foreseen.most / 2:
+            usual = agreement.expected_over(_sites(self.measuring))
+            gap = own.estimate - (theirs.estimate - usual)
+            by_mix = agreement.expected_over([site]) - usual
+            chance = float(total(np.square([own.standard_error, theirs.standard_error]))) + self._between
+        return weighed(gap, by_mix, chance, own.standard_error, foreseen.bias, foreseen.most).allowances
+
+    def _weighed(self, measure: Measure) -> Weighed:
+        whole = self.both.while_followed(measure)
+        if whole is None:
+            return Weighed(np.zeros(2))
+        gaps = self.agreement.gaps
+        foreseen = gaps.over(_sites(self.both))
+        gap, by_mix, chance, share = self._gap(measure)
+        if share:  # the gap shows only the part of the bias that the measuring sites do not share
+            share /= max(1 - gaps.over(_sites(self.measuring)).most / max(foreseen.most, 1e-100), 0.01)
+            chance *= share * share
+        if measure.outcome:
+            bias = 0.0
+            most = foreseen.sway * USUAL_SHARE * measure.what.spread
+        else:  # a subgroup may hold all of it
+            bias = foreseen.bias
+            most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
+        return weighed(share * gap, share * by_mix, chance, whole.standard_error, bias, most)
+
+    def _gap(self, measure: Measure) -> tuple[float, float, float, float]:
+        """The exposed sites' gap for like patients, what their mix adds, its variance, and their share."""
+        exposed = self.exposed.while_followed(measure)
+        measuring = self.measuring.while_followed(measure)
+        if exposed is None or measuring is None:
+            return 0.0, 0.0, math.inf, 0.0
+        gap = exposed.estimate - measuring.estimate
+        chance = float(total(np.square([exposed.standard_error, measuring.standard_error])))
+        by_mix = 0.0
+        if measure.outcome == 0:
+            sides = _sites(self.exposed), _sites(self.measuring)
+            by_mix = self.agreement.expected_over(sides[0]) - self.agreement.expected_over(sides[1])
+            gap -= by_mix
+            chance += by_mix * by_mix / 100
+            for sites in sides:
+                rows = floats([self.agreement.gaps.rows[site] for site in sites])
+                chance += self._between * float(total(np.square(rows / total(rows))))
+        sizes = total([exposed.arms.denominators, measuring.arms.denominators])
+        return gap, by_mix, chance, float(sizes[0] / total(sizes))
+
+    @cached_property
+    def _between(self) -> float:
+        """The variance of the true effects between sites on one side."""
+        levels = dict(zip(self.agreement.names, self.agreement.levels, strict=True))
+        squares = 0.0
+        degrees = 0
+        for reading in (self.exposed, self.measuring):
+            side = [levels[site] for site in _sites(reading) if site in levels]
+            if len(side) > 1:
+                estimates, errors = floats([(level.estimate, level.standard_error) for level in side]).T
+                squares += (len(side) - 1) * between_sites(estimates, 1 / (errors * errors))
+                degrees += len(side) - 1
+        return squares / max(degrees, 1)
 
 
-def allowing_for(measuring: Measuring | None, reading: Reading) -> Reading:
-    if measuring is None:
-        return reading
-    return LackingReading(reading.totals, reading.encoding, reading.model_bias, measuring=measuring)
+def _sites(reading: Reading) -> Sequence[str]:
+    return [site for batch in reading.totals.batches for site in batch.sites]

@@ -3,6 +3,7 @@ missing."""
 
 import math
 from collections.abc import Sequence
+from functools import reduce
 
 import numpy as np
 from msgspec import UNSET, structs
@@ -10,15 +11,13 @@ from msgspec import UNSET, structs
 from fedeffect.combining.estimate import sites as intervals
 from fedeffect.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
-from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
+from fedeffect.combining.estimate.weights import published
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
-from fedeffect.combining.totals.lacking import allowing_for
-from fedeffect.combining.totals.network import Network, mixed
+from fedeffect.combining.totals.network import Network, mixed, widened
 from fedeffect.combining.totals.outcomes import hazard_ratio_in
 from fedeffect.combining.totals.table import attrition, unassigned
 from fedeffect.combining.transfer.posterior import LowRank
-from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Z_95, floats, t_quantile, total
 from fedeffect.exact.message import sha256
 from fedeffect.messages.protocol import NonContributor
@@ -40,8 +39,9 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
         rows = contributing.get(site, network.rows_of(site))
         entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
         if site not in contributing:
+            reason = network.agreement.refused.get(site, UNOPENED)
             entry = structs.replace(
-                entry, status="not_estimable", reason=UNOPENED, rows=None, expected_rows=rows
+                entry, status="not_estimable", reason=reason, rows=None, expected_rows=rows
             )
         elif site in places:
             entry = _with_own_effect(network, places[site], entry)
@@ -66,14 +66,16 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
     reading = agreement.own[place].with_bias_of(network.everyone)
-    if agreement.is_lacking(entry.site):
-        reading = allowing_for(network.measuring, reading)
+    if network.lacking:
+        by_gaps = network.lacking.at_site(entry.site)
+        reading = widened(reading, lambda _: by_gaps)
     own = reading.headline
     assert borrowing is not None and own is not None
     scale = own.scaling.scale
     expected = float(agreement.expected[place])
 
-    reach = with_bias(Z_95, math.sqrt(borrowing.variance[place]), own.allowance)
+    allowance = max(own.allowance, network.face_value.allowance)  # the second is its lenders'
+    reach = with_bias(Z_95, math.sqrt(borrowing.variance[place]), allowance)
     borrowed = around((borrowing.effect[place] + expected) * scale, reach * scale)
     near, far = (
         scale * float(with_bias(t_quantile(quantile, own.arms.degrees), own.standard_error, own.allowance))
@@ -147,20 +149,26 @@ def transfer(network: Network) -> Transfer:
         left = np.hstack([left, further[0]])
         right = np.hstack([right, further[1]])
         own[chosen] = among_own.own[with_own]
-    if len(sites) > MOST_IN_FULL:
-        return published(tuple(sites), LowRank(left, right, own))
-    return published(tuple(sites), matmul(left, right.T) + np.diag(own))
+    return published(tuple(sites), LowRank(left, right, own))
 
 
-def equal_hospitals(entries: Sequence[Site]) -> Interval | None:
-    """The plain mean of the sites' own effects, if all have one and none is discordant."""
-    contributing = [entry for entry in entries if entry.rows is not None]
-    effects = [entry.own for entry in contributing if entry.own and entry.status == "included"]
-    if len(effects) < len(contributing):
+def equal_hospitals(network: Network, entries: Sequence[Site]) -> Interval | None:
+    """The plain mean of the sites' own effects, if all have one. Odd sites count as in the headline."""
+    effects = {entry.site: entry.own for entry in entries if entry.own}
+    if len(effects) < len(network.sites):
         return None
-    reaches = floats([(effect.high - effect.low) / 2 for effect in effects])
-    mean = total([effect.estimate for effect in effects]) / len(effects)
-    return around(mean, math.sqrt(total(reaches * reaches)) / len(effects))
+
+    def replacing(odd: Sequence[str]) -> Interval:
+        others = [effect for site, effect in effects.items() if site not in odd] or list(effects.values())
+        reaches = floats([(effect.high - effect.low) / 2 for effect in others])
+        mean = total([effect.estimate for effect in others]) / len(others)
+        found = around(mean, math.sqrt(total(reaches * reaches)) / len(others))
+        return (
+            mixed(found, network.implied(odd, np.ones(len(odd))), len(odd) / len(effects)) if odd else found
+        )
+
+    discordant = network.standing("discordant")
+    return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("apart"))))
 
 
 def whole_network(network: Network, headline: Interval, entries: Sequence[Site]) -> tuple[Range, str]:

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import astuple
 
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED
+from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import ArmRate, Arms, Interval, Rates, Survival, SurvivalPoint
 from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.network import Network
@@ -45,6 +46,9 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
     curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences)
     gone = state(partial(_time_lost, to_either=True), Contrast.difference)
+    # A lacking covariate may confound the competing event alone.
+    if gone and (soundest := _time_lost(network.soundest, to_either=True)):
+        gone = spanning(gone, soundest.difference())
     lost = state(partial(_time_lost, to_either=False), Contrast.difference)
     return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
 

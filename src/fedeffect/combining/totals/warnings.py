@@ -73,48 +73,55 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
         yield shared.FAMILIES.format(families)
     if apart := network.standing("apart"):
         yield (
-            f"Unlike the other sites, for like patients: {names_of(apart)}. The data cannot tell bias from a "
-            "true difference, so every interval spans the estimates with that site and without it."
+            f"{names_of(apart)} {'lies' if len(apart) == 1 else 'lie'} clearly apart from the rest of the "
+            "network, for like patients. The data cannot tell a miscoding from a true difference, so every "
+            "interval spans the estimates with such a site and without it."
+        )
+    for group in network.agreement.copies:
+        yield (
+            f"{names_of(group)} seem to hold the same patients. Intervals count those patients once, but "
+            "counts and means do not. Leave all but one of these sites out of the study."
         )
 
 
 def _lacking(network: Network) -> Iterator[str]:
-    covariates = network.request.question.covariates
-
-    def described(gaps: Mapping[str, Sequence[int]]) -> str:
-        places = sorted({at for gap in gaps.values() for at in gap})
-        return f"{some_of((repr(covariates[at]) for at in places), _MOST_NAMED)} at {names_of(sorted(gaps))}"
-
-    if unmeasured := {
-        site: gap for site, gap in network.agreement.unmeasured.items() if site in network.sites
-    }:
+    gaps = network.agreement.gaps
+    if unmeasured := _described(network, gaps.unmeasured):
         yield (
-            f"The dictionary says that nobody measures {described(unmeasured)}. What is never measured "
-            "guides no treatment, so no interval allows for its lack."
+            f"The dictionary says that nobody measures {unmeasured}. What is never measured guides no "
+            "treatment, so no interval allows for its lack."
         )
-    if not network.lacking:
-        return
-    unseen = network.agreement.unseen
-    if network.measuring is None:
-        meaning = "Too few sites have all the covariates, so the bias that this may leave is not allowed for."
-    elif unseen:
-        meaning = "The estimate may be confounded there, so every interval allows for the effect at the rest."
-    elif network.measuring.may_confound:
-        meaning = (
-            "Every interval allows for the effect at the sites that have all the covariates. If a site never "
-            "measures a column, saying so in the dictionary narrows them."
+    error = network.face_value.standard_error * network.face_value.scaling.scale
+    for check in lacking_check(network):
+        if gaps.unseen or (check.value or 0.0) > error:
+            yield check.sentence
+
+
+def lacking_check(network: Network) -> list[Diagnostic]:
+    """It never fails, since the interval allows for what it reports."""
+    if network.lacking is None:
+        return []
+    gaps = network.agreement.gaps
+    finding = f"There are next to no values of {_described(network, gaps.covariates)}."
+    if gaps.unseen:
+        listed = (
+            f"{site!r} ({', '.join(gaps.unseen[site])})" for site in network.sites if site in gaps.unseen
         )
-    else:
-        meaning = (
-            "The arms are alike in that elsewhere, so an interval is widened only if the other sites clearly "
-            "differ."
-        )
-    if unseen:
-        listed = (f"{site!r} ({', '.join(unseen[site])})" for site in network.lacking)
-        yield f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}. {meaning}"
-        return
-    gaps = {site: network.agreement.gaps[site] for site in network.lacking}
-    yield f"There are next to no values of {described(gaps)}. {meaning}"
+        finding = f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}."
+    allowance = (
+        float(network.lacking.allowances(network.plan.headline).max()) * network.face_value.scaling.scale
+    )
+    sentence = f"{finding} By what the other sites show, the interval allows for a bias of {allowance:.2g}."
+    if not gaps.unseen:
+        sentence += " If a site never measures a column, saying so in the dictionary removes that."
+    return [Diagnostic("lacking_columns", allowance, "pass", sentence)]
+
+
+def _described(network: Network, gaps: Mapping[str, Sequence[int]]) -> str:
+    sites = [site for site in network.sites if site in gaps]
+    covariates = network.request.question.covariates
+    names = (repr(covariates[at]) for at in sorted({at for site in sites for at in gaps[site]}))
+    return f"{some_of(names, _MOST_NAMED)} at {names_of(sites)}" if sites else ""
 
 
 def _partial(network: Network, omissions: Sequence[Omission]) -> Iterator[str]:

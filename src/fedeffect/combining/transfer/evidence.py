@@ -1,64 +1,51 @@
 """What each site's sums say about an effect function tau(x) = psi(x)' beta.
 
-Regressing a site's scores on the basis, one block of columns after another, splits its evidence into
-three independent parts: its mean (the *level*), how its scores vary with the named terms, and what the
-Fourier terms add (the two *shapes*). Each part is a quadratic form in (beta, -1): the mean square, over
-the site's own patients, by which beta misses that part. So a site says nothing where it has no patients,
-and patient mix is never mistaken for disagreement.
+A site's evidence has two independent parts: its mean score (the *level*), and how its scores vary with psi
+(the *shape*). Each part is a quadratic form in (beta, -1): the mean square, over the site's own patients, by
+which beta misses that part. So a site says nothing where it has no patients.
 """
 
+import math
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.linalg import diagonal, matvec
+from fedeffect.exact.linalg import NotPositiveDefinite, cholesky, eigh, matmul, matvec, solve_lower
 from fedeffect.exact.maths import Floats, total
 
-LEVEL, NAMED, FOURIER = PARTS = (0, 1, 2)
-_SITES_IN_CACHE = 32
-"""A batch small enough to stay in the cache, by judgement. It fixes the order of sums, and so the bits."""
+LEVEL, SHAPE = PARTS = (0, 1)
+_MOST_DIRECTIONS = 12  # of psi: those in which patients vary most within sites
 
 Flags = NDArray[np.bool_]
 
 
 @dataclass(frozen=True)
 class EvidenceSums:
-    """One row a site, on the outcome's scale. The basis is an intercept, named terms, then Fourier terms."""
+    """One row a site, on the outcome's scale. The first term of psi is 1."""
 
     rows: Floats
     own: Floats
     """The mean score."""
     variance: Floats
     """The variance of `own`. It must be positive, and should be nearly independent of the error in `own`."""
-    mix: Floats
-    """Sum of psi; all zero for a site that sent none."""
     gram: Floats
-    """Sum of psi psi'; all zero for a site that sent none."""
+    """Sum of psi psi'."""
     pull: Floats
-    """Sum of psi times the score; all zero where `gram` is."""
-    named: int
-    """Columns before the first Fourier term, the intercept included."""
+    """Sum of psi times the score."""
+    gram_noise: Floats
+    pull_noise: Floats
+    """The variance of the noise on each of their entries."""
 
 
 @dataclass(frozen=True)
 class Scaling:
-    """Columns are centred and scaled over the network, and effects are in units of a typical score SD."""
+    """Columns are uncorrelated and standard within sites, and effects are in units of a typical score SD."""
 
-    centre: Floats
-    scale: Floats
+    rotation: Floats
+    """(terms of psi, columns), each without the intercept."""
     unit: float
-
-    def columns(self, psi: Floats) -> Floats:
-        return (psi - self.centre) * self.scale
-
-    def sums(self, raw: Floats) -> Floats:
-        """`columns` for sums of psi times anything, along the last axis."""
-        return (raw - raw[..., :1] * self.centre) * self.scale
-
-    def products(self, raw: Floats) -> Floats:
-        return self.sums(self.sums(raw).T)
 
 
 @dataclass(frozen=True)
@@ -66,17 +53,13 @@ class Evidence:
     """`EvidenceSums` in the units of `scaling`."""
 
     scaling: Scaling
-    named: int
     rows: Floats
     own: Floats
     variance: Floats
     mix: Floats
-    """The mean of psi over the site's patients; the network's where it is not known."""
-    mix_known: Flags
+    """The mean of each column over the site's patients, beginning with the intercept."""
     forms: Floats
-    """Each part's quadratic form: (part, site, packed upper triangle)."""
-    degrees: Floats
-    """(part, site): the directions in which the site has evidence."""
+    """(part, site): a matrix whose last row and column belong to the scores."""
     off_support: Flags | None = None
     """Sites that are forced into the tail, so that no other site borrows from them."""
 
@@ -88,104 +71,72 @@ class Evidence:
     def columns(self) -> int:
         return self.mix.shape[1]
 
+    @property
+    def degrees(self) -> Floats:
+        """(part, site): the directions in which the site has evidence."""
+        return np.repeat([[1.0], [self.columns - 1.0]], self.sites, axis=1)
+
     def weighted(self, part: int, weights: Floats) -> Floats:
-        """The sum of the sites' forms, as a full matrix whose last row and column belong to the scores."""
-        packed = np.zeros(self.forms.shape[-1])
-        for some in _batches(self.sites):
-            packed += total(weights[some, None] * self.forms[part, some], 0)
-        upper = _upper(self.columns + 1)
-        matrix = np.empty((self.columns + 1, self.columns + 1))
-        matrix[upper] = matrix.T[upper] = packed
-        return matrix
+        return total(weights[:, None, None] * self.forms[part], 0)
 
     def misfit(self, part: int, beta: Floats) -> Floats:
         point = np.append(beta, -1.0)
-        return np.maximum(self._inner(part, point[:, None] * point), 0.0)
+        return self._inner(part, point[:, None] * point)
 
     def uncertainty(self, part: int, covariance: Floats) -> Floats:
         """How much an error in beta with this covariance adds to each site's expected misfit."""
-        return np.maximum(self._inner(part, np.pad(covariance, (0, 1))), 0.0)
+        return self._inner(part, np.pad(covariance, (0, 1)))
 
     def gradient(self, part: int, beta: Floats) -> Floats:
-        """(site, named column): the way in which each site pulls beta."""
-        upper = _upper(self.columns + 1)
-        position = np.empty((self.columns + 1, self.columns + 1), np.intp)
-        position[upper] = position.T[upper] = np.arange(len(upper[0]))
-        return -matvec(self.forms[part][:, position[: self.named]], np.append(beta, -1.0))
+        """(site, column): the way in which each site pulls beta."""
+        return -matvec(self.forms[part, :, :-1], np.append(beta, -1.0))
 
-    def _inner(self, part: int, symmetric: Floats) -> Floats:
-        packed = (symmetric * (2 - np.eye(len(symmetric))))[_upper(len(symmetric))]
-        return np.concatenate([matvec(self.forms[part, some], packed) for some in _batches(self.sites)])
+    def _inner(self, part: int, positive: Floats) -> Floats:
+        return np.maximum(matvec(self.forms[part].reshape(self.sites, -1), positive.ravel()), 0.0)
 
 
 def weigh_evidence(sums: EvidenceSums) -> Evidence:
     # The unit is the median site's, so that one site in the wrong units cannot set it.
-    unit = float(np.sqrt(median(sums.rows * sums.variance)))
-    scaling = choose_scaling(total(sums.gram, 0), unit)
-    known, counted = sums.mix[:, 0] > 0, np.maximum(sums.mix[:, 0], 1.0)
-    mix = scaling.columns(np.where(known[:, None], sums.mix / counted[:, None], scaling.centre))
-    mix[:, 0] = 1.0
-    own = sums.own / scaling.unit
-    size = mix.shape[1] + 1
-    upper = _upper(size)
-    forms, degrees = np.empty((3, len(own), len(upper[0]))), np.ones((3, len(own)))
+    unit = math.sqrt(median(sums.rows * sums.variance))
+    own = sums.own / unit
+    variance = sums.variance / (unit * unit)
+    counts = np.maximum(sums.gram[:, 0, 0], 1.0)
+    means = sums.gram[:, 0, 1:] / counts[:, None]
+    within = sums.gram[:, 1:, 1:] - sums.gram[:, 1:, :1] * means[:, None]
+    rotation = _rotation(total(within, 0), float(total(counts)), float(total(sums.gram_noise)))
+    centre = matvec(means.T, counts) / total(counts)
+    mix = np.column_stack([np.ones(len(own)), matmul(means - centre, rotation)])
+
     level = np.column_stack([mix, own])
-    forms[LEVEL] = level[:, upper[0]] * level[:, upper[1]]
-    for some in _batches(len(own)):
-        rest = within_site(sums.gram[some], sums.pull[some], scaling) / counted[some, None, None]
-        for part, block in ((NAMED, range(1, sums.named)), (FOURIER, range(sums.named, size - 1))):
-            form, degrees[part, some] = eliminate(rest, block)
-            forms[part, some] = form[:, upper[0], upper[1]]
-    variance = sums.variance / (scaling.unit * scaling.unit)
-    return Evidence(scaling, sums.named, sums.rows, own, variance, mix, known, forms, degrees)
+    forms = np.zeros((len(PARTS), len(own), level.shape[1], level.shape[1]))
+    forms[LEVEL] = level[:, :, None] * level[:, None]
+    pulls = matmul(sums.pull[:, 1:] - sums.pull[:, :1] * means, rotation) / unit
+    lengths = np.diag(total(rotation * rotation, 0))
+    for site in range(len(own) if rotation.size else 0):
+        gram = matmul(matmul(rotation.T, within[site]), rotation)
+        # In units of a row's variance. The ridge keeps the noisy Gram matrix positive.
+        noise = sums.pull_noise[site] / (sums.variance[site] * counts[site])
+        noise += _noise_reach(float(sums.gram_noise[site]), len(gram)) + 1e-9 * counts[site]
+        with suppress(NotPositiveDefinite):  # no patients could give it, so it is no evidence
+            whitened = solve_lower(cholesky(gram + noise * lengths), np.column_stack([gram, pulls[site]]))
+            forms[SHAPE, site, 1:, 1:] = matmul(whitened.T, whitened) / counts[site]
+    return Evidence(Scaling(rotation, unit), sums.rows, own, variance, mix, forms)
 
 
-def choose_scaling(gram: Floats, unit: float) -> Scaling:
-    """Centres and scales each column by the pooled Gram matrix. A constant column gets a scale of zero."""
-    moments = gram / max(gram[0, 0], 1.0)
-    variance = diagonal(moments) - moments[0] * moments[0]
-    varies = variance > 1e-10 * diagonal(moments)
-    scale = varies / np.sqrt(np.where(varies, variance, 1.0))
-    centre = moments[0].copy()
-    centre[0], scale[0] = 0.0, 1.0
-    return Scaling(centre, scale, unit)
+def _rotation(within: Floats, count: float, noise: float) -> Floats:
+    """The leading principal directions that stand clear of the noise, each scaled to a variance of 1."""
+    if not within.size:
+        return within
+    values, vectors = eigh(within)
+    leading = np.argsort(-values, kind="stable")[:_MOST_DIRECTIONS]
+    kept = leading[values[leading] > 2 * _noise_reach(noise, len(within)) + 1e-6 * count]
+    return vectors[:, kept] * np.sqrt(count / values[kept])
 
 
-def within_site(gram: Floats, pull: Floats, scaling: Scaling) -> Floats:
-    """Scaled sums of products of (psi, score) about each site's own means. The last corner stays zero."""
-    sites, columns = pull.shape
-    joint = np.zeros((sites, columns + 1, columns + 1))
-    joint[:, :-1, :-1] = gram
-    joint[:, -1, :-1] = joint[:, :-1, -1] = pull
-    first = joint[:, 0].copy()
-    joint -= first[:, :, None] * first[:, None, :] / np.maximum(first[:, 0], 1.0)[:, None, None]
-    scale = np.append(scaling.scale, 1 / scaling.unit)
-    joint *= scale[:, None] * scale
-    joint[:, 0] = joint[:, :, 0] = joint[:, -1, -1] = 0.0
-    return joint
-
-
-def eliminate(rest: Floats, block: range, collinear: float = 1e-7) -> tuple[Floats, Floats]:
-    """Regress a block of columns out of `rest`, in place. Returns what they explained, and their rank."""
-    before, rank = rest.copy(), np.zeros(len(rest))
-    for k in block:
-        pivot = rest[:, k, k]
-        usable = pivot > collinear * np.maximum(before[:, k, k], 1.0)
-        row = rest[:, k, k:] * (usable / np.sqrt(np.where(usable, pivot, 1.0)))[:, None]
-        rest[:, k:, k:] -= row[:, :, None] * row[:, None, :]
-        rest[:, k] = rest[:, :, k] = 0.0
-        rank += usable
-    return before - rest, rank
+def _noise_reach(variance: float, size: int) -> float:
+    """Noise of this variance on each entry of a symmetric matrix moves no eigenvalue by more."""
+    return 3 * math.sqrt(variance * size)
 
 
 def median(values: Floats) -> float:
     return float(np.sort(values)[(len(values) - 1) // 2])
-
-
-def _batches(sites: int) -> list[slice]:
-    return [slice(start, start + _SITES_IN_CACHE) for start in range(0, sites, _SITES_IN_CACHE)]
-
-
-@cache
-def _upper(size: int) -> tuple[NDArray[np.intp], ...]:
-    return np.triu_indices(size)

@@ -1,8 +1,8 @@
 """The families' effect functions, given which sites inform them, and what they predict for each site.
 
 Family k has coefficients beta_k = mu + gamma_k. The common part mu has a flat prior on its intercept, which
-is why transfer weights sum to one, and a ridge prior on each other block. With several families, gamma_k adds
-a level and named terms of the family's own. The ridge variances are learned.
+is why transfer weights sum to one, and a ridge prior on its slopes. With several families, gamma_k adds
+a level and slopes of the family's own. The ridge variances are learned.
 
 Their starting values and floors are judgements. journal/transfer-model.md has the whole model's errors.
 """
@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, PARTS, Evidence, median
+from fedeffect.combining.transfer.evidence import LEVEL, PARTS, SHAPE, Evidence, median
 from fedeffect.exact.linalg import (
     cholesky,
     diagonal,
@@ -25,12 +25,11 @@ from fedeffect.exact.linalg import (
 )
 from fedeffect.exact.maths import Floats, log, total
 
-FIRST_RIDGE = np.array([0.03 * 0.03, 0.01 * 0.01, 0.05 * 0.05, 0.02 * 0.02])
-"""Starting prior variances of a coefficient: common named, common Fourier, a family's level, its named
-terms."""
-_FLOOR_BY_NETWORK = np.array([0.3, 0.075, 0.0, 0.0])
+FIRST_RIDGE = np.array([0.03 * 0.03, 0.05 * 0.05, 0.02 * 0.02])
+"""Starting prior variances of a coefficient: a common slope, a family's level, and its slopes."""
+_FLOOR_BY_NETWORK = np.array([0.3, 0.0, 0.0])
 """Floors on those variances, to be divided by the network's rows."""
-_FLOOR_BY_SITE = np.array([0.0, 0.0, 4.0, 0.02])  # further floors, as multiples of the median site's variance
+_FLOOR_BY_SITE = np.array([0.0, 4.0, 0.02])  # further floors, as multiples of the median site's variance
 _LEAST_DONATION = 1e-2  # a hundredth of a patient keeps every leave-one-out fit proper
 
 Groups = NDArray[np.int_]
@@ -42,7 +41,6 @@ class Families:
 
     count: int
     columns: int
-    named: int
     mean: Floats
     covariance: Floats
     precision: Floats
@@ -53,7 +51,7 @@ class Families:
     def design(self, family: int, psi: Floats) -> Floats:
         """Rows that turn the stacked parameters into the family's effects at `psi`."""
         rows = np.zeros((*psi.shape[:-1], len(self.mean)))
-        places, columns = _layout(family, self.count, self.columns, self.named)
+        places, columns = _layout(family, self.count, self.columns)
         rows[..., places] = psi[..., columns]
         return rows
 
@@ -62,11 +60,19 @@ class Families:
         mean, covariance = self.mean[: self.columns].copy(), self.covariance[: self.columns].copy()
         if self.count == 1:
             return mean, covariance
-        own = slice(self.columns + family * self.named, self.columns + (family + 1) * self.named)
-        mean[: self.named] += self.mean[own]
-        covariance[: self.named] += self.covariance[own]
-        covariance[:, : self.named] += covariance[:, own]
-        return mean, covariance[:, : self.columns]
+        own = self._own(family)
+        covariance += self.covariance[own]
+        return mean + self.mean[own], covariance[:, : self.columns] + covariance[:, own]
+
+    def own_covariance(self, family: int) -> Floats:
+        """That of beta_k, less the mean of all the families' coefficients."""
+        identity = np.eye(self.columns)
+        usual = total([self.design(other, identity) for other in range(self.count)], 0) / self.count
+        rows = self.design(family, identity) - usual
+        return matmul(matmul(rows, self.covariance), transpose(rows))
+
+    def _own(self, family: int) -> slice:
+        return slice((family + 1) * self.columns, (family + 2) * self.columns)
 
 
 @dataclass(frozen=True)
@@ -83,41 +89,32 @@ class Forecast:
     """(part, site, family): the prediction's variance, in each direction."""
 
 
-def fit_families(
-    evidence: Evidence, core: Floats, spread: Floats, ridge: Floats, looser: Floats | None = None
-) -> Families:
-    """`core[s, k]` is the share of site s that donates to family k; `spread` is each part's variance.
-
-    Once the ridge variances are learned, `looser` multiplies that of each column of the common part.
-    """
-    count, columns, named = core.shape[1], evidence.columns, evidence.named
+def fit_families(evidence: Evidence, core: Floats, spread: Floats, ridge: Floats) -> Families:
+    """`core[s, k]` is the share of site s that donates to family k; `spread` is each part's variance."""
+    count = core.shape[1]
+    columns = evidence.columns
     noise = evidence.variance + spread[:, None]
     precision = core / noise[:, :, None]
     precision[LEVEL] += _LEAST_DONATION
-    groups = _groups(count, columns, named)
+    groups = _groups(count, columns)
     information, pull, square = np.zeros((len(groups), len(groups))), np.zeros(len(groups)), 0.0
     for family in range(count):
         form = evidence.weighted(LEVEL, precision[LEVEL, :, family])
-        form += evidence.weighted(NAMED, precision[NAMED, :, family])
-        if family == 0:  # this part is blind to the named terms, so it is the same for every family
-            form += evidence.weighted(FOURIER, total(precision[FOURIER]))
-        places, sources = _layout(family, count, columns, named)
+        form += evidence.weighted(SHAPE, precision[SHAPE, :, family])
+        places, sources = _layout(family, count, columns)
         information[np.ix_(places, places)] += form[np.ix_(sources, sources)]
         pull[places] += form[sources, -1]
         square += form[-1, -1]
     information += np.diag(1e-11 * diagonal(information) * (groups >= 0))
     # The common variances are learned with one family and then held, so that splits compete fairly.
-    learned = (np.arange(len(ridge)) < 2) == (count == 1)
+    learned = (np.arange(len(ridge)) == 0) == (count == 1)
     for _ in range(3 if count == 1 else 1):
         prior = np.append(1 / ridge, 0.0)[groups]
         mean, covariance, log_marginal = _posterior(information, pull, prior)
         ridge = np.where(learned, _next_ridge(evidence, groups, ridge, mean, covariance), ridge)
-    if looser is not None:
-        prior[:columns] /= looser
-        mean, covariance, log_marginal = _posterior(information, pull, prior)
     noise_term = dot(total(evidence.degrees * log(noise), 0), total(core))
     log_evidence = log_marginal - 0.5 * float(square + noise_term)
-    return Families(count, columns, named, mean, covariance, precision, ridge, log_evidence)
+    return Families(count, columns, mean, covariance, precision, ridge, log_evidence)
 
 
 def _posterior(information: Floats, pull: Floats, prior: Floats) -> tuple[Floats, Floats, float]:
@@ -150,36 +147,25 @@ def forecast(evidence: Evidence, families: Families) -> Forecast:
         beta, covariance = families.function(family)
         fitted[:, family] = matvec(evidence.mix, beta)
         doubt[LEVEL, :, family] = evidence.uncertainty(LEVEL, covariance)
-        for part in (NAMED, FOURIER) if family == 0 else (NAMED,):
-            misfit[part, :, family:] = evidence.misfit(part, beta)[:, None]
-            doubt[part, :, family:] = evidence.uncertainty(part, covariance)[:, None]
+        misfit[SHAPE, :, family] = evidence.misfit(SHAPE, beta)
+        doubt[SHAPE, :, family] = evidence.uncertainty(SHAPE, covariance)
     doubt /= np.maximum(evidence.degrees, 1.0)[:, :, None]
     leverage = families.precision * doubt
-    leverage[FOURIER] = total(leverage[FOURIER])[:, None]
     others = np.maximum(1 - leverage, 1e-10)
     residual = evidence.own[:, None] - fitted
     misfit[LEVEL] = residual * residual
     doubt /= others
-    doubt[LEVEL] += unknown_mix(evidence, fitted)
     level = evidence.own[:, None] - residual / others[LEVEL]
     return Forecast(level, 1 - others[LEVEL], misfit / (others * others), doubt)
 
 
-def unknown_mix(evidence: Evidence, fitted: Floats) -> Floats:
-    """A site that could not describe its patients may differ by as much as mix moves the others."""
-    known = fitted[evidence.mix_known]
-    count = max(len(known), 1)
-    deviation = known - total(known, 0) / count
-    return ~evidence.mix_known[:, None] * (total(deviation * deviation, 0) / count)
+def _layout(family: int, count: int, columns: int) -> tuple[list[int], list[int]]:
+    """The stacked parameters that make up beta_k, and the column that each belongs to."""
+    own = range(columns if count > 1 else 0)
+    return [*range(columns), *((family + 1) * columns + j for j in own)], [*range(columns), *own]
 
 
-def _layout(family: int, count: int, columns: int, named: int) -> tuple[list[int], list[int]]:
-    """The stacked parameters that make up beta_k, and the column of the basis that each belongs to."""
-    own = range(named if count > 1 else 0)
-    return [*range(columns), *(columns + family * named + j for j in own)], [*range(columns), *own]
-
-
-def _groups(count: int, columns: int, named: int) -> Groups:
+def _groups(count: int, columns: int) -> Groups:
     """Each parameter's place in the ridge variances, with -1 for the flat intercept."""
-    own = [2, *[3] * (named - 1)] if count > 1 else []
-    return np.array([-1, *[0] * (named - 1), *[1] * (columns - named), *own * count])
+    own = [1, *[2] * (columns - 1)] if count > 1 else []
+    return np.array([-1, *[0] * (columns - 1), *own * count])

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.combining.transfer.evidence import FOURIER, LEVEL, NAMED, Evidence, median
+from fedeffect.combining.transfer.evidence import LEVEL, SHAPE, Evidence, median
 from fedeffect.combining.transfer.families import Families, Forecast, fit_families, forecast
 from fedeffect.combining.transfer.family_prior import family_priors
 from fedeffect.combining.transfer.logspace import log_add, log_total, shares
@@ -21,8 +21,8 @@ from fedeffect.exact.maths import Floats, exp, log, total
 _TAIL_SD = np.array([0.0, 2.0, 6.0, 20.0, 80.0, 400.0, 4000.0])
 """The tail's scales, as multiples of a core site's whole error. The last reaches an outcome in the wrong
 units."""
-_TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])  # each scale's prior probability
-_ODD_SHAPE_WEIGHT = 0.1 * _TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
+TAIL_WEIGHT = np.array([0.0, 0.35, 0.3, 0.2, 0.1, 0.04, 0.01])  # each scale's prior probability
+_ODD_SHAPE_WEIGHT = 0.1 * TAIL_WEIGHT + 0.2 * (_TAIL_SD == 0)
 """The same for the level of a site whose shape strays. A few extreme scores make a small site's shape look
 odd, so that alone says little about its level."""
 _GRID_POINTS = 28  # values of the spread that are integrated over
@@ -154,10 +154,9 @@ def _log_likelihood(evidence: Evidence, predicted: Forecast, spread: Floats) -> 
 
 
 def _tail(evidence: Evidence, predicted: Forecast, spread: Floats, core: Floats) -> Floats:
-    """(site, family, tail scale of the level). A tail site strays in its level, in a shape, or in both."""
+    """(site, family, tail scale of the level). A tail site strays in its level, in its shape, or in both."""
     wide = _log_likelihood(evidence, predicted, tail_spreads(evidence, spread))
-    strayed = log_total(wide + log(_TAIL_WEIGHT))
-    ordinary, odd = core[NAMED] + core[FOURIER], log_add(core[FOURIER], strayed[FOURIER]) + strayed[NAMED]
-    odd = log_add(odd, core[NAMED] + strayed[FOURIER]) - log(3.0)
-    shapes = log_add(ordinary[..., None] + log(0.7 * _TAIL_WEIGHT), odd[..., None] + log(_ODD_SHAPE_WEIGHT))
+    ordinary = core[SHAPE]
+    odd = log_total(wide[SHAPE] + log(TAIL_WEIGHT))
+    shapes = log_add(ordinary[..., None] + log(0.7 * TAIL_WEIGHT), odd[..., None] + log(_ODD_SHAPE_WEIGHT))
     return wide[LEVEL] + shapes

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from fedeffect.combining.transfer.borrowing_limits import allowed_share
 from fedeffect.combining.transfer.evidence import LEVEL, Evidence, EvidenceSums, Flags, weigh_evidence
-from fedeffect.combining.transfer.families import unknown_mix
 from fedeffect.combining.transfer.logspace import log_add, log_total, shares
 from fedeffect.combining.transfer.model import (
     HierarchicalModel,
@@ -65,12 +64,6 @@ class LowRank:
     right: Floats
     own: Floats
 
-    def times(self, columns: Floats) -> Floats:
-        return matmul(self.left, matmul(transpose(self.right), columns)) + self.own[:, None] * columns
-
-    def row(self, index: int) -> Floats:
-        return matvec(self.right, self.left[index]) + self.own * (np.arange(len(self.own)) == index)
-
 
 @dataclass(frozen=True)
 class Borrowing:
@@ -107,7 +100,7 @@ class Borrowing:
         beta, covariance = self.model.families.function(int(self.labels[0]))
         fitted = matvec(evidence.mix, beta)
         unusual = evidence.mix - total(evidence.mix, 0) / evidence.sites
-        doubt = dot(matmul(unusual, covariance), unusual) + unknown_mix(evidence, fitted[:, None])[:, 0]
+        doubt = dot(matmul(unusual, covariance), unusual)
         return evidence.own - fitted, evidence.variance + np.abs(doubt)
 
     @property
@@ -115,33 +108,16 @@ class Borrowing:
         """The probability that each site's level is an outlier, once its patient mix is allowed for."""
         return outlier_chances(*self.residuals, self.evidence.rows)
 
-    def weights(self) -> Floats:
+    def low_rank(self) -> LowRank:
         """W[s, t]: how far site s's effect moves if all of site t's scores move by one.
 
         The learned spreads and memberships are held fixed. Rows sum to one, with nothing renormalised.
         """
-        weights = np.diag(1 - total(self.influence, 0))
-        for shrinkage, influence in zip(self.shrinkages, self.influence, strict=True):
-            left, right, own = shrinkage.factors(self.evidence.mix)
-            left, right = influence[:, None] * left, np.ascontiguousarray(transpose(right))
-            weights += np.diag(influence * own)
-            for start in range(0, len(left), 32):  # a few rows at a time stay in cache
-                weights[start : start + 32] += matmul(left[start : start + 32], right)
-        return weights
-
-    def low_rank(self) -> LowRank:
-        """The same weights, in a size that is linear in the sites."""
         left, right, own = zip(*(each.factors(self.evidence.mix) for each in self.shrinkages), strict=True)
         scaled = [influence[:, None] * part for influence, part in zip(self.influence, left, strict=True)]
         return LowRank(
             np.hstack(scaled), np.hstack(right), 1 + total(self.influence * (np.array(own) - 1), 0)
         )
-
-    def main_function(self, psi: Floats) -> tuple[Floats, Floats]:
-        """The main family's effect at rows of the basis, and its variance."""
-        rows, unit = self.evidence.scaling.columns(psi), self.evidence.scaling.unit
-        beta, covariance = self.model.families.function(int(self.labels[0]))
-        return unit * dot(rows, beta), unit * unit * dot(matmul(rows, covariance), rows)
 
 
 def borrow(sums: EvidenceSums, off_support: Flags | None = None) -> Borrowing:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from fedeffect.combining.transfer.evidence import LEVEL, NAMED, Evidence, median
+from fedeffect.combining.transfer.evidence import LEVEL, PARTS, SHAPE, Evidence, median
 from fedeffect.combining.transfer.families import FIRST_RIDGE
 from fedeffect.combining.transfer.logspace import log_add, log_total
 from fedeffect.combining.transfer.model import HierarchicalModel, Iterate
@@ -20,7 +20,7 @@ Cut = tuple[float, Floats]
 
 def wide(evidence: Evidence) -> Iterate:
     """A start with a spread so wide that every site has about an equal vote."""
-    spread = np.full(3, max(0.05 * 0.05, median(evidence.variance)))
+    spread = np.full(len(PARTS), max(0.05 * 0.05, median(evidence.variance)))
     return Iterate(np.ones((evidence.sites, 1)), spread, FIRST_RIDGE)
 
 
@@ -78,14 +78,14 @@ def _robust_spread(evidence: Evidence, model: HierarchicalModel, residual: Float
 def _loose_ridge(evidence: Evidence, model: HierarchicalModel) -> Floats:
     """Prior variances wide enough that a new family's level can reach its sites in one sweep."""
     deviation = evidence.own - median(evidence.own)
-    loose = np.maximum(FIRST_RIDGE, [0.0, 0.0, float(dot(deviation, deviation)) / evidence.sites, 0.0])
-    return np.concatenate([model.next.ridge[:2], np.maximum(model.next.ridge, loose)[2:]])
+    loose = np.maximum(FIRST_RIDGE, [0.0, float(dot(deviation, deviation)) / evidence.sites, 0.0])
+    return np.concatenate([model.next.ridge[:1], np.maximum(model.next.ridge, loose)[1:]])
 
 
 def _pulls(evidence: Evidence, model: HierarchicalModel, family: int, member: Floats) -> Floats:
-    """(site, named column): standardised residuals about the family's mean, capped so that none dominates."""
+    """(site, column): standardised residuals about the family's mean, capped so that none dominates."""
     beta, _ = model.families.function(family)
-    pull = evidence.gradient(NAMED, beta) / np.sqrt(evidence.variance + model.guess.spread[NAMED])[:, None]
+    pull = evidence.gradient(SHAPE, beta) / np.sqrt(evidence.variance + model.guess.spread[SHAPE])[:, None]
     pull[:, 0] = _residuals(evidence, model, family) / np.sqrt(evidence.variance + model.guess.spread[LEVEL])
     return _centred(np.clip(pull, -4.0, 4.0), member)
 

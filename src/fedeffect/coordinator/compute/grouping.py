@@ -15,6 +15,6 @@ def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str
     """
     header = header_of(request)
     if header.step == "score" and header.totals:
-        return Agreement.of(PooledScore.read(request), summaries).standing
+        return Agreement.of(PooledScore.read(request), summaries).groups
     places = {site: place for place, group in enumerate(header.groups) for site in group}
     return {site: places.get(site, len(header.groups) - 1) for site in summaries}

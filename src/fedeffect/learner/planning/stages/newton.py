@@ -99,7 +99,9 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
         ]
         gradients = groups.each("gradient")[:, m] * used
         at = models.coefficients[m] * used
-        groups = groups.doubting(agreement(at, gradients, curvatures, ridges + _precisions(models, m)))
+        groups = groups.doubting(
+            agreement(at, gradients, curvatures, ridges + _precisions(models, m), groups.allowed)
+        )
         groups = groups.with_usual_effects(m)
     return groups
 

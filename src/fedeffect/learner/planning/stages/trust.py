@@ -19,6 +19,9 @@ _DOUBTED, _REJECTED = 3.0, 9.0
 _HARMLESS = 0.05
 """A large group can be told from the others by differences that do not matter. So this share of what the
 whole model explains there is usual too. Swapped arms give a share of 4, and shuffled outcomes 1."""
+_OWN_RULES = 0.1
+"""For each row of a batch. Many small sites are seldom corrupt together, but may share a rule that large ones
+lack. They cannot find it alone, so a batch that was not believed would stay confounded."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +53,15 @@ class Groups:
         )
         return float(linalg.dot(shares, self.rows * self.trust)) / self.trusted_rows
 
+    @property
+    def is_batch(self) -> Floats:
+        return floats([len(group.sites) > 1 for group in self.totals])
+
+    @property
+    def allowed(self) -> Floats:
+        """The score statistic that each group may have through rules of its own."""
+        return _OWN_RULES * self.rows * self.is_batch
+
     def doubting(self, trust: Floats) -> "Groups":
         return Groups(self.totals, self.rows, np.minimum(self.trust, trust))
 
@@ -72,8 +84,7 @@ class Groups:
         noise = floats([total(group.variances["own squares"][m, 1:]) for group in self.totals])
         freedom = np.maximum(total(self.each("own freedom")[:, m, 1:]), 0.0) + 2 * np.sqrt(noise) + 1
         ratios = squares / freedom
-        is_batch = np.array([len(group.sites) > 1 for group in self.totals])
-        return self.doubting(np.maximum(trust_of(ratios / max(float(median(ratios)), 1.0)), is_batch))
+        return self.doubting(np.maximum(trust_of(ratios / max(float(median(ratios)), 1.0)), self.is_batch))
 
     @staticmethod
     def _weighted(arrays: Sequence[Floats], weights: Floats) -> Floats:
@@ -96,10 +107,13 @@ def trust_of(ratios: Floats) -> Floats:
     return ((_REJECTED - ratios) / (_REJECTED - _DOUBTED)).clip(0, 1)
 
 
-def agreement(at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridges: Floats) -> Floats:
+def agreement(
+    at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridges: Floats, allowed: Floats
+) -> Floats:
     """Trust from each group's score statistic at the median of the groups' own Newton steps from `at`.
 
     `ridges` are what each curvature needs to allow for its noise. One that is still not positive is a lie.
+    So much of each statistic as is `allowed` is usual.
     """
     factors: dict[int, Floats] = {}
     for group, (curvature, ridge) in enumerate(zip(curvatures, ridges, strict=True)):
@@ -127,7 +141,9 @@ def agreement(at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridge
         signals.append(signal)
     chance = _chance(sizes)
     usual = max(float(median(floats(statistics) / chance)), len(at) / 2)
-    trust[list(factors)] = trust_of(floats(statistics) / (usual * chance + _HARMLESS * floats(signals)))
+    trust[list(factors)] = trust_of(
+        floats(statistics) / (usual * chance + _HARMLESS * floats(signals) + allowed[list(factors)])
+    )
     return trust
 
 

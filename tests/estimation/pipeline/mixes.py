@@ -1,23 +1,11 @@
-"""How often a sound hospital is left out because its patients differ, as a children's or a women's do.
+"""Sound hospitals whose patients differ, as a children's or a women's do."""
 
-    python -m benchmarks.unlike_hospitals [--draws 4] [--only WORD]
-
-Each network has one such hospital among general ones, and answers every study in STUDIES.
-"""
-
-import argparse
-from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from fedeffect.exact.maths import Floats, expit
-from fedeffect.local.inprocess import run_study
-from fedeffect.study.memory import MemoryTable
-from fedeffect.study.model import StudyError
-from fedeffect.study.parse import parse_study
 
 
 @dataclass(frozen=True)
@@ -42,7 +30,6 @@ MIXES = {
     "newly joined": Mix(years=1),
     "cottage": Mix(rows=150),
 }
-_BASE = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "features": 4}
 STUDIES: dict[str, dict[str, Any]] = {
     "plain": {},
     "age alone": {"covariates": ["age"]},
@@ -82,42 +69,3 @@ def hospital(mix: Mix, seed: list[int]) -> dict[str, Floats]:
         "days": np.ceil(np.minimum(event, ended)),
         "event": 1.0 * (event <= ended),
     }
-
-
-def refusals(mix: str, study: str, sites: int, seed: int) -> list[str]:
-    """The reasons of the sites that are left out over a column."""
-    mixes = [MIXES[mix], *[Mix()] * (sites - 1)]
-    tables = {
-        f"site_{at}": MemoryTable.of(hospital(each, [seed, sites, at])) for at, each in enumerate(mixes)
-    }
-    try:
-        run = run_study(
-            parse_study(_BASE | {"covariates": ["age", "male", "worst"]} | STUDIES[study]), tables
-        )
-    except StudyError as error:
-        return [str(error)] * sites
-    reasons = [each.reason for each in (run.estimate.sites if run.summaries else run.non_contributors)]
-    return [reason for reason in reasons if reason and " '" in reason]
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--draws", type=int, default=4)
-    parser.add_argument("--only", default="")
-    parser.add_argument("--jobs", type=int, default=4)
-    options = parser.parse_args()
-    with ProcessPoolExecutor(options.jobs) as pool:
-        for mix in (mix for mix in MIXES if options.only in mix):
-            runs = [(mix, name, n, seed) for name in STUDIES for n in (3, 6) for seed in range(options.draws)]
-            found = dict(zip(runs, pool.map(refusals, *zip(*runs, strict=True)), strict=True))
-            print(
-                f"{mix}: {sum(map(bool, found.values()))} of {len(runs)} studies left a site out", flush=True
-            )
-            for (name, reason), times in Counter(
-                (run[1], why[0]) for run, why in found.items() if why
-            ).items():
-                print(f"  {times} x {name}: {reason[:100]}")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,0 +1,54 @@
+"""How the effect varies with psi at one site, beyond the way that it varies in the network."""
+
+import numpy as np
+
+from fedeffect.combining.transfer.evidence import SHAPE
+from fedeffect.combining.transfer.logspace import shares
+from fedeffect.combining.transfer.model import TAIL_WEIGHT, tail_spreads
+from fedeffect.combining.transfer.posterior import Borrowing
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, log, total
+
+
+def departure(borrowing: Borrowing, site: int) -> tuple[Floats, Floats]:
+    """The mean and covariance of the site's slopes on the terms of psi, less the mean slopes of all
+    patients."""
+    evidence = borrowing.evidence
+    rotation = evidence.scaling.unit * evidence.scaling.rotation
+    if not rotation.size:
+        return np.zeros(len(rotation)), np.zeros((len(rotation), len(rotation)))
+    slopes, covariances = _slopes(borrowing)
+    rows = evidence.rows if evidence.off_support is None else evidence.rows * ~evidence.off_support
+    weights = (np.arange(evidence.sites) == site) - rows / total(rows)
+    covariance = total((weights * weights)[:, None, None] * covariances, 0)
+    mean = linalg.matvec(rotation, linalg.matvec(slopes.T, weights))
+    return mean, linalg.matmul(linalg.matmul(rotation, covariance), rotation.T)
+
+
+def _slopes(borrowing: Borrowing) -> tuple[Floats, Floats]:
+    """Each site's posterior, averaged over its families and over how far it may stray from them."""
+    evidence = borrowing.evidence
+    model = borrowing.model
+    families = model.families
+    form = evidence.forms[SHAPE] / evidence.variance[:, None, None]
+    information = form[:, 1:-1, 1:-1]
+    identity = np.eye(evidence.columns - 1)
+    spreads = tail_spreads(evidence, model.guess.spread)[SHAPE]
+    prior = model.guess.tail_share * TAIL_WEIGHT + (1 - model.guess.tail_share) * (TAIL_WEIGHT == 0)
+
+    slopes = np.zeros((evidence.sites, len(identity)))
+    squares = np.zeros_like(information)
+    for family, member in enumerate(borrowing.shrinkages[0].in_family.T):
+        usual = families.function(family)[0][1:]
+        # The doubt that all families share is the network's own, and no part of a departure.
+        doubt = families.own_covariance(family)[1:, 1:] + spreads[..., None, None] * identity
+        precision = information[:, None] + linalg.inverse(doubt)
+        covariance = linalg.inverse(precision)
+        pull = (form[:, 1:-1, -1] - linalg.matvec(information, usual))[:, None]
+        move = total(covariance * pull[:, :, None])
+        volumes = linalg.log_determinant(linalg.cholesky(np.array([precision, doubt])))
+        chance = member[:, None] * shares(log(prior) + (total(pull * move) - total(volumes, 0)) / 2)
+        means = usual + move
+        slopes += total(chance[..., None] * means, 1)
+        squares += total(chance[..., None, None] * (covariance + means[..., None] * means[:, :, None]), 1)
+    return slopes, squares - slopes[..., None] * slopes[:, None]

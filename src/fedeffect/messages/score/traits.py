@@ -1,0 +1,67 @@
+"""A site's *traits*: noisy sums in its Score summary, by which it is compared with the other sites.
+
+They say which way its treatment and its outcome run along a few *directions* of the covariates: the two
+shared models' predictors, and then their leading columns. The *fingerprint* is a sum of random signs, one for
+each patient, so it is the same only where the patients are. journal/sites-from-totals.md has the trials.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedeffect.exact.message import Message
+from fedeffect.messages.learner.stages.problem import OUTCOME
+from fedeffect.messages.score.plan import SAMPLING_SHARE
+from fedeffect.messages.score.sealed import part
+from fedeffect.messages.sealed import Protection
+from fedeffect.messages.sums import Layout, Total
+
+PREDICTORS, COLUMNS = 2, 4
+DIRECTIONS = PREDICTORS + COLUMNS
+BUCKETS = 32
+
+_LEADING_NOISE = 5.0
+"""In patients, for a label along its own predictor, and for the fingerprint."""
+_NOISE = 15.0
+_USUAL_SPREAD = 0.5  # of a label times a direction
+
+
+def traits_layout(rows: int) -> Layout:
+    """For a site that has stated so many rows. A pair runs (treatment, outcome), each a label within ±1.
+
+    The part "patients" counts those who were read, and the one count is of those of them who have an outcome.
+    """
+    sampling = SAMPLING_SHARE * _USUAL_SPREAD * math.sqrt(rows)
+    noise = max(_NOISE, sampling)
+    products = np.where(np.eye(2, DIRECTIONS), max(_LEADING_NOISE, sampling), noise)
+    noises: dict[str, ArrayLike] = {
+        "patients": [_LEADING_NOISE],
+        "directions": np.full(DIRECTIONS, noise),
+        "direction squares": np.full(DIRECTIONS, noise),
+        "label squares": np.full(2, noise),
+        "products": products,
+        "outcomes": [noise],
+        "expected outcomes": [noise],
+        "fingerprint": np.full(BUCKETS, _LEADING_NOISE),
+    }
+    return Layout(tuple(part(name, each, needs=(0,)) for name, each in noises.items()), counts=1)
+
+
+def cost_of_traits(rows: int) -> float:
+    """The mu squared that they tell of a usual patient's outcome, under the default policy."""
+    noises = {each.name: np.asarray(each.noise) for each in traits_layout(rows).parts}
+    reading = [*noises["products"][OUTCOME], noises["label squares"][OUTCOME], *noises["outcomes"]]
+    return math.fsum(1 / (noise * noise) for noise in reading)
+
+
+def read_traits(site: str, summary: Message) -> Total:
+    """It has no sums if the site has too few patients."""
+    min_cell, noise_scale = summary.arrays["own_protection"].tolist()
+    floor = Protection(int(min_cell), noise_scale).floor
+    layout = traits_layout(int(summary.arrays["rows"][0]))
+    return layout.read(summary.arrays["traits"], (site,), floor, noise_scale)
+
+
+def patients_read(traits: Total) -> float:
+    return max(float(traits.sums["patients"][0]), float(traits.patients[0]))

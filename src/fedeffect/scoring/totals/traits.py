@@ -1,0 +1,96 @@
+"""The exact sums of a site's traits, which `messages/score/traits.py` describes."""
+
+import numpy as np
+
+from fedeffect.cohort.model_rows import Cohort, ModelRows
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.random import mix
+from fedeffect.learner.site.fit_sample import codes_of
+from fedeffect.learner.site.stages.own_effects import mean_of
+from fedeffect.messages.cohort.encoding import Encoding, Number
+from fedeffect.messages.learner.linear import Linear
+from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.score.traits import BUCKETS, COLUMNS, PREDICTORS, traits_layout
+from fedeffect.messages.sums import Vector
+
+_MOST_ROWS = 1 << 14
+_FURTHEST = 2.5  # standard deviations, along a direction
+_HASHED_COVARIATES = 16
+
+
+def traits_vector(
+    models: SharedModels, encoding: Encoding, cohort: Cohort, stated_rows: int, *, has_both_arms: bool
+) -> Vector:
+    """From the first row of each leading patient. Where an arm is too small, they say nothing of the arms."""
+    rows = cohort.read(0, min(cohort.rows, _MOST_ROWS))
+    predictors, directions = _directions(models, rows)
+    directions = directions[:, rows.first]
+    treated = rows.treated[rows.first] & has_both_arms
+    known = rows.known[OUTCOME, rows.first]
+    outcomes = rows.labels[OUTCOME, rows.first]
+    if models.linear[OUTCOME]:
+        outcomes = np.clip(outcomes / 2, -1.0, 1.0)
+
+    within_arms = np.zeros_like(outcomes)
+    for arm in (known & treated, known & ~treated):
+        within_arms[arm] = _centred(outcomes[arm])
+    labels = np.array([_centred(floats(treated)), within_arms])
+    centred = _centred(directions)
+    sums = {
+        "patients": floats(len(known)),
+        "directions": total(directions),
+        "direction squares": total(centred * centred),
+        "label squares": total(labels * labels),
+        "products": total(labels[:, None] * centred),
+        "outcomes": total(outcomes[known]),
+        "expected outcomes": total(_expected(models, predictors[OUTCOME, rows.first])),
+        "fingerprint": _fingerprint(encoding, rows),
+    }
+    return traits_layout(stated_rows).pack([np.count_nonzero(known)], sums)
+
+
+def _centred(values: Floats) -> Floats:
+    return values - total(values)[..., None] / max(values.shape[-1], 1)
+
+
+def _expected(models: SharedModels, predictor: Floats) -> Floats:
+    return np.clip(mean_of(predictor, models.links[OUTCOME]), -2 * _FURTHEST, 2 * _FURTHEST)
+
+
+def _directions(models: SharedModels, rows: ModelRows) -> tuple[Floats, Floats]:
+    """The shared predictors midway between the arms, and all the directions, each with a spread near 1."""
+    midway = models.coefficients[GUIDES] * models.allowed(models.terms)[0]
+    coefficients = np.vstack([midway, _leading_lines(models)])
+    values = Linear(coefficients * models.basis.scales).of_codes(models.basis.fmap, codes_of(rows))
+    variances = total(np.delete(midway * midway * models.mean_squares, INTERCEPT, axis=1))
+    predictors = values[:PREDICTORS]
+    standard = (predictors - models.centres[GUIDES, None]) / np.sqrt(np.maximum(variances, 1e-6))[:, None]
+    return predictors, np.clip(np.vstack([standard, values[PREDICTORS:]]), -_FURTHEST, _FURTHEST)
+
+
+def _leading_lines(models: SharedModels) -> Floats:
+    """The columns with the steepest slopes. Sites' own count too, since opposite ones cancel when shared."""
+    lines = slice(FIRST_LINE, len(models.fixed))
+    squares = np.square(models.coefficients[GUIDES, lines]) + models.own_variances[GUIDES, lines]
+    strengths = total(squares, 0) * models.mean_squares[lines]
+    strengths[models.columns.tails] = 0.0
+    chosen = np.zeros((COLUMNS, len(models.terms)))
+    for row, column in zip(chosen, np.argsort(-strengths, kind="stable"), strict=False):
+        row[FIRST_LINE + column] = 1.0 if column < models.columns.numbers else 2.0
+    return chosen
+
+
+def _fingerprint(encoding: Encoding, rows: ModelRows) -> Floats:
+    """A patient's sign and bucket are a hash of her arm and covariates, since identifiers may be recoded.
+
+    Without a measurement those take too few values, so the hash of her identifier counts too.
+    """
+    columns = encoding.columns[:_HASHED_COVARIATES]
+    has_measurement = any(isinstance(column, Number) and column.continuous for column in columns)
+    hashes = mix(rows.lots.astype(np.uint64) * np.uint64(not has_measurement), 1)
+    for codes in (rows.treated, *rows.codes[: len(columns)]):
+        hashes = mix(hashes + codes.astype(np.uint16), 1)
+    hashes = hashes[rows.first]
+    signs = np.where(hashes & np.uint64(BUCKETS), 1.0, -1.0)
+    return floats(np.bincount((hashes % np.uint64(BUCKETS)).astype(np.intp), signs, BUCKETS))
