@@ -17,7 +17,6 @@ from fedeffect.dictionary.model import NOTHING_DECLARED
 from fedeffect.messages.cohort.conventions import Codes, Majority, Units
 from fedeffect.messages.cohort.encoding import Typical
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.scoring.score import kinds
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 
@@ -43,41 +42,16 @@ def refuses(check, *arguments):
 def test_whether_an_arm_is_closed_does_not_turn_on_one_patient(column):
     def is_widened(secret, seed):
         columns = wards.ward(5000, seed)
-        marked = np.argsort(-columns["age"])[:111]
-        columns["treated"][marked] = np.r_[secret, np.zeros(110)]
+        marked = np.argsort(-columns["age"])[:401]
+        columns["treated"][marked] = np.r_[secret, np.zeros(400)]
         columns["marked"] = np.isin(np.arange(5000), marked) * 1.0
         columns["age"][marked] += 10
         found = wards.run({"site": columns}, **wards.BINARY, covariates=[column]).estimate
-        return any("widened" in warning for warning in found.warnings)
+        return any("any effect" in warning for warning in found.warnings)
 
     without, found = ([is_widened(secret, seed) for seed in range(8)] for secret in (0, 1))
     assert sum(without) >= 7
     assert sum(found) >= 4
-
-
-@pytest.mark.parametrize(
-    "ends",
-    [[(80, treated) for treated in range(10)], [(rows, 0) for rows in range(72, 20, -1)]],
-    ids=["exceptions", "size"],
-)
-def test_an_end_opens_by_degrees(ends):
-    def is_closed(end, limits):
-        counts = np.full((2, 40), 25)
-        counts[:, 0] = end[0] - end[1], end[1]
-        return kinds.closed_ends(counts, np.full(2, 0.02), kinds.Judge(limits, ()))[1, 0]
-
-    assert_is_gradual(is_closed, ends)
-
-
-def test_which_covariate_is_named_does_not_turn_on_one_patient():
-    def named(seed):
-        columns = wards.ward(1000, seed)
-        columns["treated"][:100] = 0
-        columns["first"], columns["second"] = (np.arange(1000) < 100) * 1.0, (np.arange(1000) < 99) * 1.0
-        found = wards.run({"site": columns}, **wards.BINARY, covariates=["first", "second"]).estimate
-        return "'second'" in wards.check(found, "overlap").sentence
-
-    assert 0 < sum(map(named, range(24))) < 24
 
 
 def leaks(outcome, covariate, **study):

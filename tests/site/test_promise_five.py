@@ -78,7 +78,7 @@ def sizes(site):
 async def test_traffic_is_the_same_size_at_ten_times_the_rows_and_holds_no_marker(tmp_path):
     steps = await capture(tmp_path / "plan", 6000)
     small, large = [await capture(tmp_path, rows, steps) for rows in (6000, 60_000)]
-    assert {step.name for step in steps} == {"profile", "map", "fit", "score"}
+    assert {step.name for step in steps} == {"profile", "learn", "census", "score"}
     assert len(small.script.sent("summary")) >= len(steps)
     assert sizes(small)[1]
     check_promise_five(small, large)

@@ -2,20 +2,23 @@
 
 import numpy as np
 
-from fedeffect.disclosure.counts import CRITERIA, EVENTS, excluded
-from fedeffect.disclosure.noise import Noise, Share
+from fedeffect.disclosure.cost import Cost
+from fedeffect.disclosure.noise import Noise
+from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
 
-_ROWS = Share(0.04)
-"""A patient is in one arm or is lost at one step, so all the counts share this. At mu = 1 the noise is five
-patients, as on a Score summary's rows."""
+DRY_RUN = Cost(outcome=0.03, member=0.04, criterion=0.02)
+"""The mu squared of each kind of count, which sets its noise: 5 to 7 patients at a mu of 1. A patient is in
+one arm or is lost at one step, and one criterion at most excludes her. See journal/noise.md."""
 
-_DISTANCES = Share(0.25, reads_outcome=True)
+_DISTANCES = 0.25
 """A patient is in one bin. Only coordinators see these counts, and a result shows only the bounds that their
 total gives. journal/outcome-bounds.md says what a smaller share misses."""
 
-DRY_RUN_COST = _ROWS.size + EVENTS.size + CRITERIA.size
+_LEAST_DEVIATIONS = 2.5
+"""Standard deviations of noise that a count must exceed to be shown; a judgement, between invented and hidden
+counts."""
 
 
 def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
@@ -23,25 +26,26 @@ def noisy_profile(noise: Noise, exact: Message, limits: Limits) -> Message:
     if noise.is_off:
         return exact
     lost = exact.arrays["attrition"]
-    noisy = noise.add(_ROWS, np.r_[exact.arrays["rows"], lost], 1.0)
-    counts = np.rint(noisy.values).astype(np.int64)
+    counts = noise.on_counts(np.r_[exact.arrays["rows"], lost], DRY_RUN.member)
     rows = np.maximum(counts[:2], limits.min_cell)
-    shown = (lost > 0) & (counts[2:] >= limits.min_cell + np.sqrt(noisy.variance[2:]))
+    shown = (lost > 0) & (counts[2:] >= limits.min_cell + noise.deviation(DRY_RUN.member))
     attrition = np.where(shown, counts[2:], 0)
     attrition[-1] = min(attrition[-1], rows.sum())
     arrays = {**exact.arrays, "rows": rows, "attrition": attrition}
     if "distances" in arrays:
-        distances = noise.add(_DISTANCES, arrays["distances"], 1.0)
-        arrays["distances"] = np.rint(distances.values).astype(np.int32)
-        arrays["distance_noise"] = noise.variance(_DISTANCES, [1.0])
+        arrays["distances"] = noise.on_counts(arrays["distances"], _DISTANCES).astype(np.int32)
+        arrays["distance_noise"] = np.square(floats([noise.deviation(_DISTANCES)]))
     return Message({}, arrays)
 
 
 def noisy_dry_run(noise: Noise, exact: Message, limits: Limits) -> Message:
-    events = noise.add(EVENTS, exact.arrays["events"], 1.0)
+    events = noise.on_counts(exact.arrays["events"], DRY_RUN.outcome)
+    excluded = noise.on_counts(exact.arrays["excluded"], DRY_RUN.criterion)
+    least = max(_LEAST_DEVIATIONS * noise.deviation(DRY_RUN.criterion), limits.min_cell)
     further = {
-        "events": np.rint(events.values).astype(np.int64),
-        "event_noise": noise.variance(EVENTS, [1.0]),
-        **excluded(noise, exact, limits),
+        "events": events,
+        "event_noise": np.square(floats([noise.deviation(DRY_RUN.outcome)])),
+        "excluded": excluded * ((exact.arrays["excluded"] > 0) & (excluded >= least)),
+        "excluded_noise": np.square(floats([noise.deviation(DRY_RUN.criterion)])),
     }
     return Message({}, {**noisy_profile(noise, exact, limits).arrays, **further})

@@ -4,7 +4,7 @@ Each summary has additive sums, which a site seals, and an open part. In the lea
 sites have an open part. In Score it holds the site's size and, if it is large enough, its own effect.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import numpy as np
@@ -24,7 +24,7 @@ from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.score.traits import traits_layout
-from fedeffect.messages.sealed import MOST_NOISE, Protection
+from fedeffect.messages.sealed import MOST_NOISE
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
@@ -61,7 +61,7 @@ class PooledScore:
         effects = score_layout(self.plan)
         if self.sparse is None:
             return effects
-        return Layout((*effects.parts, balance_part(self.sparse)), effects.counts)
+        return replace(effects, parts=(*effects.parts, balance_part(self.sparse)))
 
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""
@@ -70,8 +70,7 @@ class PooledScore:
 
     def own_total(self, site: str, summary: Message, plan: ScorePlan) -> Total:
         min_cell, noise_scale = summary.arrays["own_protection"].tolist()
-        floor = Protection(int(min_cell), noise_scale).floor
-        return score_layout(plan).read(summary.arrays["own"], (site,), floor, noise_scale)
+        return score_layout(plan).read(summary.arrays["own"], (site,), min_cell, noise_scale)
 
 
 def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:

@@ -9,9 +9,10 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.layout import MOST_ROWS, Shapes, check_range, require
-from fedeffect.messages.sums import LARGEST, Layout, Vector
+from fedeffect.messages.sums import COUNT_NOISE, LARGEST, Layout, Vector
 
 SEEDS = 10
 """Five coordinators have ten largest minorities, and each must lack a seed. Every network uses as many, so
@@ -41,6 +42,10 @@ class Protection(Struct, frozen=True, array_like=True):
     @property
     def floor(self) -> float:
         return self.min_cell + FLOOR_MARGIN * self.noise_scale
+
+    def floors(self, layout: Layout) -> Floats:
+        """For each of a sealed total's counts. One with more noise needs a wider margin."""
+        return self.min_cell + FLOOR_MARGIN * self.noise_scale * (floats(layout.count_noise) / COUNT_NOISE)
 
 
 class Label(Struct, frozen=True, array_like=True):

@@ -1,12 +1,19 @@
 """The shape and size of each round's summary, and what makes one well formed."""
 
+import dataclasses
+import math
+
+import numpy as np
 from msgspec.structs import replace
 
+from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout, pooled, sealed
 from fedeffect.messages.cohort import dry_run_summary, profile_summary, provenance
 from fedeffect.messages.request import header_of
 from fedeffect.messages.sums import Layout
+
+_LEAST_SHARE = 2.0**-14  # so that the noise stays well above a part's unit
 
 
 def sealed_layout(request: Message) -> Layout | None:
@@ -15,6 +22,29 @@ def sealed_layout(request: Message) -> Layout | None:
     Where answers are shared between studies, it must follow from the request's core alone.
     """
     return None if header_of(request).step == "profile" else pooled.sums_layout(request)
+
+
+def unsealed_layout(request: Message, summary: Message) -> Layout:
+    """The same, with the noise of a site that protects its own sums.
+
+    A large study's noise is a share of its sampling error. Every such site adds its own, so it takes that
+    share of its own error, or else the noise that a study of its size would have.
+    """
+    whole = pooled.sums_layout(request)
+    if header_of(request).step != "score":
+        return whole
+    score = pooled.PooledScore.read(request)
+    share = min(cohort_rows(summary) / sum(score.plan.populations[0].rows), 1.0)
+    share = max(share, _LEAST_SHARE)
+    populations = tuple(
+        replace(each, rows=(each.rows[0] * share, each.rows[1] * share)) for each in score.plan.populations
+    )
+    small = dataclasses.replace(score, plan=replace(score.plan, populations=populations)).layout
+    parts = tuple(
+        dataclasses.replace(part, noise=np.maximum(floats(part.noise) * math.sqrt(share), alone.noise))
+        for part, alone in zip(whole.parts, small.parts, strict=True)
+    )
+    return dataclasses.replace(whole, parts=parts)
 
 
 def _shapes(request: Message, site: str) -> layout.Shapes:

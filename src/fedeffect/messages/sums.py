@@ -5,7 +5,7 @@ begins with counts of patients. Those open first, and decide which parts cover e
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -43,6 +43,12 @@ class Part:
     """The standard deviation that hides one patient, under the default policy."""
     needs: tuple[int, ...] = ARMS
     """The counts that must all reach the floor, or else the part stays closed."""
+    family: str = ""
+    common: ArrayLike = 0.0
+    """The deviation of that part of `noise` which is one draw for the same entry of all the family's parts.
+
+    It is for sums that a patient moves alike, whose mean would otherwise have next to no noise.
+    """
 
     @property
     def size(self) -> int:
@@ -55,6 +61,9 @@ class Layout:
 
     parts: tuple[Part, ...]
     counts: int = len(ARMS)
+    count_noise: ArrayLike = COUNT_NOISE
+    count_common: ArrayLike = 0.0
+    """As `Part.common`. The counts run (control, treated), and each arm has one draw."""
 
     @cached_property
     def places(self) -> dict[str, slice]:
@@ -76,8 +85,31 @@ class Layout:
     @cached_property
     def noise_steps(self) -> Floats:
         """The standard deviation of each entry's noise, in that entry's units."""
-        noise = self._by_entry(COUNT_NOISE, {part.name: part.noise for part in self.parts})
+        noise = self._by_entry(self.count_noise, {part.name: part.noise for part in self.parts})
         return noise / self.units
+
+    def draws(self, normal: Callable[[int], Floats], size: int) -> Floats:
+        """Standard normal draws for the counts or for all the entries. The counts' are the same for both."""
+        loadings, sources = self._common
+        common = normal(int(sources.max()) + 1)[sources[:size]] if loadings.any() else 0.0
+        own = normal(self.counts)
+        if size > self.counts:
+            own = np.concatenate([own, normal(size - self.counts)])
+        return loadings[:size] * common + np.sqrt(1 - np.square(loadings[:size])) * own
+
+    @cached_property
+    def _common(self) -> tuple[Floats, NDArray[np.intp]]:
+        """Each entry's correlation with a common draw, and that draw's number."""
+        deviations = self._by_entry(self.count_common, {part.name: part.common for part in self.parts})
+        numbers: dict[str, ArrayLike] = {"": 0}
+        drawn = len(ARMS)
+        for part in self.parts:
+            if part.family not in numbers:
+                numbers[part.family] = drawn + np.arange(part.size).reshape(part.shape)
+                drawn += part.size
+        arms = np.arange(self.counts) % len(ARMS)
+        sources = self._by_entry(arms, {part.name: numbers[part.family] for part in self.parts})
+        return deviations / self.units / self.noise_steps, sources.astype(np.intp)
 
     def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike]) -> Vector:
         """One site's vector, from its counts and an array for every part."""
@@ -90,19 +122,19 @@ class Layout:
     def patients(self, vector: Vector) -> Floats:
         return floats(vector[: self.counts]) * COUNT_UNIT
 
-    def opened(self, patients: Floats, floor: float) -> tuple[Part, ...]:
+    def opened(self, patients: Floats, floor: ArrayLike) -> tuple[Part, ...]:
         """The parts that these noisy counts let open."""
-        enough = patients >= floor
+        enough = patients >= floats(floor)
         return tuple(part for part in self.parts if enough[list(part.needs)].all())
 
-    def open_entries(self, counts: Vector, floor: float) -> NDArray[np.bool_]:
+    def open_entries(self, counts: Vector, floor: ArrayLike) -> NDArray[np.bool_]:
         """Which entries of a noisy vector that begins with these counts may be shown."""
         is_open = np.arange(self.size) < self.counts
         for part in self.opened(self.patients(counts), floor):
             is_open[self.places[part.name]] = True
         return is_open
 
-    def read(self, vector: Vector, sites: tuple[str, ...], floor: float, noise_scale: float) -> "Total":
+    def read(self, vector: Vector, sites: tuple[str, ...], floor: ArrayLike, noise_scale: float) -> "Total":
         """The total that a noisy vector stands for. The entries of closed parts are not read."""
         patients = self.patients(vector)
         values = vector * self.units

@@ -215,12 +215,14 @@ def _noise(study: Study, variants: int) -> int | UnsetType:
     """The `noise` at which so many variants fit a privacy budget, even if they differ by one patient.
 
     A column that both gives the outcome and picks patients is charged for each, so the variants count twice.
+    They count half as much again if subgroups or modifiers add sums that each patient is in.
     """
     read = uses(study.question())
     outcomes = {column for role, column in read if role in ("outcome", "follow_up")}
     picking = {column for role, column in read if role in ("cohort", "treatment", "subgroup")}
-    charges = 1 if outcomes.isdisjoint(picking) else 2
-    factor = min(1 + charges * variants // _VARIANTS_PER_NOISE, charges * MAX_NOISE // 2)
+    charges = 1.5 if study.subgroups or study.modifiers else 1.0
+    charges += not outcomes.isdisjoint(picking)
+    factor = int(min(1 + charges * variants / _VARIANTS_PER_NOISE, charges * MAX_NOISE / 2, MAX_NOISE))
     return factor if factor > 1 else UNSET
 
 

@@ -4,12 +4,10 @@ import math
 
 import numpy as np
 import pytest
-from fedeffect.disclosure.score import VERDICTS
 
-from fedeffect.combining.sums.decoding import read_summary
 from fedeffect.disclosure.noise import Noise
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest
 from tests.estimation.pipeline.wards import BINARY, covers, entry, rows_of, run, ward, wards
 
 CHOSEN = "n = 700 AND hiv = 1"
@@ -26,26 +24,20 @@ def hospitals(secret, rows=1000):
     return sites
 
 
-def answer(secret, limits=None, **changes):
-    finished = run(hospitals(secret), {"limits": limits}, **changes)
-    refusals = [each.reason for each in finished.non_contributors if each.site == "site_0"]
-    return refusals[0] if refusals else finished.summaries["site_0"].arrays
-
-
-def verdicts(secret, limits=None, **changes):
+def verdicts(secret, **changes):
     """All that has no noise of its own: the refusal, or which parts and figures are there."""
-    if isinstance(found := answer(secret, limits, **changes), str):
-        return found
-    there = [found["balance"] == found["balance"].min(), found["attrition"] > 0, found["excluded"] > 0]
-    return [
-        each.tolist()
-        for each in (
-            *(found[name] for name in VERDICTS),
-            found["bias"][-1] != 0,
-            there[0] * (found["balance"] < -32000),
-            *there[1:],
-        )
+    finished = run(hospitals(secret), **changes)
+    if refusals := [each.reason for each in finished.non_contributors if each.site == "site_0"]:
+        return refusals
+    arrays = finished.summaries["site_0"].arrays
+    parts = [
+        sorted(total.sums) for total in totals_of(finished.request, finished.summaries, finished.opening)
     ]
+    return (
+        parts,
+        (arrays["arms"] > 0).tolist(),
+        [arrays[name].tolist() for name in ("filled", "odd", "lacks")],
+    )
 
 
 def derived(formula, **changes):
@@ -75,11 +67,8 @@ def test_nobody_and_one_patient_look_alike(name):
 
 def test_ten_known_patients_seldom_give_an_eleventh_away():
     subgroups = {str(k): f"n < 20 OR n = 20 OR (n = 21 AND hiv = 0 AND n > -{k})" for k in range(30)}
-    sums = read_summary(
-        ScoreRequest.read((finished := run(hospitals(0), **BINARY, subgroups=subgroups)).request),
-        finished.summaries["site_0"],
-    )
-    assert not any(sums.subgroups.values())
+    found = run(hospitals(0), **BINARY, subgroups=subgroups).estimate
+    assert {subgroup.estimate for subgroup in found.subgroups.values()} == {None}
 
 
 def test_a_cohort_with_a_few_outside_a_subgroup_stands_for_it():

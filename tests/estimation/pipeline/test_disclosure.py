@@ -6,22 +6,22 @@ import numpy as np
 import pytest
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.combining.estimate.attrition import steps
-from fedeffect.combining.sums.decoding import lost_rows, read_summary
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.protocol import BadSummary, Limits
-from fedeffect.messages.request import ScoreRequest
 from fedeffect.messages.summaries import check_summary, summary_bytes
 from fedeffect.planning.planner import first_step
-from fedeffect.scoring.score import survey
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, EXACT, run, study, ward, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, redrawn, run, study, ward, wards
+
+UNSEALED = {"limits": Limits(seals=False)}
 
 
-def sums_of(finished, site="site_0"):
-    return read_summary(ScoreRequest.read(finished.request), finished.summaries[site])
+def open_parts(finished):
+    totals = totals_of(finished.request, finished.summaries, finished.opening)
+    return {total.sites: frozenset(total.sums) for total in totals}
 
 
 def with_groups(**groups):
@@ -34,8 +34,8 @@ def with_groups(**groups):
 
 def released(options=None, **groups):
     sites, subgroups = with_groups(**groups)
-    sums = sums_of(run(sites, options, subgroups=subgroups))
-    return {name for name, effect in sums.subgroups.items() if effect}
+    found = run(sites, options, subgroups=subgroups).estimate
+    return {name for name, effect in found.subgroups.items() if effect.estimate is not None}
 
 
 @pytest.mark.parametrize(
@@ -49,7 +49,12 @@ def released(options=None, **groups):
     ids=["ten or none in an arm", "few left out of an arm", "nested and whole", "one arm"],
 )
 def test_a_subgroup_is_withheld_only_if_an_arm_has_few_patients_in_it_or_outside(groups, expected):
-    assert released(**groups) == expected
+    assert released(UNSEALED, **groups) == expected
+
+
+def test_a_sealed_total_has_a_subgroup_with_thirty_in_each_arm_and_never_one_with_ten():
+    for draw in range(6):
+        assert released(redrawn(draw), a=range(60), b=range(100, 121)) == {"a"}
 
 
 def test_without_noise_eleven_in_each_arm_are_enough_in_a_subgroup_or_outside():
@@ -64,45 +69,8 @@ def test_with_noise_eleven_in_each_arm_are_enough_in_a_subgroup():
 
 def test_a_subgroup_that_leaves_out_three_patients_has_just_the_cohorts_sums():
     sites, subgroups = with_groups(a=range(3, 2000))
-    sums = sums_of(run(sites, EXACT, subgroups=subgroups))
-    assert (sums.subgroups["a"].rows, sums.subgroups["a"].estimate) == (2000, sums.everyone.estimate)
-
-
-def test_the_survey_reads_on_until_every_count_is_large_enough(monkeypatch):
-    monkeypatch.setattr(survey, "_ROWS", 50)
-    assert released(a=range(42), b=range(100, 121), c=range(1000)) == {"a", "c"}
-    assert released(EXACT, a=range(22), b=range(100, 121), c=range(1000)) == {"a", "c"}
-
-
-def levelled(finished, site="site_0"):
-    names = ScoreRequest.read(finished.request).basis.names
-    return {names[column] for column in sums_of(finished, site).basis.levelled}
-
-
-def test_a_level_that_few_patients_have_is_in_no_sum():
-    sites = wards(2000, 2000)
-    sites["site_0"]["payer"][:] = np.where(np.arange(2000) < 4, "c", np.where(np.arange(2000) % 2, "a", "b"))
-    finished = run(sites, covariates=["payer"], modifiers=["payer"])
-    rest = "payer is any other level"
-    assert (levelled(finished), levelled(finished, "site_1")) == ({"payer = c", rest}, {rest})
-    assert np.linalg.matrix_rank(sums_of(finished).basis.gram) == 2
-
-
-def test_continuous_modifiers_are_kept_at_small_sites():
-    finished = run(wards(3000, 400, 150, 80, 60, 45), modifiers=["age", "lab"])
-    released = [site for site in finished.summaries if sums_of(finished, site).basis]
-    assert len(released) == 6
-    assert not any(levelled(finished, site) for site in released)
-
-
-def test_each_arms_regression_adds_up_to_the_sites_sums():
-    sites, names = wards(700, 700), ["age", "diabetes", "payer"]
-    sums, columns = sums_of(run(sites, EXACT, covariates=names, modifiers=names)).basis, sites["site_0"]
-    assert sums.arms.sum(0)[:-1, :-1] == pytest.approx(sums.gram)
-    count, total, squares = sums.arms[1][[0, 0, -1], [0, -1, -1]]
-    assert squares / count - (total / count) ** 2 == pytest.approx(
-        columns["days"][columns["treated"] == 1].var()
-    )
+    found = run(sites, EXACT, subgroups=subgroups).estimate
+    assert found.subgroups["a"].estimate == found.effect.estimate
 
 
 def test_what_is_released_never_depends_on_outcomes():
@@ -112,12 +80,12 @@ def test_what_is_released_never_depends_on_outcomes():
         "negative_controls": ["sprain"],
     }
     sites = wards(600, 200, 100, 40, 30)
-    before = run(sites, **changes).summaries
+    without_dice = {"limits": Limits(mu=np.inf, seals=False)}
+    before = open_parts(run(sites, without_dice, **changes))
     for columns in sites.values():
         columns["died"][:], columns["sprain"][:] = 0, 0
-    after = run(sites, **changes).summaries
-    assert len({summary.arrays["released"].tobytes() for summary in before.values()}) > 2
-    assert all((after[site].arrays["released"] == before[site].arrays["released"]).all() for site in before)
+    assert len(set(before.values())) > 1
+    assert open_parts(run(sites, without_dice, **changes)) == before
 
 
 def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
@@ -131,7 +99,7 @@ def test_a_profile_holds_no_patients_value_rare_level_or_small_count(tmp_path):
     assert not np.isin(lab.quantiles, np.r_[columns["lab"], columns["lab"].astype(np.float32)]).any()
     assert np.sort(columns["lab"])[5] < lab.quantiles[0] < lab.quantiles[-1] < np.sort(columns["lab"])[-5]
     assert all(count % 11 == 0 for count in (age.blanks, *payer.levels.values()))
-    assert [step.lost for step in steps(397, [lost_rows(summary)])] == [0, None, 0]
+    assert 3 not in summary.arrays["attrition"]
 
 
 def test_a_summarys_size_is_set_by_the_request():
@@ -153,11 +121,11 @@ def test_the_largest_study_keeps_its_summary_under_two_hundred_kilobytes():
 
 
 def test_a_damaged_summary_is_refused_or_else_cannot_stop_the_estimate():
-    finished = run(
-        wards(900, 700, 500), modifiers=["age"], subgroups={"old": "age > 70"}, negative_controls=["sprain"]
-    )
+    changes = {"modifiers": ["age"], "subgroups": {"old": "age > 70"}, "negative_controls": ["sprain"]}
+    finished = run(wards(900, 700, 500), UNSEALED, **changes)
     sound, random, refused = finished.summaries["site_1"], np.random.default_rng(0), 0
-    for name, value in itertools.product(sound.arrays, [0, -1, 127, 1e-300, 1e15, 1e99, np.nan, "shape"]):
+    names = [name for name in sound.arrays if name != "sealed_nonce"]  # with one, it needs envelopes too
+    for name, value in itertools.product(names, [0, -1, 127, 1e-300, 1e15, 1e99, np.nan, "shape"]):
         array = sound.arrays[name].copy()
         if value == "shape":
             array = array.ravel()[1:]
@@ -174,4 +142,4 @@ def test_a_damaged_summary_is_refused_or_else_cannot_stop_the_estimate():
             assert type(finished)(
                 finished.request, finished.summaries | {"site_1": damaged}, ()
             ).estimate.encode()
-    assert refused > 30
+    assert refused > len(names)

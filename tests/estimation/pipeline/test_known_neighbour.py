@@ -232,7 +232,6 @@ def test_a_quotient_of_several_terms_is_about_as_precise_as_its_stored_values(fo
     assert against_stored(sites, formula, **changes) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a formula's noise follows its whole bounds")
 def test_a_later_body_mass_index_can_be_adjusted_for_the_first():
     sites, random = wards(1000, 1000), np.random.default_rng(0)
     for columns in sites.values():

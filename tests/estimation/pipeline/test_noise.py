@@ -1,116 +1,164 @@
-"""The noise on a Score summary: on every number, as large as the summary says, and a function of its key."""
+"""The noise on a Score summary: on every sum, as large as stated and charged, and a function of its key."""
 
 import math
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
 import pytest
-from fedeffect.disclosure.score import VERDICTS
-from fedeffect.disclosure.sketch import sketch
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.combining.sums.decoding import read_summary
-from fedeffect.disclosure.noise import Noise, Share
-from fedeffect.disclosure.protect import protect
-from fedeffect.exact.message import Message
+from fedeffect.disclosure.cost import PLANNING, expected_cost
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.sealing.alone import open_alone
+from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest
-from fedeffect.messages.score.moments import Effect, without
+from fedeffect.messages.request import question_of
+from fedeffect.messages.score import sealed
 from fedeffect.site import answers
-from tests.estimation.pipeline.test_invariance import KINDS
-from tests.estimation.pipeline.wards import run, tables, wards
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward
 
+SURVIVAL = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "followed", "horizon": 30}}
+KINDS = {"continuous": {}, "binary": BINARY, "survival": SURVIVAL}
 RICH = {
-    "cohort": "age >= 50",
+    "cohort": "age >= 30",
     "modifiers": ["age", "diabetes"],
     "subgroups": {"old": "age >= 70", "young": "age < 70"},
     "negative_controls": ["sprain"],
 }
 
 
-@cache
-def drafted(kind, rows=1500):
-    sites = wards(rows)
-    request = run(sites, **RICH, **KINDS[kind]).request
+def patients(rows):
+    columns = ward(rows, 0)
+    return columns | {"followed": np.where(columns["died"], 1 + np.arange(rows) % 29, 40.0)}
+
+
+def draft_of(request, columns, **limits):
     with TemporaryDirectory() as folder:
-        draft = answers.answer(request, "site", tables(sites)["site_0"], Limits(), Workspace(Path(folder)))
-    return request, draft.summary
-
-
-def sent(kind, rows=1500, **limits):
-    request, exact = drafted(kind, rows)
-    return protect(request, "site", exact, Limits(**limits))
+        return answers.answer(
+            request, "site", MemoryTable.of(columns), Limits(**limits), Workspace(Path(folder))
+        )
 
 
 @cache
-def readings(kind):
-    """Without noise, and then with 300 draws of it."""
-    request = ScoreRequest.read(drafted(kind)[0])
-    limits = [{"mu": math.inf}, *({"secret": str(draw)} for draw in range(300))]
-    return [read_summary(request, sent(kind, **each).summary) for each in limits]
+def drafted(kind, rows=600):
+    request = run({"site": patients(rows)}, **RICH, **KINDS[kind]).request
+    return request, draft_of(request, patients(rows))
+
+
+def total_of(request, draft, **limits):
+    summaries = {"site": outgoing(request, "site", draft, Limits(**limits)).summary}
+    opening = open_alone(PooledScore.read(request).layout, summaries, Limits(**limits).secret, {"site": 0})
+    return totals_of(request, summaries, opening)[0]
+
+
+@pytest.mark.parametrize("seals", [True, False])
+@pytest.mark.parametrize("kind", KINDS)
+def test_every_sum_has_the_noise_that_its_total_states(kind, seals):
+    exact = total_of(*drafted(kind), mu=math.inf)
+    noisy = [total_of(*drafted(kind), secret=str(draw), seals=seals) for draw in range(100)]
+    assert np.std([total.patients for total in noisy], axis=0).min() > 2
+    for name, sums in exact.sums.items():
+        errors = np.array([(total.sums[name] - sums) / np.sqrt(total.variances[name]) for total in noisy])
+        assert (np.abs(errors.mean(axis=0)) < 0.5).all(), name
+        assert (np.abs(errors.std(axis=0) - 1) < 0.35).all(), name
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_no_number_is_sent_as_it_is(kind):
-    draws = [sent(kind, secret=str(draw)).summary.arrays for draw in range(12)]
-    for name in draws[0].keys() - {*VERDICTS, "count_noise", "cut_noise", "excluded_noise"}:
-        values = np.array([arrays[name] for arrays in draws])
-        values = values[:, :-3] if name == "support" else values  # the last three name columns
-        assert ((values != values[0]).any(0) | (values[0] == 0)).all(), name
-
-
-@pytest.mark.parametrize("kind", KINDS)
-def test_each_effect_is_unbiased_and_states_its_noise(kind):
-    picks = [
-        lambda site: site.everyone,
-        lambda site: site.subgroups["old"],
-        lambda site: Effect(without(site.everyone.figures[None], site.subgroups["old"].figures[None])[0]),
-        lambda site: site.treated,
-        lambda site: site.overlap,
-        lambda site: site.controls["sprain"],
-        *[lambda site: site.curve[4], lambda site: site.restricted_mean] * (kind == "survival"),
-    ]
-    for pick in picks:
-        exact, *noisy = map(pick, readings(kind))
-        errors = np.array(
-            [(each.estimate - exact.estimate) / math.sqrt(each.noise_variance) for each in noisy]
-        )
-        assert (errors.mean(), errors.std()) == pytest.approx((0, 1), abs=0.2)
-        sampling = np.mean([each.variance - each.noise_variance for each in noisy])
-        assert 0.8 < sampling / exact.variance < (1.5 if kind != "survival" or pick is picks[0] else 6)
+def test_no_number_of_the_open_part_is_sent_as_it_is(kind):
+    request, draft = drafted(kind)
+    drafts = {str(draw): draft_of(request, patients(600), secret=str(draw)) for draw in range(6)}
+    draws = [outgoing(request, "site", each, Limits(secret=key)).summary for key, each in drafts.items()]
+    for name in draft.summary.arrays.keys() - {"own_protection", "filled", "odd", "lacks"}:
+        values = np.array([summary.arrays[name] for summary in draws])
+        assert (values != values[0]).any(axis=0).all(), name
 
 
 def test_the_same_key_gives_the_same_bytes_and_any_change_gives_new_noise():
-    request, exact = drafted("binary")
-    moved = Message({}, {**exact.arrays, "histogram": exact.arrays["histogram"] + 1})
+    request, draft = drafted("binary")
+    moved = replace(draft, sums=np.append(draft.sums[:-1], draft.sums[-1] + 1))
     keys = [
-        ("site", exact, ""),
-        ("site", exact, ""),
-        ("other", exact, ""),
+        ("site", draft, ""),
+        ("site", draft, ""),
+        ("other", draft, ""),
         ("site", moved, ""),
-        ("site", exact, "x"),
+        ("site", draft, "x"),
     ]
     found = [
-        protect(request, site, sums, Limits(secret=secret)).summary.arrays["effects"].tobytes()
-        for site, sums, secret in keys
+        outgoing(request, site, each, Limits(secret=secret, seals=False))
+        .summary.arrays["sealed"][:2]
+        .tobytes()
+        for site, each, secret in keys
     ]
     assert found[0] == found[1] and len(set(found)) == 4
 
 
+def cost_of(kind, rows):
+    request, draft = drafted(kind, rows)
+    return outgoing(request, "site", draft, Limits()).cost
+
+
 def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_one():
-    small, strict, large = sent("binary", 300), sent("binary", 1500, mu=0.5), sent("binary", 60_000)
-    assert 0.6 < small.spent_on_outcome < small.spent < 1.4
-    assert strict.spent < 0.35
-    assert large.spent_on_outcome < small.spent_on_outcome / 3
-
-
-def test_a_sketch_is_a_covariance_matrix_near_the_true_one_and_hides_an_exact_tie():
-    columns = np.random.default_rng(0).normal(size=(3, 2000))
-    true = np.cov(np.vstack([columns, columns[0] + columns[1]]))
-    drawn = np.array(
-        [sketch(Noise(Limits(), bytes([n])), Share(0.03), true, 2000).covariance for n in range(200)]
+    small, large = cost_of("binary", 300), cost_of("binary", 60_000)
+    assert 0.6 < small.outcome + small.subgroup < 1.4
+    assert small.outcome == pytest.approx(
+        expected_cost(question_of(drafted("binary", 300)[0])).outcome, rel=0.1
     )
-    assert drawn.mean(0) == pytest.approx(true, abs=0.02)
-    assert np.linalg.eigvalsh(drawn).min() > 1e-4
+    assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 3
+
+
+def told(kind, columns):
+    """The squared distance, in deviations of the noise, between these rows' summary and the usual one.
+
+    Other patients who cross the edge of a bin as the site refits its models are left out.
+    """
+    request, usual = drafted(kind)
+    score, found = PooledScore.read(request), draft_of(request, columns)
+    own = sealed.score_layout(score.own_plan(usual.summary))
+    moves = (
+        (score.layout, found.sums - usual.sums),
+        (own, found.summary.arrays["own"] - usual.summary.arrays["own"]),
+    )
+    squares = 0.0
+    for layout, moved in moves:
+        for name in layout.places.keys() & {"propensities", "equipoise"}:
+            moved[layout.places[name]] = 0
+        squares += np.square(moved / layout.noise_steps).sum()
+    return squares
+
+
+@pytest.mark.parametrize("kind", ["binary", "survival"])
+def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(kind):
+    def changed(patient, column):
+        columns = patients(600)
+        columns[column][patient] = 1 - columns[column][patient]
+        if column == "died":
+            columns["followed"][patient] = 15 if columns["died"][patient] else 40
+        return columns
+
+    cost = cost_of(kind, 600)
+    facts = [
+        (cost.outcome + cost.subgroup - PLANNING.outcome, lambda at: changed(at, "died")),
+        (cost.other_outcome - PLANNING.other_outcome, lambda at: changed(at, "sprain")),
+        (cost.covariate - PLANNING.covariate, lambda at: changed(at, "diabetes")),
+        (cost.member - PLANNING.member, lambda at: rows_of(patients(600), np.arange(600) != at)),
+    ]
+    shares = [np.median([told(kind, change(at)) for at in range(15)]) / charged for charged, change in facts]
+    assert all(0.6 < share < 1.4 for share in shares), shares
+
+
+@pytest.mark.parametrize("seals", [True, False])
+def test_many_outcomes_together_do_not_count_the_patients(seals):
+    random = np.random.default_rng(0)
+    controls = {f"y{k}": 1.0 * (random.random(600) < 0.05) for k in range(100)}
+    columns = patients(600) | controls
+    request = run({"site": columns}, **BINARY, negative_controls=[*controls]).request
+    draft = draft_of(request, columns)
+    totals = [total_of(request, draft, secret=str(draw), seals=seals) for draw in range(30)]
+    weights = [[total.sums[f"means 0.{k + 1}"][0] for k in range(100)] for total in totals]
+    assert np.std([total.patients[2::2].mean() for total in totals]) > 1.4
+    assert np.mean(weights, axis=1).std() > 1.4 * PooledScore.read(request).plan.headline.usual_weight[0]

@@ -1,36 +1,31 @@
 """The budget holds studies that are aimed at one patient, and no number of ordinary ones."""
 
 import asyncio
-import dataclasses
 import time
 import tracemalloc
 
 import msgspec
 import numpy as np
 import pytest
-from fedeffect.messages.score.baseline_terms import sampled_rows
 from msgspec.structs import asdict, replace
 
-from fedeffect.cohort.flat.selection import truth
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.profile import DRY_RUN_COST
-from fedeffect.disclosure.protect import Cell, Protected, protect
-from fedeffect.disclosure.table_one import PLAIN, WEIGHTED, term_units
-from fedeffect.exact.message import Message
+from fedeffect.disclosure.cost import Cost, expected_cost
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.profile import DRY_RUN
+from fedeffect.exact.message import canonical_json
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import ScoreRequest
-from fedeffect.messages.score import summary as at
+from fedeffect.messages.request import question_of
 from fedeffect.site import answers, operator
 from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import exposure
-from fedeffect.site.access.groups import columns_read
-from fedeffect.site.access.policy import Approval, Policy, Release
+from fedeffect.site.access.groups import Sums
+from fedeffect.site.access.policy import Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.study.memory import MemoryTable
-from fedeffect.study.model import Question
 from fedeffect.study.series import parse_series
 from fedeffect.wire import site_api
 from tests.estimation.pipeline import wards
@@ -47,24 +42,14 @@ def hospital(rows_a_patient=1):
     return MemoryTable.of({name: np.repeat(values, rows_a_patient) for name, values in columns.items()})
 
 
-def free(asked, table):
-    """The subgroups with too few patients inside or outside, or with a column that the table lacks."""
-    sizes = {
-        name: truth(text, table, 0, table.rows).holds.sum() if "gone" not in text else 0
-        for name, text in asked.subgroups.items()
-    }
-    return frozenset(name for name, size in sizes.items() if not 22 <= size <= table.rows - 22)
-
-
 def answered(studies, table=None, ledger=None, analyst="ann"):
-    """How many are answered before the first is held, if each costs the most that it can."""
+    """How many are answered before the first is held, if each costs what a small study does."""
     table, ledger = table or hospital(), ledger or Budget(Database(":memory:"))
     for count, changes in enumerate(studies):
         asked = replace(question(), **changes)
         if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
             return count
-        sent = Protected(Message(), *[1 / asked.noise_factor] * 2, free_subgroups=free(asked, table))
-        ledger.charge(repr(asked), analyst, asked, sent, Policy())
+        ledger.charge(repr(asked), analyst, asked, expected_cost(asked), Policy())
     return len(studies)
 
 
@@ -98,17 +83,17 @@ CAMPAIGNS = {
     "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
     "with more noise": (in_turn(FOR_ONE | {"noise": 4}), 16),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
-    "two subgroups": (in_turn({"subgroups": TWO}), 17),
-    "and empty ones": (in_turn({"subgroups": TWO | {str(k): f"n < -{k}" for k in range(18)}}), 17),
-    "and whole ones": (in_turn({"subgroups": TWO | {str(k): f"n >= -{k}" for k in range(18)}}), 17),
-    "ten copies of each": (in_turn({"subgroups": {f"{n}{k}": TWO[n] for n in TWO for k in range(10)}}), 17),
+    "two subgroups": (in_turn({"subgroups": TWO}), 16),
+    "and empty ones": (in_turn({"subgroups": TWO | {str(k): f"n < -{k}" for k in range(4)}}), 16),
+    "and whole ones": (in_turn({"subgroups": TWO | {str(k): f"n >= -{k}" for k in range(4)}}), 16),
+    "ten copies of each": (in_turn({"subgroups": {f"{n}{k}": TWO[n] for n in TWO for k in range(10)}}), 16),
     "padded in the other arm": (
         in_turn(
             {"treatment": "n < 600", "subgroups": {"a": "n < 300 OR n > 900", "b": "n <= 300 OR n > 700"}}
         ),
-        17,
+        16,
     ),
-    "one subgroup at a time": (in_turn(*({"subgroups": {"a": text}} for text in TWO.values())), 17),
+    "one subgroup at a time": (in_turn(*({"subgroups": {"a": text}} for text in TWO.values())), 32),
     "a test that is never true": (in_turn({"outcome": "died = 7 OR (n = 17 AND died)"}), 4),
     "and one within the range": (in_turn({"outcome": "died = 0.5 OR (n = 17 AND died)"}), 4),
     "a test that one patient meets": (
@@ -137,8 +122,12 @@ CAMPAIGNS = {
 
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_a_campaign_is_held_before_its_z_score_passes_two(name):
+    """Each limit is for studies that cost 1 for an outcome, or a half for a subgroup."""
     studies, most = CAMPAIGNS[name]
-    assert most // 3 <= answered(studies) <= most
+    cost = expected_cost(replace(question(), **studies[0]))
+    each = cost.other_outcome if "control" in name else cost.outcome
+    each = 2 * cost.subgroup * (10 if "copies" in name else 1) or each
+    assert most // 3 <= answered(studies) * each <= most
 
 
 WINDOWS = [
@@ -156,7 +145,16 @@ def test_a_narrow_window_is_charged_whether_or_not_the_patient_is_in_it(window, 
     text = window.format(at=hospital().read("cost", 17, 18)[0] + miss)
     diluted = COST | {"outcome": "x", "derived": {"x": f"1e-3 * cost + 1e3 * ({text})"}}
     for changes in ({"outcome": text}, *[diluted] * ("SQRT" not in text)):
-        assert exposure("cost", [(replace(question(), **changes), 5.0)], hospital(), 11, lambda: None) > 3.9
+        assert (
+            exposure(
+                "cost",
+                [Sums(replace(question(), **changes), Cost(outcome=5.0))],
+                hospital(),
+                11,
+                lambda: None,
+            )
+            > 3.9
+        )
 
 
 @pytest.mark.parametrize("cohort", ["age + cost >= 0", "cost / (age * age) < 100", "ABS(age - cost) < 500"])
@@ -180,63 +178,25 @@ def test_an_ordinary_condition_is_not_held_for_being_rare_or_uneven(study):
     assert answered(in_turn(study)[:40]) == 40
 
 
-@pytest.mark.parametrize("padding", [None, "age < -{}", "age > -{}", "age > 90 + {}", "age >= 70 + 0 * {}"])
-def test_a_subgroup_is_charged_what_its_real_noise_lets_through(padding, tmp_path):
-    """One patient of a treated arm is all that tells the first two subgroups apart."""
-    sites = wards.wards(1500)
-    columns = sites["site_0"]
-    columns["n"] = np.arange(len(columns["age"]))
-    columns["treated"][600], table = 1, MemoryTable.of(columns)
-    subgroups = {"a": "n < 600", "b": "n <= 600"}
-    subgroups |= {f"p{k}": padding.format(20 + k) for k in range(8 if padding else 0)}
-    request = wards.run({"site_0": columns}, **wards.BINARY, subgroups=subgroups).request
-    exact = answers.answer(request, "site_0", table, Limits(), Workspace(tmp_path)).summary
-    sent, asked = protect(request, "site_0", exact, Limits()), ScoreRequest.read(request)
-    assert len(sent.free_subgroups) == (8 if padding and "0 *" not in padding else 0)
-    database = Database(":memory:")
-    Budget(database).charge("key", "ann", asked.question, sent, Policy())
-    entered = msgspec.json.decode(database.value("SELECT question FROM spending"), type=Question)
-    assert entered.subgroups.keys() == subgroups.keys() - sent.free_subgroups
-
-    headline, first = (
-        sent.summary.arrays["effects"][asked.effects.index(n)] for n in ("everyone", "subgroup 0")
-    )
-    shared = first[at.SHARED_NOISE] ** 2 / headline[at.SHARED_NOISE]
-    own = (first[at.NOISE_BY_ARM].sum() - shared) / headline[at.ONE_EVENT].sum()
-    charged = exposure("died", [(entered, 1.0)], table, 11, lambda: None)
-    assert 1 / (2 * own) <= charged <= 0.3 * 2 / len(entered.subgroups) + 0.03
-
-
-@pytest.mark.parametrize("padding", [4, 30])
-def test_constant_covariates_add_the_noise_that_they_are_credited_with(padding):
-    sites = wards.wards(600)
-    constants = {f"c{k}": "age * 0" for k in range(padding)}
-    study = wards.BINARY | {"covariates": ["diabetes", *constants], "derived": constants}
-    asked = ScoreRequest.read(wards.run(sites, **study).request)
-    _, length = term_units(asked.encoding)
-    assert (PLAIN.size + WEIGHTED.size) / length**2 <= columns_read(asked.question)["diabetes"] / 2
-
-
 def test_table_one_counts_against_each_covariate():
     """Fifty studies with a patient and fifty without, each of which spends 0.12 on the covariate."""
     studies = in_turn(*({"covariates": ("hiv",), "cohort": cohort} for cohort in (None, "n <> 17")))
-    asked = [(replace(question(), **changes), 1.0) for changes in studies[:100]]
+    asked = [Sums(replace(question(), **changes), Cost(covariate=0.12)) for changes in studies[:100]]
     assert exposure("hiv", asked, hospital(), 11, lambda: None) == pytest.approx(0.8 * 0.12 * 25, rel=0.01)
 
 
 def test_dry_runs_aimed_at_one_patient_are_held_in_time():
     ledger, table, count = Budget(Database(":memory:")), hospital(), 0
-    sent = Protected(Message(), DRY_RUN_COST, 0.03, is_dry_run=True)
     for count, changes in enumerate(in_turn(FOR_ONE)):
         asked = replace(question(), **changes)
         if ledger.would_overspend(str(count), "ann", asked, table, Policy(), lambda: None, dry_run=True):
             break
-        ledger.charge(str(count), "ann", asked, sent, Policy())
+        ledger.charge(str(count), "ann", asked, DRY_RUN, Policy())
     assert 30 < count < 4 / 0.03
 
 
 def test_a_patient_with_many_rows_is_one_patient():
-    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) <= 20
+    assert answered(in_turn({}, {"cohort": "n <> 17"}), hospital(5)) * expected_cost(question()).outcome <= 20
 
 
 def test_ordinary_studies_are_never_held():
@@ -287,7 +247,7 @@ def test_a_series_whose_outcome_reads_a_column_of_its_cohorts_is_not_held():
 
 def test_exposure_is_the_squared_z_score_of_the_best_guess():
     """Ten studies with a patient and ten without: the difference of two means, each of ten draws."""
-    studies = [(question(cohort=cohort), 10.0) for cohort in (None, "n <> 17")]
+    studies = [Sums(question(cohort=cohort), Cost(outcome=10.0)) for cohort in (None, "n <> 17")]
     assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(0.8 * 5, rel=0.01)
 
 
@@ -424,7 +384,7 @@ def test_a_column_that_the_site_has_lost_stops_nothing():
 
 async def test_a_running_site_holds_a_campaign_until_the_hospital_decides(tmp_path):
     async with Hospital(tmp_path) as site:
-        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.5')
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 1')
         site.start()
         aimed = [question(outcome="died AND n = 17", seed=seed) for seed in range(3)]
         first = (await site.script.run("first", aimed[0]))[-1][1]
@@ -452,11 +412,11 @@ def real_campaign(tmp_path, rows, policy, **changes):
     for seed in range(10):
         asked = wards.BINARY | {key: make(seed) for key, make in changes.items()}
         request = wards.run({"site": columns}, **asked, seed=seed).request
-        study = ScoreRequest.read(request).question
+        study = question_of(request)
         if ledger.would_overspend(str(seed), "ann", study, table, policy, lambda: None):
             return seed
-        exact = answers.answer(request, "site", table, limits, Workspace(tmp_path)).summary
-        ledger.charge(str(seed), "ann", study, protect(request, "site", exact, limits), policy)
+        draft = answers.answer(request, "site", table, limits, Workspace(tmp_path))
+        ledger.charge(str(seed), "ann", study, outgoing(request, "site", draft, limits).cost, policy)
     return 10
 
 
@@ -473,36 +433,40 @@ def test_subgroups_at_the_edge_of_release_are_each_charged(tmp_path):
     def subgroups(seed):
         return {f"g{k}": text for k, text in enumerate(spellings("n < 30 OR (n = 99 AND diabetes", 16, seed))}
 
-    assert real_campaign(tmp_path, 20_000, Policy(), subgroups=subgroups) <= 3
+    assert real_campaign(tmp_path, 20_000, Policy(), subgroups=subgroups) <= 4
 
 
 def test_covariates_for_one_patient_are_charged_where_the_outcome_costs_nothing(tmp_path):
-    columns = wards.ward(30_000, 0) | {"n": np.arange(30_000)}
-    derived = {f"x{k}": f"n < {2000 + 400 * k} OR (n = 29017 AND diabetes)" for k in range(24)}
-    request = wards.run({"s": columns}, **wards.BINARY, covariates=[*derived], derived=derived).request
-    table, ledger = MemoryTable.of(columns), Budget(database := Database(":memory:"))
-    exact = answers.answer(request, "s", table, Limits(), Workspace(tmp_path)).summary
-    sent = dataclasses.replace(protect(request, "s", exact, Limits()), spent_on_outcome=0.05)
-    asked, (before, _) = ScoreRequest.read(request).question, sent.summary.arrays["baseline_noise"]
-    ledger.charge("first", "ann", asked, sent, Policy())
-    told = 1 / (before * sampled_rows(sent.summary.arrays["rows"] * 1.0) ** 2).min()
-    assert told <= database.value("SELECT spent FROM spending") <= 2 * told
-    assert ledger.would_overspend(
-        "next", "ann", asked, table, Policy(approval=Approval(budget=1)), lambda: None
-    )
+    def derived(seed):
+        return {f"x{k}": f"n < {20 + k + seed} OR (n = 19017 AND diabetes)" for k in range(24)}
+
+    assert real_campaign(tmp_path, 20_000, Policy(), covariates=lambda _: [*derived(0)], derived=derived) <= 3
+
+
+@pytest.mark.parametrize("role", ["negative_controls", "secondary_outcomes"])
+def test_one_study_with_many_outcomes_for_one_patient_is_held_at_once(role):
+    assert answered([{role: tuple(spellings("(n = 17 AND hiv", 20, 0))}]) == 0
+
+
+@pytest.mark.parametrize("written", ["y{k}", "y{k} OR fell", "code = {k}"])
+def test_a_thousand_outcomes_are_not_held_and_leave_the_budget_free(written):
+    random = np.random.default_rng(2)
+    flags = {f"y{k}": lambda _, k=k: random.random(ROWS) < 0.2 / (1 + k % 100) for k in range(1000)}
+    table = with_columns(code=lambda _: random.integers(0, 1000, ROWS), **flags)
+    texts = tuple(written.format(k=k) for k in range(1000))
+    wide = {"secondary_outcomes": texts[:500], "negative_controls": texts[500:]}
+    later = in_turn({"outcome": "y0"}, {"outcome": "y0", "cohort": "age >= 40"})[:20]
+    assert answered([wide, *later], table) == 21
 
 
 def screening(count, subgroups):
-    return [
-        (
-            question(
-                treatment=f"age > {30 + k / 2}",
-                subgroups={str(j): text for j, text in enumerate(subgroups(k))},
-            ),
-            1.0,
+    questions = [
+        question(
+            treatment=f"age > {30 + k / 2}", subgroups={str(j): text for j, text in enumerate(subgroups(k))}
         )
         for k in range(count)
     ]
+    return [Sums(each, Cost(outcome=1.0, subgroup=0.5 / 32)) for each in questions]
 
 
 def test_a_month_of_studies_with_many_subgroups_is_checked_in_bounded_memory():
@@ -521,27 +485,63 @@ def test_more_sums_than_are_checked_do_not_hide_a_campaign():
 
     table = hospital()
     early, late = (exposure("died", screening(n, pairs), table, 11, lambda: None) for n in (10, 80))
-    assert late > 6 * early
+    assert early < 4 < late
 
 
 def test_a_series_with_small_subgroups_is_not_held():
     study = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age", "n"]}
     study["subgroups"] = {"old": "age >= 90", "young": "age < 22", "costly": "cost > 6", "few": "n < 50"}
     variants = {str(k): {"restrict": f"n <> {-1 if k % 2 else 17} AND age < {100 + k}"} for k in range(29)}
-    table, ledger = hospital(), Budget(Database(":memory:"))
-    for member in parse_series(study | {"variants": variants}):
-        asked = member.study.question()
-        assert not ledger.would_overspend(repr(asked), "ann", asked, table, Policy(), lambda: None)
-        cells = (Cell(text, arm, True) for text in asked.subgroups.values() for arm in (False, True))
-        close = {repr((asked.cohort, cell)): cell for cell in cells}
-        sent = Protected(Message(), *[1 / asked.noise_factor] * 2, close_cells=close)
-        ledger.charge(repr(asked), "ann", asked, sent, Policy())
+    members = [asdict(member.study.question()) for member in parse_series(study | {"variants": variants})]
+    assert answered(members) == len(members)
 
 
 def test_a_stricter_mu_does_not_turn_the_budget_off():
     policy, database = Policy(release=Release(mu=0.3)), Database(":memory:")
-    Budget(database).charge("key", "ann", question(), Protected(Message(), 0.09, 0.06), policy)
-    assert database.value("SELECT spent FROM spending") == 0.06
+    Budget(database).charge("key", "ann", question(), Cost(outcome=1.0), policy)
+    entered = msgspec.json.decode(database.value("SELECT question FROM spending"), type=Sums)
+    assert entered == Sums(question(), Cost(outcome=0.09))
+
+
+def repeats_answered(ledger, asked, times):
+    for count in range(times):
+        key, occasion = repr(asked), f"{asked} {count}"
+        if ledger.would_overspend(key, "ann", asked, hospital(), Policy(), lambda: None, occasion=occasion):
+            return count
+        ledger.charge_again(key, "ann", occasion)
+        ledger.charge(key, "ann", asked, expected_cost(asked), Policy())
+    return times
+
+
+def test_repeats_of_ordinary_sealed_studies_are_never_held_and_hold_no_other():
+    ledger = Budget(Database(":memory:"))
+    for cohort in (None, "n <> 17"):
+        assert repeats_answered(ledger, question(cohort=cohort), 40) == 40
+    assert answered([{"seed": 1}], ledger=ledger) == 1
+
+
+def test_repeats_of_a_sealed_study_of_one_patient_are_held():
+    assert repeats_answered(Budget(Database(":memory:")), question(**FOR_ONE), 10) == 4
+
+
+@pytest.mark.parametrize(
+    "counts",
+    [
+        None,
+        {"conditions": ["died AND n = 17"]},
+        {"cells": [["died AND n = 17", True, True]]},
+        {"described": ["x"]},
+    ],
+    ids=repr,
+)
+def test_each_kind_of_entry_that_release_0_4_0_stored_still_counts(counts):
+    entry = question(**FOR_ONE, treatment="n < 500", covariates=("x",), derived={"x": "died * (n = 17)"})
+    if counts:
+        entry = {"question": entry, "conditions": [], "columns": [], "cells": [], "described": []} | counts
+    database = Database(":memory:")
+    row = "old", "ann", time.time(), canonical_json(entry).decode(), 2.3
+    database.change("INSERT INTO spending VALUES (?, ?, ?, ?, ?)", *row)
+    assert answered(in_turn(FOR_ONE), ledger=Budget(database)) == 1
 
 
 def test_a_clock_that_steps_back_does_not_turn_the_budget_off(monkeypatch):

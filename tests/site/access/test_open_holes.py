@@ -5,16 +5,12 @@ import pytest
 
 from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.protect import protect
-from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import answered, in_turn, with_pregnancy
-from tests.site.harness import question
 
 
 @pytest.mark.xfail(
@@ -33,12 +29,6 @@ def test_many_extracts_do_not_average_a_registrations_noise_away(tmp_path):
 
     (without, first), (found, second) = mean_count(0), mean_count(1)
     assert abs(found - without) < 2 * np.sqrt(first + second)
-
-
-@pytest.mark.xfail(strict=True, reason="noise at every small site would spoil the pooled fit")
-def test_the_sums_for_fitting_have_noise():
-    request, exact = Header(step="fit", question=question()).request(), Message({}, {"gradient": np.ones(3)})
-    assert protect(request, "site", exact, Limits()).summary.encode() != exact.encode()
 
 
 def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():

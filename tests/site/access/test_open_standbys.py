@@ -5,8 +5,7 @@ import time
 import msgspec
 import pytest
 
-from fedeffect.disclosure.protect import Protected
-from fedeffect.exact.message import Message
+from fedeffect.disclosure.cost import Cost
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
@@ -29,7 +28,7 @@ def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_
     main, standby = Budget(Database(":memory:")), Budget(Database(":memory:"))
     for seed in range(24):
         asked = question(seed=seed, cohort="n <> 17" if seed % 2 else "n >= 0")
-        main.charge(str(seed), "ann", asked, Protected(Message(), 0.1, 0.1), Policy())
+        main.charge(str(seed), "ann", asked, Cost(outcome=0.1, member=0.1), Policy())
         standby.recover([estimate(str(seed), asked)], Policy())
     following = [{"cohort": "n <> 17", "seed": 24}]
     assert answered(following, ledger=standby) == answered(following, ledger=main)

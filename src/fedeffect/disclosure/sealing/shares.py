@@ -113,7 +113,7 @@ class _Holding:
         share = self._share(hand, self._layout.size)
         if (share[: len(counts)] != added(count_shares[number] for number in hand)).any():
             raise Refused("These are not the counts that were opened.")
-        return share * self._layout.open_entries(counts, self._protection.floor)
+        return share * self._layout.open_entries(counts, self._protection.floors(self._layout))
 
     def _share(self, hand: Hand, size: int) -> Vector:
         share = np.zeros(size, np.int64)
@@ -125,7 +125,5 @@ class _Holding:
     def _noise(self, key: bytes, size: int) -> Vector:
         """The deviations are in the key, since one draw at two scales could be cancelled."""
         noise = Noise(Limits(), key, self._deviations.tobytes())
-        draws = noise.normal(self._layout.counts)
-        if size > len(draws):
-            draws = np.concatenate([draws, noise.normal(size - len(draws))])
+        draws = self._layout.draws(noise.normal, size)
         return np.rint(draws * self._deviations[:size]).astype(np.int64)

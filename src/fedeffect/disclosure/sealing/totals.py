@@ -4,8 +4,9 @@ An opening lists the batches, each with its repeat and its ten shares as one sum
 them, and holds no envelope.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,6 +16,8 @@ from fedeffect.exact.message import Message
 from fedeffect.messages import sealed
 from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import BadSummary
+from fedeffect.messages.request import header_of
+from fedeffect.messages.score.whole_subgroups import with_whole_subgroups
 from fedeffect.messages.sums import Layout, Total, Vector
 from fedeffect.study.spelling import some_of
 
@@ -44,12 +47,22 @@ def unpacked(opening: Message | None) -> list[OpenedBatch]:
 def totals_of(request: Message, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:
     """What the planner and the combiner read of a round's additive sums, if it has any."""
     layout = shapes.sealed_layout(request)
-    return totals(layout, summaries, opening) if layout else []
+    if layout is None:
+        return []
+    found = totals(layout, summaries, opening, partial(shapes.unsealed_layout, request))
+    plan = header_of(request).totals
+    return [with_whole_subgroups(plan, total) for total in found] if plan else found
 
 
-def totals(layout: Layout, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:
+def totals(
+    layout: Layout,
+    summaries: Mapping[str, Message],
+    opening: Message | None,
+    unsealed: Callable[[Message], Layout] | None = None,
+) -> list[Total]:
     """One for each batch, and one for each site that protected its own sums, in the order of their sites.
 
+    `unsealed` gives the layout of such a site's summary, if its noise differs.
     Raises `BadSummary` unless the opening holds each sealed summary once, and follows the floor.
     """
     batches = unpacked(opening)
@@ -62,8 +75,9 @@ def totals(layout: Layout, summaries: Mapping[str, Message], opening: Message | 
         if sealed.is_sealed(summary):
             raise BadSummary(f"The opening leaves out {site}.")
         protection = sealed.protection_in(summary)
+        own = unsealed(summary) if unsealed else layout
         found.append(
-            layout.read(sealed.vector_of(summary), (site,), protection.floor, protection.noise_scale)
+            own.read(sealed.vector_of(summary), (site,), protection.min_cell, protection.noise_scale)
         )
     return sorted(found, key=lambda total: total.sites)
 
@@ -76,10 +90,10 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
         noisy += sealed.vector_of(summary)
         asked.append(sealed.protection_in(summary))
     protection = protection_for(asked, batch.repeat)
-    is_open = layout.open_entries(noisy, protection.floor)
+    is_open = layout.open_entries(noisy, protection.floors(layout))
     if batch.share[~is_open].any() or not sealed.is_possible(noisy[is_open], len(batch.sites)):
         raise BadSummary(
             f"The sealed sums of {some_of(batch.sites, _MOST_NAMED)} open to no possible total. One of those "
             "sites, or a coordinator, is faulty."
         )
-    return layout.read(noisy, batch.sites, protection.floor, protection.noise_scale)
+    return layout.read(noisy, batch.sites, protection.floors(layout), protection.noise_scale)

@@ -8,6 +8,7 @@ rate, so that the noise on a denominator hardly moves the ratio.
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import lru_cache
 from itertools import combinations_with_replacement
 
@@ -48,6 +49,7 @@ them who were in it all the same. The part "unrecorded" does so for the chance o
 
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
+_OWN_COUNT_NOISE = 20.0  # patients: a site applies the floor to its exact counts, so nothing reads these
 _TAIL_NOISE = 4.0
 _GRAM_NOISE = 2.0  # a usual patient's triangle of products has length 0.7
 _PROFILE_SHARE = 0.06
@@ -55,6 +57,8 @@ _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
 DETAIL = 1.5
 """A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
+_COMMON = math.sqrt(0.5)
+"""Of the least noise on a sum that the other outcomes have alike, this much is one draw for them all."""
 _STEPS_IN_NOISE = 10  # bits
 
 
@@ -88,7 +92,7 @@ def count_total(plan: ScorePlan) -> int:
 @lru_cache(maxsize=8)
 def score_layout(plan: ScorePlan) -> Layout:
     measures = plan.measures()
-    parts = [each for measure in measures for each in _parts(measure)]
+    parts = [_with_common_noise(each, measure) for measure in measures for each in _parts(measure)]
     headline = float(measures[0].noise.max())
     parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
     parts.append(part("freedom", [COUNT_NOISE]))
@@ -99,7 +103,34 @@ def score_layout(plan: ScorePlan) -> Layout:
     parts += _profiles(plan)
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
-    return Layout(tuple(parts), count_total(plan))
+    return Layout(tuple(parts), count_total(plan), *_count_noise(plan))
+
+
+def _count_noise(plan: ScorePlan) -> tuple[Floats, Floats]:
+    """Each count's noise, and its common part. A patient is counted for every subgroup and every outcome."""
+    subgroups = sum(population.subgroup is not None for population in plan.populations)
+    end = subgroup_counts(subgroups)[0]
+    noise = np.full(count_total(plan), _OWN_COUNT_NOISE if plan.is_own else COUNT_NOISE)
+    noise[len(ARMS) : end] *= math.sqrt(max(subgroups / 2, 1.0))
+    common = np.zeros(len(noise))
+    common[end:] = _COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
+    return noise, common
+
+
+def _with_common_noise(plain: Part, measure: Measure) -> Part:
+    """A patient adds the same weight and time at risk to every other outcome that she does not have."""
+    kind = plain.name.split()[0]
+    if measure.outcome == 0 or len(measure.plan.outcomes) <= 2 or kind == "events":
+        return plain
+    least = float((LEAST_NOISE * measure.usual_weight / measure.noise).min())
+    shares = np.zeros(plain.shape)
+    if kind == "intervals":
+        shares[[COMPETING, EXPOSED]] = least
+    else:
+        shares[DENOMINATORS] = least
+        shares[PRODUCTS] = [least * least * (max(pair) < DENOMINATORS.stop) for pair in PAIRS]
+        shares[SQUARED_WEIGHTS] = least * least
+    return replace(plain, family=kind, common=_COMMON * shares * floats(plain.noise))
 
 
 def _parts(measure: Measure) -> Iterator[Part]:
@@ -134,8 +165,10 @@ def tail_chances(plan: ScorePlan) -> Floats:
 
 def _checks(plan: ScorePlan) -> Iterator[Part]:
     count = _CHECK_NOISE * plan.rows_each
-    yield part("lost", np.full(len(STEPS) - 1, COUNT_NOISE * plan.rows_each))
-    yield part("excluded", np.full((plan.criteria, 2), COUNT_NOISE * plan.rows_each))
+    left_out = count if plan.is_own else COUNT_NOISE * plan.rows_each
+    yield part("lost", np.full(len(STEPS) - 1, left_out))
+    if not plan.is_own:
+        yield part("excluded", np.full((plan.criteria, 2), left_out))
     yield part("followed", np.full((2, 2), count))
     yield part("equipoise", [count])
     yield part("tails", np.full((2, len(TAILS), 2), _TAIL_NOISE * plan.rows_each))

@@ -29,7 +29,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
-from fedeffect.site.access.groups import Asked, Group, groups
+from fedeffect.site.access.groups import Asked, Group
 from fedeffect.site.access.influence import Influence, trial_tables
 from fedeffect.study.conditions import Condition, Mask, Test
 from fedeffect.study.derived import sources
@@ -57,7 +57,7 @@ only one change, how far they might, as (group, patient)."""
 
 def exposure(
     column: str,
-    studies: Sequence[tuple[Asked, float]],
+    studies: Sequence[Asked],
     table: Table,
     min_cell: int,
     checkpoint: Callable[[], None],
@@ -65,8 +65,7 @@ def exposure(
     *,
     extrapolates: bool = True,
 ) -> float:
-    """The largest exposure of any patient. Each study comes with its mu squared, which is the exposure of a
-    patient who is alone in a sum.
+    """The largest exposure of any patient.
 
     Columns that are summed over the same groups, as covariates are, share one result through `known`.
     Of too many sums some are left out, and if it `extrapolates`, the latest stand for those.
@@ -115,11 +114,11 @@ def _uncovered(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: 
     return sum(spent[group] for group, bare in zip(picking, is_bare, strict=True) if bare)
 
 
-def _spent(column: str, studies: Iterable[tuple[Asked, float]], *, by_value: bool) -> dict[Group, float]:
+def _spent(column: str, studies: Iterable[Asked], *, by_value: bool) -> dict[Group, float]:
     spent: dict[Group, float] = {}
-    for question, cost in studies:
-        for group, share in groups(question, by_value).get(column, {}).items():
-            spent[group] = spent.pop(group, 0.0) + cost * share
+    for asked in studies:
+        for group, cost in asked.groups(column, by_value=by_value):
+            spent[group] = spent.pop(group, 0.0) + cost
     return spent
 
 
@@ -128,7 +127,7 @@ def _tests(column: str, read: Iterable[Group]) -> _Tests:
     return frozenset(
         (node, group.derived)
         for group in read
-        for part in filter(None, (*group.within, group.subgroup, group.reader))
+        for part in filter(None, (*group.within, group.reader))
         for node in nodes(part)
         if isinstance(node, Test) and column not in sources(names(node), dict(group.derived))
     )
@@ -189,10 +188,7 @@ class _Block:
         self._min_cell = min_cell
 
     def patients(self, group: Group) -> int:
-        rows = self._rows(group)
-        if group.subgroup:
-            rows = rows & self._influence(group.derived).holds(group.subgroup)
-        return int(np.count_nonzero(_by_patient(rows, self._firsts)))
+        return int(np.count_nonzero(_by_patient(self._rows(group), self._firsts)))
 
     def variety(self, group: Group) -> tuple[float, float]:
         """The rows for which the group's condition is not as for most. Then how many there would be, if
@@ -215,8 +211,7 @@ class _Block:
         moved = np.empty((layers, len(released), self._span[1] - self._span[0]), np.float32)
         for at, group in enumerate(released):
             rows, influence = self._rows(group), self._influence(group.derived)
-            found = influence.over(group.reader, rows) if group.reader else rows
-            moved[:, at] = found * _sides(influence.holds(group.subgroup)) if group.subgroup else found
+            moved[:, at] = influence.over(group.reader, rows) if group.reader else rows
         if without:
             moved[..., without(self)] = 0
         moved = _by_patient(moved, self._firsts)
@@ -241,8 +236,6 @@ class _Block:
                 added[:, place] = values(group.reader)[:, rows]
                 for condition in group.within:
                     added[:, place] *= values(condition)[:, rows]
-                if group.subgroup:
-                    added[:, place] *= _sides(values(group.subgroup)[:, rows])
             yield _by_patient(added[1:] - added[0], firsts - firsts[0]), None
 
     def foregone_by_tests(self, tests: _Tests) -> Mask:
@@ -298,7 +291,7 @@ class _Block:
     ) -> tuple[int, Callable[[Any], Callable[..., NDArray[Any]]]]:
         """How many values are tried, and `Influence.trying` for each group's derived columns."""
         written: list[Formula] = [
-            part for group in released for part in (*group.within, group.subgroup, group.reader) if part
+            part for group in released for part in (*group.within, group.reader) if part
         ]
         written += [formula for group in released for _, formula in group.derived]
         trials = trial_tables(self._table, self._column, dict.fromkeys(written), *self._span, least)
@@ -317,7 +310,3 @@ def _by_patient(moved: NDArray[Any], firsts: NDArray[np.intp]) -> NDArray[Any]:
         return moved
     high, low = (each.reduceat(moved, firsts, axis=-1) for each in (np.maximum, np.minimum))
     return np.where(np.abs(high) >= np.abs(low), high, low)
-
-
-def _sides(inside: Mask) -> NDArray[np.int8]:
-    return 2 * inside.view(np.int8) - 1

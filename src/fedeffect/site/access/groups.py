@@ -1,39 +1,23 @@
-"""The sums that a study gives of each column: over whom, and with what share of the study's cost."""
+"""The sums that a study gives of each column: over whom, and what each costs a patient who is alone in it."""
 
-import math
-import threading
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import NamedTuple
 
-from cachetools import LRUCache, cached
-from msgspec import UNSET, Struct
+from msgspec import Struct
 
-from fedeffect.disclosure.counts import CRITERIA, SUBGROUP_EVENTS
-from fedeffect.disclosure.effects import OTHER_SQUARES, SUBGROUPS
-from fedeffect.disclosure.protect import Cell
-from fedeffect.disclosure.table_one import PLAIN, WEIGHTED
+from fedeffect.disclosure.cost import Cost
 from fedeffect.messages.cohort.criteria import criteria
-from fedeffect.study.conditions import All, Condition, Not, conjuncts
+from fedeffect.study.conditions import Condition, Not, conjuncts
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names
 from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.roles import condition_of, formulas, measures
 from fedeffect.support import checkpoints
+from fedeffect.support.caching import cached_property
 
-_SUBGROUPS_SHARE = SUBGROUPS.size + SUBGROUP_EVENTS.size + OTHER_SQUARES.size
-"""The subgroups' share of what a study spends. They divide it equally."""
-_MEMBER_SHARE = 0.5
-"""The share for membership of a group, which moves its count, but its total only if the patient had the
-event. journal/privacy-budget.md has the trial."""
-FORMULA_SHARE = _MEMBER_SHARE * _SUBGROUPS_SHARE
-"""A derived covariate can be written for one patient, as a subgroup can."""
-_TABLE_SHARE = PLAIN.size + WEIGHTED.size
-"""Table 1's share. Membership of an arm moves all of that table too."""
-_MOST_COVARIATE_SHARE, _COVARIATES_SHARE = 0.12, 0.7
-"""What Table 1 tells of one covariate, and of them all; see journal/table-one.md. Its noise grows with every
-covariate that the study declares, even a constant one."""
 _SUBTRACTED_SHARE = 0.8
 """A sum over a whole group tells only by subtraction, which the counts' noise and the refitted models blur
 further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
@@ -41,25 +25,142 @@ further. It is the most that a reader was measured to get; see journal/privacy-b
 Reader = Condition | ColumnReference
 
 
-class Counts(Struct, frozen=True):
-    """Counts of a study's patients that each cost the same, such as those behind its decisions."""
+class _Sum(NamedTuple):
+    reader: Reader
+    within: tuple[Condition, ...]
+    cost: float
+    is_refitted: bool = False
+    """Whether the sum that it could be subtracted from is of another study, with other models."""
+
+
+class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
+    """What one answer told of the patients."""
 
     question: Question
-    conditions: tuple[str, ...] = ()
-    columns: tuple[str, ...] = ()
-    cells: tuple[Cell, ...] = ()
-    described: tuple[str, ...] = ()  # columns that are summed over the cohort
+
+    @cached_property
+    def columns(self) -> dict[str, float]:
+        """The columns that it reads, each with the most that it can expose of a patient's value."""
+        treated = condition_of(self.question, self.question.treatment)
+        arms = (*self._cohort, treated), (*self._cohort, Not(treated))
+
+        def outside(arm: tuple[Condition, ...], costs: dict[Group, float]) -> float:
+            return sum(cost for group, cost in costs.items() if group.within[: len(arm)] != arm)
+
+        return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
+
+    def groups(self, column: str, *, by_value: bool) -> Iterator[tuple["Group", float]]:
+        """Those that sum the column, with their costs.
+
+        Unless `by_value`, a reader of a single column counts as that column itself.
+        """
+        for group, cost in self._groups.get(column, {}).items():
+            is_column = not by_value and _is_plain(group.reader, dict(group.derived))
+            yield (group._replace(reader=None) if is_column else group), cost
+
+    @cached_property
+    def _groups(self) -> dict[str, dict["Group", float]]:
+        derived = formulas(self.question)
+        found: dict[str, dict[Group, float]] = defaultdict(lambda: defaultdict(float))
+        for reader, within, cost, is_refitted in self._sums():
+            checkpoints.check()
+            if is_refitted and _is_plain(reader, derived):
+                cost *= _SUBTRACTED_SHARE
+            for column in sources(names(reader), derived) if cost else ():
+                found[column][Group(reader, within, (*derived.items(),))] += cost
+        return dict(found)
+
+    def _sums(self) -> Iterator[_Sum]:
+        raise NotImplementedError
+
+    @property
+    def _cohort(self) -> tuple[Condition, ...]:
+        return (condition_of(self.question, self.question.cohort),) if self.question.cohort else ()
+
+
+class Sums(Asked, frozen=True):
+    """A summary's sums."""
+
+    cost: Cost
+    only_aimed: bool = False
+    """Whether to leave out the sums of a stored column, which tell of a patient only by subtraction."""
+
+    def _sums(self) -> Iterator[_Sum]:
+        derived = formulas(self.question)
+        for each in self._all_sums():
+            if not (self.only_aimed and _is_plain(each.reader, derived)):
+                yield each
+
+    def _all_sums(self) -> Iterator[_Sum]:
+        question, cost, cohort = self.question, self.cost, self._cohort
+        parsed = partial(condition_of, question)
+        treated = parsed(question.treatment)
+        subgroups = [*map(parsed, question.subgroups.values())]
+        outcomes = _main_readers(question)
+        others = _other_readers(question)
+        for arm in (*cohort, treated), (*cohort, Not(treated)):
+            for outcome in outcomes:
+                yield _Sum(outcome, arm, cost.outcome, is_refitted=True)
+                yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
+            yield from (_Sum(other, arm, cost.other_outcome, is_refitted=True) for other in others)
+            for name in question.described:
+                yield _Sum(ColumnReference(name), arm, cost.covariate, is_refitted=True)
+        yield from (_Sum(each, (), cost.member, is_refitted=True) for each in cohort)
+        yield _Sum(treated, cohort, cost.member, is_refitted=True)
+        yield from (_Sum(each, cohort, cost.side) for each in subgroups)
+        terms = [*map(parsed, criteria(question))]
+        yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
+
+
+class Counts(Asked, frozen=True):
+    """Counts of a study's patients that each cost the same, such as those behind a refusal."""
+
+    conditions: tuple[str, ...]
+    counted: tuple[str, ...]  # columns
+    each: float
 
     @classmethod
-    def behind_a_refusal(cls, question: Question) -> "Counts":
+    def behind_a_refusal(cls, question: Question, each: float) -> "Counts":
         competing = question.follow_up.competing if question.follow_up else None
         event = question.outcome if question.outcome_type != "continuous" else None
-        texts = [question.cohort, question.treatment, event, competing, *question.negative_controls]
-        columns = (*question.described, *(name for _, name in measures(question)))
-        return cls(question, (*filter(None, texts), *question.subgroups.values()), columns)
+        others = [other.text for other in other_outcomes(question) if other.kind != "continuous"]
+        texts = [question.cohort, question.treatment, event, competing, *others]
+        columns = dict.fromkeys((*question.described, *(name for _, name in measures(question))))
+        return cls(question, (*filter(None, texts), *question.subgroups.values()), (*columns,), each)
+
+    def _sums(self) -> Iterator[_Sum]:
+        """A reader of one column can single out a patient only through the cohort, and any other by
+        itself."""
+        cohort, derived = self._cohort, formulas(self.question)
+        readers: list[Reader] = [condition_of(self.question, text) for text in self.conditions]
+        for reader in (*readers, *map(ColumnReference, self.counted)):
+            yield _Sum(
+                reader, cohort if _is_plain(reader, derived) and reader not in cohort else (), self.each
+            )
 
 
-Asked = Question | Counts
+def _is_plain(reader: Reader | None, derived: Iterable[str]) -> bool:
+    read = {*names(reader)} if reader else set()
+    return len(read) == 1 and read.isdisjoint(derived)
+
+
+def _reader(question: Question, text: str, kind: str) -> Reader:
+    return ColumnReference(text) if kind == "continuous" else condition_of(question, text)
+
+
+def _main_readers(question: Question) -> list[Reader]:
+    readers = [_reader(question, question.outcome, question.outcome_type)]
+    if plan := question.follow_up:
+        readers += [ColumnReference(name) for name in (plan.time, plan.treatment_time) if name]
+        readers += [condition_of(question, plan.competing)] if plan.competing else []
+    return readers
+
+
+def _other_readers(question: Question) -> list[Reader]:
+    """A time that several outcomes share counts once, since their times at risk have common noise."""
+    others = other_outcomes(question)
+    times = dict.fromkeys(other.time for other in others if other.time)
+    return [*(_reader(question, other.text, other.kind) for other in others), *map(ColumnReference, times)]
 
 
 class Group(NamedTuple):
@@ -67,7 +168,6 @@ class Group(NamedTuple):
 
     reader: Reader | None  # through which the column is read, or None if it is summed as it is
     within: tuple[Condition, ...]  # all of them hold
-    subgroup: Condition | None = None  # its sum is those inside it less those outside, which the noise hides
     derived: tuple[tuple[str, Formula], ...] = ()
 
     @property
@@ -80,7 +180,7 @@ class Group(NamedTuple):
     def is_uneven(self, column: str) -> bool:
         """Whether one change in the column might move two patients differently, or a second change move
         other patients. Neither can happen if the column is read in one place only, with no arithmetic."""
-        derived, parts = dict(self.derived), [*self.within, *filter(None, [self.subgroup, self.reader])]
+        derived, parts = dict(self.derived), [*self.within, *filter(None, [self.reader])]
         if column in sources((name for part in parts for name in names(part) if name in derived), derived):
             return True
         tests = [each for part in parts if isinstance(part, Condition) for each in conjuncts(part)]
@@ -93,91 +193,3 @@ def _places(operands: list[Condition], column: str, is_summed: bool = False) -> 
     inside = ([each.operand] if isinstance(each, Not) else [*conjuncts(each)] for each in mixed)
     alone = is_summed or any(each.columns() == (column,) for each in operands)
     return alone + sum(_places(each, column) for each in inside)
-
-
-def columns_read(asked: Asked) -> dict[str, float]:
-    """The columns that a study reads, each with the largest share of its cost that can expose a patient."""
-    most = math.inf if isinstance(asked, Counts) else 1.0
-    return {column: min(sum(shares.values()), most) for column, shares in groups(asked, False).items()}
-
-
-@cached(LRUCache(256), key=lambda *arguments: repr(arguments), lock=threading.Lock())
-def groups(asked: Asked, by_value: bool) -> dict[str, dict[Group, float]]:
-    """For each column, the groups that sum it, each with its share of the study's cost.
-
-    Unless `by_value`, a reader of a single column counts as that column itself.
-    """
-    question = asked.question if isinstance(asked, Counts) else asked
-    derived, found = formulas(question), defaultdict[str, dict[Group, float]](dict)
-    for part in [_counted(asked)] if isinstance(asked, Counts) else _parts(question):
-        added: dict[tuple[str, Group], float] = defaultdict(float)
-        for (reader, within, subgroup, _), share in part.items():
-            assert reader is not None
-            checkpoints.check()
-            columns = sources(names(reader), derived)
-            is_plain = len(columns) == 1 and derived.keys().isdisjoint(names(reader))
-            group = Group(
-                None if is_plain and not by_value else reader, within, subgroup, (*derived.items(),)
-            )
-            # Neither a study's own subgroups nor cohorts that share their models are blurred by refitting.
-            is_blurred = is_plain and subgroup is None and question.fit_cohort is UNSET
-            for column in columns:
-                added[column, group] += share * (_SUBTRACTED_SHARE if is_blurred else 1.0)
-        for (column, group), share in added.items():
-            checkpoints.check()
-            found[column][group] = max(found[column].get(group, 0.0), share)
-    return found
-
-
-def _counted(counts: Counts) -> dict[Group, float]:
-    """A reader of one column can single out a patient only through the cohort, and any other by itself."""
-    question, found = counts.question, defaultdict[Group, float](float)
-    cohort, derived = (
-        (condition_of(question, question.cohort),) if question.cohort else (),
-        formulas(question),
-    )
-    readers: list[Reader] = [condition_of(question, text) for text in counts.conditions]
-    for cell in counts.cells:
-        sides = (question.treatment, cell.is_treated), (cell.subgroup, cell.is_inside)
-        parts = ((condition_of(question, text), holds) for text, holds in sides)
-        readers.append(All((*cohort, *(part if holds else Not(part) for part, holds in parts))))
-    for reader in (*readers, *map(ColumnReference, counts.columns)):
-        is_plain = len({*names(reader)}) == 1 and derived.keys().isdisjoint(names(reader))
-        found[Group(reader, cohort if is_plain and reader not in cohort else ())] += 1
-    for name in counts.described:
-        found[Group(ColumnReference(name), cohort)] += 1
-    return found
-
-
-def _parts(question: Question) -> Iterator[dict[Group, float]]:
-    """A study's sums, in parts. Those of one part have separate noise, so coinciding shares add up."""
-    parsed = partial(condition_of, question)
-    cohort = (parsed(question.cohort),) if question.cohort else ()
-    treated, copies = parsed(question.treatment), Counter(map(parsed, question.subgroups.values()))
-    arms = [(*cohort, arm) for arm in (treated, Not(treated))]
-    subgroups = {each: _SUBGROUPS_SHARE * count / copies.total() for each, count in copies.items()}
-    events = [question.outcome] * (question.outcome_type != "continuous")
-    events += [question.follow_up.competing] if question.follow_up and question.follow_up.competing else []
-    outcomes: list[Reader] = [
-        *map(parsed, events),
-        *(ColumnReference(name) for _, name in measures(question)),
-    ]
-    for outcome in outcomes:
-        yield {Group(outcome, arm): 1.0 for arm in arms}
-        yield {Group(outcome, arm, each): share for arm in arms for each, share in subgroups.items()}
-    for text in question.negative_controls:
-        yield {Group(parsed(text), arm): 1.0 for arm in arms}
-    member = _MEMBER_SHARE + _TABLE_SHARE * bool(question.covariates)
-    yield {Group(each, ()): member for each in cohort}
-    yield {Group(treated, cohort): member}
-    terms = [*map(parsed, criteria(question))]
-    yield {Group(term, tuple(terms[:at])): CRITERIA.size for at, term in enumerate(terms)}
-    described = min(_MOST_COVARIATE_SHARE, _COVARIATES_SHARE / max(len(question.covariates), 1))
-    yield {Group(ColumnReference(name), arm): described for name in question.covariates for arm in arms}
-    # Changing sides moves a subgroup's sum twice as far as joining the cohort does.
-    yield {Group(each, cohort): 4 * _MEMBER_SHARE * share for each, share in subgroups.items()}
-    yield {Group(ColumnReference(name), cohort): FORMULA_SHARE for name in derived_covariates(question)}
-
-
-def derived_covariates(question: Question) -> tuple[str, ...]:
-    return tuple(name for name in question.described if name in (question.derived or {}))

@@ -4,8 +4,10 @@ Analysts name their own columns, so two columns count as one if their concept se
 Only the new cohort's patients are read. Leaving out others, who would hide them, is the cautious error.
 """
 
-from collections.abc import Callable, Iterator, Mapping
-from functools import cache
+from collections import ChainMap, defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from functools import cache, lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
@@ -21,8 +23,20 @@ from fedeffect.study.grammar import renamed
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design, design_of
-from fedeffect.study.roles import uses
+from fedeffect.study.other_outcomes import Other, columns_of, other_outcomes
+from fedeffect.study.roles import measures, uses
 from fedeffect.study.table import Labels, Listed, Values
+
+_SPANS_KEPT = 256  # a judgement: a few blocks of each of some dozens of cohorts
+
+
+class _Past(NamedTuple):
+    """An earlier study's columns. It may have a thousand outcomes, so each is found without a search."""
+
+    names: dict[str, str]  # in this table
+    marked: dict[Hashable, list[str]]
+    readers: dict[str, list[Other]]  # the other outcomes that read each
+    others: set[str]
 
 
 class WithPastCohorts:
@@ -31,26 +45,27 @@ class WithPastCohorts:
     def __init__(self, cohort: StoredCohort, find: Callable[[Design], StoredCohort]) -> None:
         self._cohort = cohort
         self._find = find
-        self._found: dict[bytes, StoredCohort | None] = {}
+        self._pasts: dict[int, _Past | None] = {}  # by the identity of an entry
+        self._entries: list[Asked] = []  # which keeps each identity its own
         self._borrowed: dict[str, tuple[StoredCohort, str]] = {}
         self._keys = cache(lambda past: past.keys(0, past.rows))
+        self._shared = lru_cache(_SPANS_KEPT)(self._shared_rows)
+        self._marks = _marks_of(cohort)
+        self._found: dict[bytes, StoredCohort | None] = {}
         self.rows = cohort.rows
         self.kinds = dict(cohort.kinds)
 
     def aligned(self, asked: Asked, column: str) -> Iterator[Asked]:
         """An earlier study as a study of this table: once for each of its columns that counts as `column`."""
-        question = asked.question if isinstance(asked, Counts) else asked
-        past = self._past(design_of(question))
+        if id(asked) not in self._pasts:
+            self._entries.append(asked)
+            self._pasts[id(asked)] = self._borrow(asked.question)
+        past = self._pasts[id(asked)]
         if past is None:
             return
-        names = {name: f"past_{past.version[:16]}_{name}" for _, name in uses(question)}
-        for name, other in names.items():
-            if name in past.kinds:
-                self.kinds[other] = past.kinds[name]
-                self._borrowed[other] = past, name
-        for name in names:
-            if _is_akin(past, name, self._cohort, column):
-                yield _renamed(asked, names | {name: column})
+        akin = {name for mark in self._marks(column) for name in past.marked.get(mark, ())}
+        for name in sorted(akin & asked.columns.keys()):
+            yield _renamed(asked, ChainMap({name: column}, past.names), past.others, past.readers[name])
 
     def keys(self, start: int, stop: int) -> Keys:
         return self._cohort.keys(start, stop)
@@ -59,7 +74,7 @@ class WithPastCohorts:
         if column not in self._borrowed:
             return self._cohort.read(column, start, stop)
         past, name = self._borrowed[column]
-        _, here, there = np.intersect1d(self.keys(start, stop), self._keys(past), True, return_indices=True)
+        here, there = self._shared(past, start, stop)
         first = int(there[0]) if len(there) else 0
         values = past.read(name, first, int(there.max(initial=-1)) + 1)[there - first]
         rows = min(stop, self.rows) - start
@@ -77,6 +92,28 @@ class WithPastCohorts:
     def listed(self, column: str) -> Listed | None:
         return None
 
+    def _shared_rows(self, past: StoredCohort, start: int, stop: int) -> tuple[NDArray[np.intp], ...]:
+        return np.intersect1d(self.keys(start, stop), self._keys(past), True, return_indices=True)[1:]
+
+    def _borrow(self, question: Question) -> _Past | None:
+        cohort = self._past(design_of(question))
+        if cohort is None:
+            return None
+        others = other_outcomes(question)
+        past = _Past({}, defaultdict(list), defaultdict(list), {other.text for other in others})
+        marks = _marks_of(cohort)
+        for name in dict.fromkeys(name for _, name in uses(question)):
+            past.names[name] = f"past_{cohort.version[:16]}_{name}"
+            for mark in marks(name):
+                past.marked[mark].append(name)
+            if name in cohort.kinds:
+                self.kinds[past.names[name]] = cohort.kinds[name]
+                self._borrowed[past.names[name]] = cohort, name
+        for other in others:
+            for name in columns_of(other):
+                past.readers[name].append(other)
+        return past
+
     def _past(self, design: Design) -> StoredCohort | None:
         """None if the cohort is gone, and can no longer be compiled."""
         key = canonical_json(design)
@@ -88,58 +125,61 @@ class WithPastCohorts:
         return self._found[key]
 
 
-def _is_akin(past: StoredCohort, earlier: str, cohort: StoredCohort, column: str) -> bool:
-    theirs = _meaning(past.manifest.design, earlier)
-    ours = _meaning(cohort.manifest.design, column)
-    if theirs is None or ours is None:
-        return earlier == column and theirs == ours
-    return theirs[0] == ours[0] and bool(np.isin(past.members(theirs[1]), cohort.members(ours[1])).any())
+def _marks_of(cohort: StoredCohort) -> Callable[[str], list[Hashable]]:
+    """Gives what a column says of each of its concepts, or its name if it has that in every design."""
+    meanings = _meanings(cohort.manifest.design)
+
+    @cache
+    def marks(column: str) -> list[Hashable]:
+        if column not in meanings:
+            return [column]
+        says, concepts = meanings[column]
+        return [(says, concept) for concept in cohort.members(concepts).tolist()]
+
+    return marks
 
 
-def _meaning(design: Design, column: str) -> tuple[str, str] | None:
-    """What the column says, and of which concept set. None for one that has its name in every design."""
-    if column in design.lookbacks:
-        return "history", design.lookbacks[column].concepts
-    if column in design.outcomes:
-        return "event", column
-    if column in design.concepts:
-        return "history", column
-    if column == columns.NO_PRIOR_OUTCOME:
-        return "history", design.outcomes[0]
-    for outcome in design.outcomes:
-        if column in (columns.prior(outcome), columns.days_to(outcome)):
-            return "history" if column == columns.prior(outcome) else "time", outcome
-    return None
+def _meanings(design: Design) -> dict[str, tuple[str, str]]:
+    """What each column says, and of which concept set."""
+    meanings = {columns.NO_PRIOR_OUTCOME: ("history", design.outcomes[0])}
+    meanings |= {columns.prior(name): ("history", name) for name in design.outcomes}
+    meanings |= {columns.days_to(name): ("time", name) for name in design.outcomes}
+    meanings |= {name: ("history", name) for name in design.concepts}
+    meanings |= {name: ("event", name) for name in design.outcomes}
+    return meanings | {name: ("history", each.concepts) for name, each in design.lookbacks.items()}
 
 
-def _renamed(asked: Asked, names: Mapping[str, str]) -> Asked:
-    def each(texts: tuple[str, ...]) -> tuple[str, ...]:
+def _renamed(asked: Asked, names: Mapping[str, str], others: set[str], kept: Sequence[Other]) -> Asked:
+    """Of its other outcomes, it has only those that are `kept`."""
+
+    def each(texts: Iterable[str]) -> tuple[str, ...]:
         return tuple(renamed(text, names) for text in texts)
 
-    if isinstance(asked, Counts):
-        cells = tuple(cell._replace(subgroup=renamed(cell.subgroup, names)) for cell in asked.cells)
-        question = _renamed(asked.question, names)
-        assert isinstance(question, Question)
-        return Counts(question, each(asked.conditions), each(asked.columns), cells, each(asked.described))
-    plan = asked.follow_up
-    assert plan and plan.competing and asked.cohort
-    started = plan.treatment_time and names[plan.treatment_time]
-    times = {names[outcome]: names[time] for outcome, time in (plan.times or {}).items()}
-    return Question(
-        treatment=names[asked.treatment],
-        outcome=names[asked.outcome],
-        outcome_type=asked.outcome_type,
-        covariates=each(asked.covariates),
-        cohort=renamed(asked.cohort, names),
-        negative_controls=each(asked.negative_controls),
-        subgroups={name: renamed(text, names) for name, text in asked.subgroups.items()},
-        secondary_outcomes=each(asked.secondary_outcomes or ()) or UNSET,
+    earlier = asked.question
+    plan = earlier.follow_up
+    assert plan and plan.competing and earlier.cohort
+    times = {renamed(other.text, names): names[other.time] for other in kept if other.time}
+    question = Question(
+        treatment=names[earlier.treatment],
+        outcome=names[earlier.outcome],
+        outcome_type=earlier.outcome_type,
+        covariates=each(earlier.covariates),
+        cohort=renamed(earlier.cohort, names),
+        negative_controls=each(other.text for other in kept),
+        subgroups={name: renamed(text, names) for name, text in earlier.subgroups.items()},
         follow_up=replace(
             plan,
             times=times or UNSET,
             time=names[plan.time],
             competing=names[plan.competing],
-            treatment_time=started,
+            treatment_time=plan.treatment_time and names[plan.treatment_time],
         ),
-        derived={name: renamed(text, names) for name, text in (asked.derived or {}).items()} or UNSET,
+        derived={name: renamed(text, names) for name, text in (earlier.derived or {}).items()} or UNSET,
     )
+    if isinstance(asked, Counts):
+        conditions = each(text for text in asked.conditions if text not in others)
+        counted = (*question.described, *(name for _, name in measures(question)))
+        return Counts(
+            question, conditions + question.negative_controls, counted * bool(asked.counted), asked.each
+        )
+    return replace(asked, question=question)

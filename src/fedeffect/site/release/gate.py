@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from fedeffect.dictionary.usual_codes import without_public_parts
 from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
+from fedeffect.disclosure.noise import Noise
 from fedeffect.disclosure.outgoing import outgoing as protected_for_release
 from fedeffect.disclosure.sealing.envelopes import Scope, address
 from fedeffect.exact.message import Message, canonical_json
@@ -168,7 +169,8 @@ class Gate:
             return refusal
         question = question_of(answer.request)
         self._charged_again(answer)
-        self._budget.charge(answer.key, answer.task.owner, question, sent, policy)
+        if sent.cost and not Noise(answer.limits).is_off:
+            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:

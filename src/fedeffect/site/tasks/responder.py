@@ -420,8 +420,9 @@ class Responder:
                 return kept
         header = header_of(request)
         with ExitStack() as stack:
-            asked = f"{occasion} {key}" if is_new_draw else key, task.owner, (study := _study_of(request))
-            if is_charged(request):
+            study = _study_of(request)
+            asked = key, task.owner, study
+            if is_charged(request) and not is_kept:
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
             # Profile's counts are not charged, so a study that would be held later is held before them.
             if header.step in ("profile", "score") and self._budget.would_overspend(
@@ -431,6 +432,7 @@ class Responder:
                 workspace.checkpoint,
                 header.dry_run,
                 aside,
+                occasion,
             ):
                 self._await_approval(task, study)
             if is_kept:

@@ -1,0 +1,188 @@
+"""What a Score summary tells of a usual patient, worked out from its layout.
+
+There is one rule. A fact about her costs the squares of how far it moves each sum, in deviations of that
+sum's noise, added up. That is the squared z-score of the best guess at it, by a reader who knows all else.
+"""
+
+from collections.abc import Iterable
+from functools import lru_cache
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import astuple
+from numpy.typing import ArrayLike
+
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
+from fedeffect.messages.learner.sparse import balance
+from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.score import sealed
+from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
+from fedeffect.messages.score.traits import cost_of_traits, traits_layout
+from fedeffect.messages.sums import Layout
+from fedeffect.study.model import OutcomeType, Question
+from fedeffect.study.other_outcomes import other_outcomes
+
+_HALF = 0.5
+"""The share of her follow-up that an event takes away, and about what weighting adds to a usual patient."""
+
+
+class Cost(Struct, frozen=True, omit_defaults=True):
+    """The mu squared that each kind of fact costs. Where a study has several of a kind, each costs this."""
+
+    outcome: float = 0.0
+    """Her main outcome, in the sums over her arm."""
+    subgroup: float = 0.0
+    """The same, in the sums over a subgroup."""
+    other_outcome: float = 0.0
+    member: float = 0.0
+    """That she is in the cohort, or in an arm."""
+    side: float = 0.0
+    """That she is in a subgroup."""
+    covariate: float = 0.0
+    criterion: float = 0.0
+    """That one of the cohort's criteria excludes her."""
+
+    def __add__(self, other: "Cost") -> "Cost":
+        return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
+
+    def __mul__(self, factor: float) -> "Cost":
+        return Cost(*(floats(astuple(self)) * factor).tolist())
+
+
+PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariate=0.02)
+"""Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
+figures. journal/privacy-of-totals.md measures it."""
+
+
+def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
+    """At a mu of 1. `layout` is that of the sums that add up, as if the site were alone in its batch."""
+    step = _outcome_step(request.question, request.plan)
+    cost = PLANNING + _Reading(request.plan, layout, step).cost()
+    cost += _of_traits(int(summary.arrays["rows"][0]))
+    if own := request.own_plan(summary):
+        cost += _Reading(own, sealed.score_layout(own), step).cost()
+    return cost
+
+
+def expected_cost(question: Question) -> Cost:
+    """The cost of a small study of this question, before it is planned. A larger one has more noise."""
+    others = sorted(other.kind for other in other_outcomes(question))
+    kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
+    return _of_small_study(kinds, len(question.subgroups), bool(question.modifiers))
+
+
+@lru_cache(maxsize=64)
+def _of_small_study(kinds: tuple[OutcomeType, ...], subgroups: int, has_modifiers: bool) -> Cost:
+    rows = (50.0, 50.0)
+    populations = [PopulationPlan(rows, "ate"), PopulationPlan(rows, "att"), PopulationPlan(rows, "overlap")]
+    populations += [PopulationPlan(rows, "ate", subgroup) for subgroup in range(subgroups)]
+    plan = ScorePlan(
+        tuple(populations),
+        tuple(OutcomePlan(kind, 0.0, 0.0) for kind in kinds),
+        time_scale=(0.0, 1.0) if kinds[0] == "survival" else (),
+        criteria=1,
+        shares=(0.0,),
+        features=(1, 1, 1) if has_modifiers or subgroups else (0, 0, 0),
+    )
+    plans = plan, plan.for_site(rows)
+    return sum(
+        (_Reading(each, sealed.score_layout(each), 1.0).cost() for each in plans), PLANNING + _of_traits(100)
+    )
+
+
+def _of_traits(rows: int) -> Cost:
+    layout = traits_layout(rows)
+    told = {part.name: 1 / np.square(floats(part.noise)) for part in layout.parts}
+    member = told["patients"][0] + told["fingerprint"][0] + 1 / np.square(floats(layout.count_noise))
+    return Cost(outcome=cost_of_traits(rows), member=float(member))
+
+
+def _outcome_step(question: Question, plan: ScorePlan) -> float:
+    """An event, or a standard deviation. A formula can be written to take one patient to its bound."""
+    return plan.outcomes[0].reach if question.outcome in (question.derived or {}) else 1.0
+
+
+class _Reading:
+    """One layout, read for one patient in whichever arm hides her less."""
+
+    def __init__(self, plan: ScorePlan, layout: Layout, outcome_step: float) -> None:
+        self._plan = plan
+        self._step = outcome_step
+        self._noise = {part.name: np.broadcast_to(floats(part.noise), part.shape) for part in layout.parts}
+        self._noise["counts"] = np.broadcast_to(floats(layout.count_noise), layout.counts)
+
+    def cost(self) -> Cost:
+        rows = self._plan.rows_each
+        measures = self._plan.measures()
+        whole = [each for each in measures if each.outcome == 0 and each.whom.subgroup is None]
+        subgroups = [each for each in measures if each.whom.subgroup is not None]
+        others = [each for each in measures if each.outcome]
+
+        outcome = sum(map(self._outcome, whole))
+        outcome += self._told("pull", self._step * self._plan.headline.usual_weight.max())
+
+        member = self._told("counts", 1.0, slice(2)) + sum(map(self._member, whole))
+        member += sum(self._count(each) + _HALF * self._member(each) for each in subgroups)
+        member += _with_common_noise(self._count(each) + self._member(each) for each in others)
+        member += self._told("table", rows, (..., -1)) + self._terms() + self._told("time at risk", rows)
+        member += self._told("propensities", rows)
+        traits = self._told("gram", _HALF * rows) + self._told("mix", rows) + self._told("bins", rows)
+
+        term = max(self._told("table", rows), self._told(balance.NAME, 1.0))
+        return Cost(
+            outcome=outcome,
+            subgroup=max(map(self._outcome, subgroups), default=0.0),
+            other_outcome=max(map(self._outcome, others), default=0.0),
+            member=member + traits,
+            side=max((2 * self._count(each) + self._member(each) for each in subgroups), default=0.0),
+            covariate=term * (1 + _HALF * _HALF) + traits,
+            criterion=self._told("excluded", rows) + self._told("lost", rows),
+        )
+
+    def _outcome(self, measure: Measure) -> float:
+        name, weight = measure.name, measure.usual_weight
+        return (
+            self._told(f"means {name}", weight * (1.0 if measure.outcome else self._step), sealed.NUMERATORS)
+            + self._told(f"rates {name}", weight, sealed.NUMERATORS)
+            + self._told(f"intervals {name}", weight[:, None], sealed.EVENTS)
+            + self._told(f"events {name}", self._plan.rows_each)
+        )
+
+    def _member(self, measure: Measure) -> float:
+        name, weight = measure.name, measure.usual_weight
+        intervals = len(measure.edges) - 1
+        # With a model she adds about half of her weight to each arm's sum, and without one all to her own.
+        means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (1.0 if measure.outcome else _HALF)
+        return (
+            means
+            + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
+            + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
+            + self._told(f"rows {name}", self._plan.rows_each)
+        )
+
+    def _terms(self) -> float:
+        """Table 1's terms together, for a reader who knows her covariates. A number has two."""
+        if "table" not in self._noise:
+            return 0.0
+        shares = floats(self._plan.shares)
+        variances = np.where(shares < 1, shares * (1 - shares), _HALF)
+        return float(total(variances * np.square(self._plan.rows_each / self._noise["table"][0])).max())
+
+    def _count(self, measure: Measure) -> float:
+        subgroup = measure.whom.subgroup
+        if subgroup is None:
+            return self._told("counts", 1.0, list(sealed.outcome_counts(self._plan, measure.outcome)))
+        return self._told("counts", 1.0, list(sealed.subgroup_counts(subgroup)))
+
+    def _told(self, part: str, move: ArrayLike, entries: object = ...) -> float:
+        """By the one of these entries that has the least noise for her move. A part may be absent."""
+        if part not in self._noise:
+            return 0.0
+        noise: Floats = self._noise[part][entries]  # type: ignore[call-overload]
+        return float(np.square(floats(move) / noise).max(initial=0.0))
+
+
+def _with_common_noise(costs: Iterable[float]) -> float:
+    """Sums that have half of their noise's variance in common tell less than two of them would apart."""
+    return sum(sorted(costs)[-2:])
