@@ -1,4 +1,4 @@
-"""Biases and widths that are known and not mended. docs/accuracy.md and docs/nuisance-models.md list them."""
+"""Biases and widths that 0.4.0 had. Those that are marked are not mended."""
 
 import numpy as np
 from scipy.special import expit
@@ -15,7 +15,7 @@ def errors(run):
     return abs(run.estimate.effect.estimate) / run.estimate.standard_error
 
 
-@known("a site of 150 rows has too few patients to send the sums of a rule")
+@known("the pooled search follows a threshold on four signs only in part")
 def test_a_bedside_rule_leaves_the_estimate_centred_at_tiny_sites():
     assert errors(studied(network(0, two_signs, (150,) * 30))) < 2
 
@@ -28,7 +28,6 @@ def test_a_shape_beyond_the_search_is_covered():
     assert covers(studied(network(0, wave, (3000,) * 2)).estimate.effect, 0)
 
 
-@known("no site may send their sums, and their count says nothing")
 def test_rare_flags_that_point_both_ways_are_adjusted_for():
     flags = {f"rare_{at}": 0.01 for at in range(30)}
 
@@ -76,14 +75,13 @@ def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohor
     assert check(with_controls(below=80), "negative_controls").verdict == "pass"
 
 
-@known("a stretch with a few treated must be found at times, or one patient would decide an empty one")
 def test_a_rare_treatment_with_a_smooth_chance_has_no_empty_arm():
     for seed in range(12):
         sites = network(seed, lambda c: (c["age"] - 70) / 12, (700,) * 4, treats=-3.4)
         assert not any("nobody like" in warning for warning in studied(sites, features=4).estimate.warnings)
 
 
-@known("the seed deals the folds and keys the noise, both of which matter in a small study")
+@known("the seed keys the noise, which is a fifth of the sampling error or more")
 def test_another_seed_hardly_moves_a_small_study():
     sites = network(0, linear, (150,) * 6)
     estimates = [studied(sites, seed=seed, features=4).estimate for seed in range(6)]
@@ -97,7 +95,6 @@ def test_a_rare_outcome_has_an_interval_near_the_oracles():
     assert effect.high - effect.low < 1.3 * 3.92 * np.sqrt(4 * expit(-6.5) / 6000)
 
 
-@known("they cost up to five more rounds, and remove only part of the bias")
 def test_fourier_features_adjust_for_confounding_by_default():
     models = SharedModels.of(studied(network(0, linear, (2000,) * 2)).request)
     assert np.count_nonzero(models.balance[len(models.terms) :]) > 1000

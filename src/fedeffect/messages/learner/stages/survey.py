@@ -57,9 +57,10 @@ class Survey:
 
     @cached_property
     def frequencies(self) -> Floats:
-        """They are random. Once some have been kept, two in three lie near those."""
+        """They are random, and some are quick. Once some have been kept, two in three lie near those."""
         stream = Stream(self.models.problem.seed, "frequencies", self.number)
         drawn = self.models.frequencies(FREQUENCIES, stream)
+        drawn[FREQUENCIES // 2 :] *= np.resize([1.0, 2.0, 4.0], (FREQUENCIES // 2, 1))
         found = self.models.found_frequencies
         if len(found):
             near = 2 * len(drawn) // 3
