@@ -20,7 +20,7 @@ def least_strong(rows: int) -> float:
     It grows with the root of the rows, as does the chi-squared of a term that moves the estimate by a given
     share of its standard error.
     """
-    return 50 + 0.15 * math.sqrt(rows)
+    return 40 + 0.15 * math.sqrt(rows)
 
 
 def further_move(evidence: Floats, noise_variances: Floats) -> float:
