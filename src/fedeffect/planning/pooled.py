@@ -19,7 +19,7 @@ from fedeffect.messages.learner.stages.problem import Problem, problem_of
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import Header, header_of
 from fedeffect.planning.groups import groups_of
-from fedeffect.planning.proxies import bridge_allowance, network_moments
+from fedeffect.planning.proxies import network_moments
 from fedeffect.planning.score_plan import score_plan
 from fedeffect.planning.step import Step
 from fedeffect.study.omop.design import design_of
@@ -81,9 +81,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
     models = memory.with_sparse_model(memory.models.message())
     if header.question.proxies:
-        moments = network_moments(step.request, step.totals)
-        plan = replace(plan, bridge_allowance=bridge_allowance(step.request, moments))
-        models = moments.beside(models)
+        models = network_moments(step.request, step.totals).beside(models)
     header = replace(header, step="score", totals=plan, features=memory.models.features, method=METHOD)
     return Step("score", header.request(models), final=True)
 

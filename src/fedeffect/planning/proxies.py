@@ -6,10 +6,8 @@ import numpy as np
 
 from fedeffect.exact.maths import total
 from fedeffect.exact.message import Message
-from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.pooled import sums_layout
-from fedeffect.messages.proximal.findings import Findings
-from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
+from fedeffect.messages.proximal.moments import MomentPlan, Moments
 from fedeffect.messages.proximal.terms import CONSTANT
 from fedeffect.messages.sums import Total
 from fedeffect.planning.score_plan import Counted
@@ -35,9 +33,3 @@ def network_moments(request: Message, totals: Sequence[Total]) -> Moments:
     shares = ((shares + shares.T) / 2)[terms.owner[:, None], terms.owner]
     gap = counted.sums("proxy gap") / (weights[:, None] * shares[CONSTANT])
     return Moments(gram / (weights[:, None, None] * shares), gap, np.maximum(rows, 1.0))
-
-
-def bridge_allowance(request: Message, moments: Moments) -> float:
-    """In the outcome's standardised units."""
-    scale = residual_scales(SharedModels.of(request))["outcome"]
-    return scale * Findings.of(moments, MomentPlan.of(request)).allowance

@@ -14,13 +14,14 @@ import pytest
 from benchmarks.accuracy import real
 from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message
-from fedeffect.messages.protocol import BadSummary, Limits
-from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.local import inprocess
+from fedeffect.messages.pooled import sums_layout
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.planning.planner import next_step
-from fedeffect.planning.step import Step
-from fedeffect.scoring.proximal import expansion, scorer
+from fedeffect.scoring.proximal import expansion
+from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
@@ -83,14 +84,15 @@ def test_it_finds_the_effect_that_adjusting_for_the_proxies_misses(world):
 @pytest.mark.parametrize("wrong", ["outcome", "treatment"])
 def test_either_bridge_is_enough(wrong, monkeypatch):
     """One bridge is set to nothing, which is as wrong as plain adjustment. Both at once must fail."""
-    world, fit_bridges = Hidden(sizes=(6000,) * 2), scorer.fit_bridges
+    world, fit_bridges = Hidden(sizes=(6000,) * 2), SiteBridges.fit
 
     def without(*names):
         def broken(*arguments):
             fit = fit_bridges(*arguments)
-            return replace(fit, **{name: 0 * getattr(fit, name) for name in names})
+            zeros = {name: 0 * getattr(fit.by_fold, name) for name in names}
+            return replace(fit, by_fold=replace(fit.by_fold, **zeros))
 
-        monkeypatch.setattr(scorer, "fit_bridges", broken)
+        monkeypatch.setattr(SiteBridges, "fit", broken)
         return errors_from(estimate_of(world), world.effect)
 
     assert without(wrong) < 3
@@ -105,7 +107,7 @@ def test_a_curved_outcome_bridge_defeats_only_the_linear_method():
 
 def test_hermite_terms_are_orthonormal():
     points, weights = np.polynomial.hermite_e.hermegauss(10)
-    values = np.array([np.ones(10), *(expansion._hermite(points, degree) for degree in range(1, 5))])
+    values = np.array([np.ones(10), *(expansion.hermite(points, degree) for degree in range(1, 5))])
     assert values * weights @ values.T / weights.sum() == pytest.approx(np.eye(5), abs=1e-12)
 
 
@@ -171,6 +173,80 @@ def test_unsupported_combinations_are_refused_at_submission(changes, cause):
         parse_study(Hidden().study(**changes))
 
 
+@pytest.mark.parametrize(
+    "changes",
+    [{"estimand": "att"}, {"estimand": "overlap"}, {"cluster": "ward"}, {"secondary_outcomes": ["stay"]}],
+)
+def test_keys_that_the_bridges_do_not_serve_are_refused_by_name(changes):
+    with pytest.raises(StudyError, match=r"\[proxies\]") as refusal:
+        parse_study(Hidden().study(**changes))
+    assert f"`{next(iter(changes))}`" in str(refusal.value)
+
+
+def test_sites_that_are_each_too_weak_are_strong_together():
+    world = Hidden(sizes=(50,) * 24)
+    estimate, (twin, error) = estimate_of(world), two_stage(world.study(), world.draw(0))
+    assert {site.status for site in estimate.sites} == {"included"}
+    assert abs(estimate.effect.estimate - twin) < 1.5 * estimate.standard_error < 1.5 * 1.5 * error
+    assert check(estimate, "proxy_strength").verdict == "pass"
+
+
+def blur(site, rng):
+    for name in ("z0", "w0"):
+        site[name] = 0.6 * site[name] + rng.normal(size=len(site[name]))
+
+
+def reverse(site, rng):
+    site["w0"] *= -1
+
+
+@pytest.mark.parametrize("change", [blur, reverse])
+def test_sites_whose_proxies_reflect_the_confounder_differently_mislead_only_the_pooled_method(change):
+    world, rng = Hidden(sizes=(12_000,) * 4), np.random.default_rng(1)
+    sites = world.draw(0)
+    for site in list(sites.values())[::2]:
+        change(site, rng)
+    estimate, (twin, error) = estimate_of(world, sites), two_stage(world.study(), sites)
+    assert len(estimate.transfer.sites) == 4
+    assert errors_from(estimate, world.effect) < 3
+    assert estimate.effect.high - estimate.effect.low < 0.2
+    assert abs(twin - world.effect) > 3 * error or error > 0.2
+
+
+def test_small_sites_that_lack_a_proxy_on_each_side_get_bridges_for_the_rest():
+    world = Hidden(sizes=(200,) * 16, proxies=(2, 2))
+    sites = world.draw(0)
+    for site in list(sites.values())[::2]:
+        site["z1"][:] = site["w1"][:] = np.nan
+    estimate = estimate_of(world, sites)
+    assert len(estimate.transfer.sites) == 16
+    assert errors_from(estimate, world.effect) < 3 and estimate.standard_error < 0.11
+
+
+def test_text_proxies_serve_as_numbers_do():
+    world = Hidden(flags=True)
+    sites = world.draw(0)
+    as_numbers = estimate_of(world, sites)
+    for site in sites.values():
+        site["z0"] = np.where(site["z0"], "frail", np.resize(["fit", "well"], len(site["z0"])))
+        site["w0"] = np.where(site["w0"], "slow", "brisk")
+    as_text = estimate_of(world, sites)
+    assert errors_from(as_text, as_numbers.effect.estimate) < 1.5
+    assert as_text.standard_error < 1.2 * as_numbers.standard_error
+
+
+def test_subgroups_profiles_and_a_late_site_are_freed_of_the_confounder_too():
+    world = Hidden(sizes=(4000,) * 3)
+    sites = world.draw(0)
+    for site in sites.values():
+        site["y"] += site["a"] * site["sex"]
+    finished = run(world.study(subgroups={"men": "sex = 1"}, modifiers=["sex"]), sites, late=["site_02"])
+    women, men = finished.predict(MemoryTable.of({"sex": np.array([0.0, 1.0])}))
+    late = finished.estimate.sites[2].own
+    for found, truth in ((women, 1), (men, 2), (finished.estimate.subgroups["men"], 2), (late, 1.5)):
+        assert abs(found.estimate - truth) < 0.75 * (found.high - found.low) < 0.4
+
+
 def digest(sites=None, **options):
     study = MESSY.study(modifiers=["x0"], subgroups={"men": "sex = 1"})
     return run(study, sites or MESSY.draw(0), **options).estimate.digest()
@@ -195,41 +271,45 @@ def test_the_digest_ignores_order_blocks_threads_and_processor(monkeypatch):
     assert digest(backwards, threads=3) == elsewhere.strip() == expected
 
 
-@pytest.fixture(scope="module")
-def bridge_request():
-    """Of a study whose proxies are flags."""
-    world = Hidden(sizes=(2000,), flags=True)
-    request = run(world.study(), world.draw(0)).request
-    return world, Message({**request.meta, "step": "bridge"}, request.arrays)
+@pytest.mark.parametrize("flags", [False, True])
+def test_the_noise_on_the_moments_hides_a_patient_with_outlandish_values(flags, tmp_path_factory):
+    """The bound is on all the entries of a part at once. She also moves her site's own fit a little."""
+    world = Hidden(sizes=(400,) * 3, flags=flags)
+    sites = world.draw(0)
+    scoring = run(world.study(), sites).request
+    request = Message({**scoring.meta, "step": "census"}, scoring.arrays)
+    layout = sums_layout(request)
+
+    def sent(columns):
+        workspace = Workspace(tmp_path_factory.mktemp("site"))
+        draft = answers.answer(request, "site_00", MemoryTable.of(columns), Limits(), workspace)
+        assert not draft.summary.arrays  # nothing leaves in the open
+        return draft.sums / layout.noise_steps
+
+    usual = sent(sites["site_00"])
+    for row in range(4):
+        changed = {name: values.copy() for name, values in sites["site_00"].items()}
+        changed["y"][row] = 12
+        for name in ("z0", "w0"):
+            changed[name][row] = 1 - changed[name][row] if flags else 7
+        moves = sent(changed) - usual
+        for part in ("proxy gram", "proxy gap"):
+            assert 0 < np.linalg.norm(moves[layout.places[part]]) < 1.2 * FURTHEST
 
 
-def answer(request, columns, folder):
-    return answers.answer(request, "site", MemoryTable.of(columns), Limits(), Workspace(folder))
+@pytest.mark.parametrize("factor", [None, -100])
+def test_lost_or_absurd_moments_cannot_stop_or_mislead_sites_that_are_strong_alone(factor, monkeypatch):
+    def spoiled(step, summaries):
+        if step.request.meta["step"] == "census":
+            (total,) = step.totals
+            sums = {name: factor * each for name, each in total.sums.items() if factor and "proxy" in name}
+            step = replace(step, totals=[replace(total, sums=total.sums | sums)] if factor else [])
+        return next_step(step, summaries)
 
-
-def test_a_small_cell_of_two_proxies_withholds_the_moments(bridge_request, tmp_path_factory):
-    world, request = bridge_request
-    (site,) = world.draw(1).values()
-    sent = answer(request, site, tmp_path_factory.mktemp("whole"))
-    site["w0"][np.flatnonzero((site["a"] == 1) & (site["z0"] == 1) & (site["w0"] == 0))[3:]] = 1
-    withheld = answer(request, site, tmp_path_factory.mktemp("rare"))
-    assert sent.summary.arrays["gram"].any() and sent.parts and sent.cells
-    assert not any(array.any() for array in withheld.summary.arrays.values())
-    assert len(sent.summary.encode()) == len(withheld.summary.encode()) == summary_bytes(request, "site")
-
-
-def test_absurd_moments_are_refused_and_odd_ones_cannot_stop_a_study(bridge_request, tmp_path):
-    world, request = bridge_request
-    (site,) = world.draw(1).values()
-    arrays = answer(request, site, tmp_path).summary.arrays
-    for name, value in (("gram", 1e9), ("gap_rows", 0.0), ("even_rows", -1.0)):
-        with pytest.raises(BadSummary):
-            check_summary(request, "site", Message({}, {**arrays, name: 0 * arrays[name] + value}))
-    odd = Message({}, {name: values if "rows" in name else -100 * values for name, values in arrays.items()})
-    for summaries in ({}, {"odd": odd}):
-        step = next_step(Step("bridge", request), summaries)
-        sent = protect(step.request, "site", answer(step.request, site, tmp_path).summary, Limits())
-        check_summary(step.request, "site", sent.summary)
+    monkeypatch.setattr(inprocess, "next_step", spoiled)
+    estimate = estimate_of(Hidden())
+    assert len(estimate.transfer.sites) == 4
+    assert estimate.effect.low - estimate.standard_error < 1 < estimate.effect.high + estimate.standard_error
 
 
 def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):

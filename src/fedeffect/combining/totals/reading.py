@@ -55,7 +55,7 @@ class Reading:
             return None
         cut = self.cut(measure.outcome)
         either_way = cut.allowance(self.rows) if cut else 0.0
-        either_way += self.extrapolated(measure) + self.totals.plan.bridge_allowance
+        either_way += self.extrapolated(measure)
         if measure.outcome:
             # Among those whom the weights leave out, the effect may be from none to twice the others'.
             either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))

@@ -11,14 +11,15 @@ may differ in number, and a site moves the network's bridges only as far as its 
 See journal/proximal-totals.md.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from fedeffect.exact.linalg import eigh, matmul, matvec, transpose
-from fedeffect.exact.maths import Floats
-from fedeffect.messages.proximal.moments import Moments
+from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.proximal.moments import MomentPlan, Moments
 from fedeffect.messages.proximal.terms import OUTCOME, Sides, Terms
 from fedeffect.study.conditions import Mask
 
@@ -74,7 +75,7 @@ def ridge(strength: float) -> Gain:
 
 def fading(sides: Sides) -> Gain:
     """A step goes all the way in a clear direction, and hardly at all in one that chance could give."""
-    chance = sides.chance + 4
+    chance = 3 * sides.chance
     return lambda found: found / (found * found + chance * chance)
 
 
@@ -86,7 +87,7 @@ def linear_bridges(moments: Moments, linear: Sides) -> Bridges:
 
 def solve(moments: Moments, terms: Terms, usable: Mask) -> Bridges:
     linear = terms.sides(1, usable)
-    sides = terms.afforded(strength(moments, linear), usable)
+    sides = terms.afforded(strengths(moments, linear).min(), usable)
     return linear_bridges(moments, linear).stepped(moments, sides, fading(sides))
 
 
@@ -96,16 +97,28 @@ def squared_correlation(moments: Moments, sides: Sides) -> Floats:
     return np.clip(eigh(matmul(transpose(cross), cross))[0][..., -1], 0.0, 1.0)
 
 
-def strength(moments: Moments, sides: Sides) -> float:
-    """That of the weaker arm."""
-    return float((squared_correlation(moments, sides) * moments.rows).min())
+def correlation(moments: Moments, sides: Sides) -> float:
+    """Over both arms."""
+    return math.sqrt(total(strengths(moments, sides)) / total(moments.rows))
 
 
-def are_strong_enough(moments: Moments, sides: Sides) -> bool:
-    """Against the variance that is left, as in an F statistic: a few rows can show a close relation."""
+def strengths(moments: Moments, sides: Sides) -> Floats:
+    """Each arm's."""
+    return squared_correlation(moments, sides) * moments.rows
+
+
+def f_statistics(moments: Moments, sides: Sides) -> Floats:
+    """The strengths against the variance that is left, since a few rows can show a close relation."""
     squared = squared_correlation(moments, sides)
-    free = moments.rows - sides.chance
-    return bool((squared * free > sides.least_strength * (1 - squared)).all())
+    return squared * np.maximum(moments.rows - sides.chance, 0.0) / np.maximum(1 - squared, _LEAST_VARIANCE)
+
+
+def for_the_effect(by_arm: Floats, plan: MomentPlan) -> float:
+    """The strength of one ratio that is as precise as the arms' two together.
+
+    It is about their sum if the arms are of one size, and about the rare arm's if one is rare.
+    """
+    return float(1 / total(np.square(plan.other_shares) / np.maximum(by_arm, 1e-9)))
 
 
 def _whitened(moments: Moments, sides: Sides) -> tuple[Floats, Floats, Floats]:

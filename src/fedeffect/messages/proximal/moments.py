@@ -9,7 +9,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.stages.models import SharedModels
@@ -27,6 +27,7 @@ _SAMPLING_SHARE = 0.5
 """The noise on a moment, as a share of its sampling error. It can be large, since an error in one bridge
 reaches the estimate only times an error in the other."""
 _LEAST_ROOM = 4.0  # usual patients' products, that one patient's may reach
+_CURVED_ROOM = 9.0  # and with curved terms, whose tails are long
 _MOST_A_SIDE = 48  # terms, by judgement, since the moments grow with their square
 _LEAST_SCALE = 0.03
 
@@ -64,7 +65,7 @@ class MomentPlan:
         models = SharedModels.of(request)
         rows = np.maximum(models.rows * floats([1 - models.treated_share, models.treated_share]), 1.0)
         measures = Measures(header.question, header.encoding).all
-        room = FURTHEST * _SAMPLING_SHARE * math.sqrt(rows.min()) / _LEAST_ROOM
+        room = FURTHEST * _SAMPLING_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
         for kinds in range(len(KINDS), 1, -1):
             terms = Terms(measures, kinds)
             if terms.size <= room and terms.sides(kinds).width <= _MOST_A_SIDE:
@@ -74,6 +75,11 @@ class MomentPlan:
     @property
     def usual_odds(self) -> Floats:
         return self.rows[::-1] / self.rows
+
+    @property
+    def other_shares(self) -> Floats:
+        """For each arm, the share of the patients for whom its bridges must stand in."""
+        return self.rows[::-1] / total(self.rows)
 
     @property
     def gram_noise(self) -> Floats:

@@ -1,7 +1,7 @@
 """The terms in which both bridges are linear.
 
 The shared models first take out of each proxy all that the covariates and the arm explain. The residual is
-expanded in Hermite polynomials, and in their products with two indices of the covariates that the same
+expanded in Hermite polynomials, and in their products with four indices of the covariates that the same
 models supply. So the number of terms does not grow with the number of covariates.
 """
 
@@ -16,20 +16,12 @@ from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.proximal.measures import Measure
 from fedeffect.study.conditions import Mask
 
-PROPENSITY, PROGNOSIS = range(2)
+_GAP, _PROPENSITY, _PROGNOSIS, _LEVEL = range(4)
+"""The indices. The first and the last are of the outcome proxies: their gap between arms, and their level."""
 KINDS: tuple[tuple[int, int | None], ...] = (
-    (1, None),
-    (2, None),
-    (1, PROPENSITY),
-    (3, None),
-    (1, PROGNOSIS),
-    (4, None),
-    (2, PROPENSITY),
-    (2, PROGNOSIS),
-    (5, None),
-    (3, PROPENSITY),
-    (3, PROGNOSIS),
-    (6, None),
+    *((1, None), (2, None), (3, None), (1, _GAP), (1, _PROPENSITY), (1, _LEVEL), (1, _PROGNOSIS)),
+    *((2, _GAP), (4, None), (2, _PROPENSITY), (2, _LEVEL), (2, _PROGNOSIS)),
+    *((5, None), (3, _GAP), (3, _PROPENSITY), (6, None)),
 )
 """Each kind of term is a degree and an index. Stronger proxies admit more of them, in this order."""
 

@@ -79,8 +79,6 @@ class ScorePlan(Struct, frozen=True):
     features: tuple[int, int, int] = (0, 0, 0)
     """How many of the traits' features are plain, how many there are in all, and how many bins are
     counted."""
-    bridge_allowance: Annotated[float, Meta(ge=0)] = 0.0
-    """With proxies: the bias that weak or unbalanced ones may leave, in standardised units."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 

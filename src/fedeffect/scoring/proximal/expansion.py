@@ -15,6 +15,7 @@ from fedeffect.study.conditions import Mask
 
 # These are judgements. The floors and limits trade a little bias for stable moments.
 _LEADING_ROWS = 16_384
+_SHARED_ROWS = 50  # for which the network's scale counts, beside the site's own
 _FEW_VALUES = 22
 _FEW_SHARE = 0.1
 """A site lacks a proxy that has under `_FEW_VALUES` values, unless they are this share of its rows."""
@@ -40,17 +41,27 @@ class BridgeRows:
 
 
 class Expansion:
-    """The site's leading rows show which proxies it has, and give the scales of the indices."""
+    """The site's leading rows show which proxies it has, and give the scales of the terms."""
 
-    def __init__(self, plan: MomentPlan, scales: dict[str, float], cohort: Cohort, models: SiteFit) -> None:
+    def __init__(self, plan: MomentPlan, shared: dict[str, float], cohort: Cohort, models: SiteFit) -> None:
+        """`shared` has the network's scale of each model's residuals."""
         self.plan = plan
-        self.scales = scales
+        self._models = ["outcome", *(measure.model for measure in plan.terms.measures)]
         stop = min(cohort.rows, _LEADING_ROWS)
         block = cohort.block(0, stop)
-        counts = np.count_nonzero(~np.isnan(block.proxies[: len(plan.terms.measures)]), axis=1)
-        self.usable: Mask = np.append(True, counts >= min(_FEW_VALUES, _FEW_SHARE * stop))
-        self._filled = np.append(np.count_nonzero(block.known), counts) / stop
         fitted = models.predict(cohort.read(0, stop))
+        residuals, known = self._residuals(block, fitted)
+        counts = np.count_nonzero(known, axis=1)
+        self.usable: Mask = np.append(True, counts[1:] >= min(_FEW_VALUES, _FEW_SHARE * stop))
+        self._filled = counts / stop
+
+        squares = total(np.square(in_own_arm(residuals, block.treated)))
+        squares += _SHARED_ROWS * np.square([shared[name] for name in self._models])
+        self.scales = np.maximum(np.sqrt(squares / (counts + _SHARED_ROWS)), _LEAST_SPREAD)
+
+        control, treated = total(self._means(fitted)) / self.scales
+        gaps = (treated - control) * (self.usable & (plan.terms.side_of_owner == 1))
+        self._direction = gaps / max(float(np.abs(gaps).max()), 1e-9) / self.scales
         indices = self._indices(fitted)
         self._centres = total(indices)[:, None] / stop
         spreads = np.sqrt(total(np.square(indices - self._centres)) / stop)
@@ -60,17 +71,15 @@ class Expansion:
     def __call__(self, block: Block, fitted: Fitted) -> BridgeRows:
         layout = self.plan.terms
         treated = block.treated
-        recorded = np.ones((len(self.usable), len(treated)))
-        residuals = np.zeros((2, *recorded.shape))
+        residuals, known = self._residuals(block, fitted)
+        residuals /= self.scales[:, None]
+        recorded = np.ones(known.shape)
         for owner, measure in enumerate(layout.measures, 1):
-            values = block.proxies[owner - 1]
-            known = ~np.isnan(values) & self.usable[owner]
-            recorded[owner] = known / self._chance(owner, fitted.means.get(measure.recorded_model), treated)
-            residual = (values - fitted.means[measure.model]) / self.scales[measure.model]
-            residuals[:, owner] = np.where(known, residual, 0.0)
+            chance = self._chance(owner, fitted.means.get(measure.recorded_model), treated)
+            recorded[owner] = (known[owner] & self.usable[owner]) / chance
 
         terms = np.empty((2, layout.size, len(treated)))
-        terms[:, OUTCOME] = (block.outcome - fitted.means["outcome"]) * block.known / self.scales["outcome"]
+        terms[:, OUTCOME] = residuals[:, 0]
         terms[:, CONSTANT] = 1.0
         indices = ((self._indices(fitted) - self._centres) / self._spreads).clip(-_INDEX_REACH, _INDEX_REACH)
         for at in range(CONSTANT + 1, layout.size):
@@ -106,10 +115,23 @@ class Expansion:
         chance = filled if modelled is None else in_own_arm(modelled, treated)
         return np.maximum(chance, max(_LEAST_CHANCE * filled, 0.01))
 
+    def _means(self, fitted: Fitted) -> Floats:
+        """(2, owners, n), with the outcome as the first owner."""
+        return np.stack([fitted.means[name] for name in self._models], axis=1)
+
+    def _residuals(self, block: Block, fitted: Fitted) -> tuple[Floats, Mask]:
+        """From each arm's model, and 0 for a blank; and which values are not blank."""
+        proxies = block.proxies[: len(self._models) - 1]
+        known = np.vstack([block.known, ~np.isnan(proxies)])
+        return np.where(known, np.vstack([block.outcome, proxies]) - self._means(fitted), 0.0), known
+
     def _indices(self, fitted: Fitted) -> Floats:
-        """The log odds of treatment, and the prognosis."""
-        prognosis = total(fitted.means["outcome"], 0) / (2 * self.scales["outcome"])
-        return np.stack([logit(fitted.propensity.clip(1e-6, 1 - 1e-6)), prognosis])
+        """Those of `KINDS`. The outcome proxies are added in proportion to their gaps between the arms."""
+        means = self._means(fitted)
+        control, treated = total(means * self._direction[:, None], 1)
+        log_odds = logit(fitted.propensity.clip(1e-6, 1 - 1e-6))
+        prognosis = total(means[:, 0], 0) / (2 * self.scales[0])
+        return np.stack([treated - control, log_odds, prognosis, (treated + control) / 2])
 
 
 def in_own_arm(by_arm: Floats, treated: Mask) -> Floats:

@@ -4,24 +4,26 @@ A site starts from the network's bridges, and takes one step towards its own. Ea
 scored with the step that the other folds give, since a bias of small sites would not average out.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedeffect.cohort.rows import Block, Cohort
-from fedeffect.exact.linalg import dot, matmul
+from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.learner.interface import Fitted, SiteFit
+from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.messages.proximal import bridges
 from fedeffect.messages.proximal.bridges import Bridges
+from fedeffect.messages.proximal.findings import Findings
 from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
 from fedeffect.messages.proximal.terms import Sides
 from fedeffect.messages.score.plan import LEAST_NOISE, OutcomePlan
 from fedeffect.scoring.proximal.expansion import BridgeRows, Expansion, in_own_arm
-from fedeffect.scoring.proximal.moment_sums import MomentSums, folds_of
+from fedeffect.scoring.proximal.moment_sums import FOLDS, MomentSums, folds_of
 from fedeffect.scoring.totals.measures import Modelled
 
 _OWN_ROOM = 4.0
@@ -43,7 +45,12 @@ def moment_parts(request: Message, cohort: Cohort, models: SiteFit) -> dict[str,
 @dataclass(frozen=True)
 class SiteBridges:
     expansion: Expansion
+    shared: Bridges
     by_fold: Bridges
+    borrowed: float
+    """The share of the way to its own bridges that the site's step did not go."""
+    further: float
+    """`Findings.further` for the moments that it started from, in the outcome's standardised units."""
 
     @classmethod
     def fit(cls, request: Message, cohort: Cohort, models: SiteFit) -> "SiteBridges":
@@ -53,17 +60,41 @@ class SiteBridges:
         linear = terms.sides(1, expansion.usable)
         sums = MomentSums.of(expansion, cohort, models, _OWN_ROOM)
         own = sums.moments(held_out=False)
-        start = bridges.solve(_starting_moments(Moments.of(request), own, linear), terms, expansion.usable)
-        sides = terms.afforded(bridges.strength(own, linear), expansion.usable)
+        moments = _starting_moments(expansion.plan, Moments.of(request), own, linear)
+        start = bridges.solve(moments, terms, expansion.usable)
+        strength = float(bridges.strengths(own, linear).min())
+        sides = terms.afforded(strength, expansion.usable)
         by_fold = start.stepped(sums.moments(held_out=True), sides, bridges.ridge(sides.least_strength))
-        return cls(expansion, by_fold)
+        borrowed = linear.least_strength / (linear.least_strength + strength)
+        further = Findings.of(moments, expansion.plan).further * float(expansion.scales[0])
+        return cls(expansion, start, by_fold, borrowed, further)
 
-    def scores(self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled) -> Modelled:
+    def scores(
+        self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled
+    ) -> tuple[Fitted, Modelled]:
+        """The scores, and `fitted` as they change it.
+
+        The site's step is a last refinement, so what it moved is evidence of bias. So is `further`, scaled
+        so that the rule for bias gives it back. The effect that the shared models expect is confounded, and
+        so cannot allow for a site's mix of patients.
+        """
+        rows = self.expansion(block, fitted)
+        before = self._scores(self.shared, outcome, block, rows, plain)
+        after = self._scores(self.by_fold, outcome, block, rows, plain)
+        control, treated = after.means - before.means
+        errors = fitted.weights * plain.recorded * (after.residual - before.residual)
+        evidence = fitted.evidence.copy()
+        evidence[-1] += self.borrowed * (treated - control + np.where(block.treated, errors, -errors))
+        evidence[-1] += self.further / further_move(np.ones(1), np.zeros(1))
+        return replace(fitted, evidence=evidence, expected=np.zeros_like(fitted.expected)), after
+
+    def _scores(
+        self, chosen: Bridges, outcome: OutcomePlan, block: Block, rows: BridgeRows, plain: Modelled
+    ) -> Modelled:
         """The usual form of score, with h for the outcome's model, and Y - h times q over the weight."""
         treated = block.treated
-        rows = self.expansion(block, fitted)
-        shifts = self.expansion.scales["outcome"] * self._by_owner(rows, block, self.by_fold.outcome)
-        tilts = in_own_arm(self._by_owner(rows, block, self.by_fold.treatment), treated)
+        shifts = self.expansion.scales[0] * self._by_owner(rows, block, chosen.outcome)
+        tilts = in_own_arm(self._by_owner(rows, block, chosen.treatment), treated)
 
         unbounded = plain.means + total(shifts, 1)
         reach = max(outcome.reach, LEAST_NOISE)
@@ -83,6 +114,7 @@ class SiteBridges:
         """(2, owners, n): each measure's part of coefficients' x terms, as if in each arm."""
         owners = self.expansion.plan.terms.owner
         folds = folds_of(block)
+        coefficients = np.broadcast_to(coefficients, (FOLDS, 2, len(owners)))
         parts = np.zeros((2, *rows.recorded.shape))
         for term in np.flatnonzero(coefficients.any(axis=(0, 1))):
             parts[:, owners[term]] += coefficients[:, :, term].T.take(folds, axis=1) * rows.terms[:, term]
@@ -98,21 +130,20 @@ def _expansion(request: Message, cohort: Cohort, models: SiteFit) -> Expansion:
     return expansion
 
 
-def _starting_moments(network: Moments, own: Moments, linear: Sides) -> Moments:
-    """The network's, however few the site's rows, unless they show that its proxies are not like those.
+def _starting_moments(plan: MomentPlan, network: Moments, own: Moments, linear: Sides) -> Moments:
+    """The network's, however few the site's rows, unless its own are stronger.
 
-    The network's bridges would then leave the site confounded, so it must be strong enough alone.
+    If its rows show that its proxies are far poorer than the network's, the network's bridges would leave it
+    confounded, so it must be strong enough alone.
     """
-    whose = "the network's"
-    if bridges.are_strong_enough(network, linear):
-        most = _correlation(own, linear) + _SURE / np.sqrt(total(own.rows))
-        if most >= _correlation(network, linear) / 2:
-            return network
-        whose = "this site's"
-    if bridges.are_strong_enough(own, linear):
+    alone = bridges.f_statistics(own, linear)
+    together = bridges.for_the_effect(bridges.f_statistics(network, linear), plan)
+    at_best = bridges.correlation(own, linear) + _SURE / np.sqrt(total(own.rows))
+    is_poorer = at_best < bridges.correlation(network, linear) / 2
+    if alone.min() >= linear.least_strength and (is_poorer or bridges.for_the_effect(alone, plan) > together):
         return own
-    raise NotEstimable(_TOO_WEAK.format(whose=whose))
-
-
-def _correlation(moments: Moments, linear: Sides) -> Floats:
-    return np.sqrt(dot(bridges.squared_correlation(moments, linear), moments.rows) / total(moments.rows))
+    if together < linear.least_strength:
+        raise NotEstimable(_TOO_WEAK.format(whose="the network's"))
+    if is_poorer:
+        raise NotEstimable(_TOO_WEAK.format(whose="this site's"))
+    return network

@@ -73,8 +73,8 @@ def score_vectors(
         else:
             scored = _Scored(block, fitted, *censoring.scores(block, fitted.means))
         if bridges:
-            proximal = bridges.scores(plans[0].outcomes[0], block, fitted, scored.outcome)
-            scored = replace(scored, proximal=proximal)
+            refined, proximal = bridges.scores(plans[0].outcomes[0], block, fitted, scored.outcome)
+            scored = replace(scored, fitted=refined, proximal=proximal)
         pooled = scored
         if censoring and scored.retention is not None:
             pooled = replace(scored, retention=censoring.across_sites(block, scored.retention))
