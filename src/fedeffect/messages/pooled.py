@@ -28,6 +28,7 @@ from fedeffect.messages.sealed import MOST_NOISE
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.support.caching import cached_property
 
 
@@ -92,7 +93,9 @@ def sums_layout(request: Message) -> Layout:
     if header.step == "census":
         assert header.encoding is not None
         question = header.question
-        counts = census_layout(header.encoding, len(question.subgroups), 1 + len(other_outcomes(question)))
+        outcomes = 1 + len(other_outcomes(question))
+        continuous = len(continuous_outcomes(question))
+        counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous)
         return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
     return PooledScore.read(request).layout
 

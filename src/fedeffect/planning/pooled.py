@@ -76,7 +76,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     counted = sum(memory.sizes.get(site, 0) for total in step.totals if total.sums for site in total.sites)
     expected = sum(memory.sizes.values()) + memory.unheard_rows
     layout = pooled.sums_layout(step.request)
-    plan = score_plan(header, layout, step.totals, expected / max(counted, 1))
+    header, plan = score_plan(header, layout, step.totals, expected / max(counted, 1))
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
     models = memory.with_sparse_model(memory.models.message())

@@ -16,6 +16,7 @@ from fedeffect.messages.score.plan import OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan
+from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType
 from fedeffect.study.other_outcomes import other_outcomes
 
@@ -28,17 +29,21 @@ _LEAST_ROWS = 11.0
 _RESTATED: tuple[Estimand, ...] = ("att", "overlap")
 
 
-def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: float) -> ScorePlan:
-    """`growth` is the rows that all the study's sites are thought to have, over those of the sites
-    counted."""
+def score_plan(
+    header: Header, layout: Layout, totals: Sequence[Total], growth: float
+) -> tuple[Header, ScorePlan]:
+    """The header with its final bounds, and the plan.
+
+    `growth` is the rows that all the study's sites are thought to have, over those of the sites counted.
+    """
     question = header.question
-    encoding = header.encoding
-    assert encoding is not None
     counted = Counted(layout, [each for each in totals if each.sums])
     patients = np.maximum(counted.patients, _LEAST_ROWS)
     rows_each = 1 + float(counted.surely("further rows")[0] / total(patients))
     rows = patients * rows_each
     everyone = float(total(rows))
+    noise = float(counted.variances("beyond").max(initial=0.0))
+    encoding, spreads = with_wider_bounds(header, counted.sums("beyond"), noise, everyone)
     growth = min(max(growth, 1.0), _MOST_GROWTH)
 
     def population(
@@ -55,9 +60,10 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]
     reaches += [1.0] * (len(kinds) - len(reaches))
+    spreads += [1.0] * (len(kinds) - len(spreads))
     sums = counted.sums("outcomes")
     sums[:, census.ABSENT] = counted.surely("outcomes")[:, census.ABSENT]
-    outcomes = [_outcome(*each, everyone) for each in zip(kinds, reaches, sums, strict=True)]
+    outcomes = [_outcome(*each, everyone) for each in zip(kinds, spreads, reaches, sums, strict=True)]
 
     in_cluster = everyone / max(float(counted.sums("clusters")[0]), 2.0) if question.cluster else 0.0
     rows_each, in_cluster = _tidy([rows_each, in_cluster])
@@ -71,7 +77,7 @@ def score_plan(header: Header, layout: Layout, totals: Sequence[Total], growth: 
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),
     )
-    return _with_course(plan, counted) if question.follow_up else plan
+    return replace(header, encoding=encoding), _with_course(plan, counted) if question.follow_up else plan
 
 
 class Counted:
@@ -93,11 +99,11 @@ class Counted:
         return np.where(sums > _SURE * np.sqrt(self.variances(name)), sums, 0.0)
 
 
-def _outcome(kind: OutcomeType, reach: float, sums: Floats, rows: float) -> OutcomePlan:
+def _outcome(kind: OutcomeType, spread: float, reach: float, sums: Floats, rows: float) -> OutcomePlan:
     recorded = max(rows - float(sums[census.ABSENT]), _LEAST_ROWS)
     share = min(recorded / rows, 1.0)
     if kind == "continuous":
-        return OutcomePlan(kind, 0.0, 1.0, *_tidy([reach, share]))
+        return OutcomePlan(kind, 0.0, *_tidy([spread, reach, share]))
     events = min(max(float(sums[census.EVENTS]), 1.0), recorded - 1)
     risk = events / recorded
     rate = events / max(float(sums[census.LIVED]), _LEAST_ROWS) if kind == "survival" else 0.0

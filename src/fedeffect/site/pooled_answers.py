@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.encoded import EncodedCohort, encoded_cohort
 from fedeffect.cohort.flat.encoder import FEW
 from fedeffect.cohort.flat.exclusions import excluded_rows
-from fedeffect.cohort.flat.extremes import cut_counts
+from fedeffect.cohort.flat.extremes import beyond_counts, cut_counts
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.model_rows import Cohort, ModelRows
@@ -81,13 +81,13 @@ def answer(
             return _learn(request, site, cohort, limits)
         if header.step == "score":
             return _score(request, site, cohort, limits)
-        of_models = None
+        further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
         if header.question.proxies:
-            of_models = moment_parts(request, cohort, _site_models(request, cohort))
+            further |= moment_parts(request, cohort, _site_models(request, cohort))
         elif header.question.follow_up:
-            of_models = course_parts(cohort, _site_models(request, cohort))
+            further |= course_parts(cohort, _site_models(request, cohort))
         kind = header.question.outcome_type
-        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, of_models)
+        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further)
         return Draft(Message(), sums=sums)
 
 

@@ -8,7 +8,7 @@ from fedeffect.combining.estimate.assemble import effects_or_causes
 from fedeffect.combining.estimate.types import Omission
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.declaring import declaring
-from tests.estimation.pipeline.wards import EXACT, covers, known, redrawn, run
+from tests.estimation.pipeline.wards import EXACT, covers, redrawn, run
 
 
 def network(sizes, draw, effect):
@@ -148,9 +148,6 @@ def test_a_level_that_every_site_hides_is_allowed_for_in_the_other(usual):
     assert min(each.high - each.low for each in curve(exact, "age").values()) < 0.35
 
 
-@known(
-    "over 30 draws of the noise for each level the median widths are 0.58 and 0.54; 0.4.0 had 0.36 and 0.38"
-)
 def test_a_level_that_every_site_hides_leaves_another_curve_narrow():
     for usual in (0, 1):
         sites = with_a_hidden_level(usual)

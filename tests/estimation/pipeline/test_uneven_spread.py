@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import EXACT, run
+from tests.estimation.pipeline.wards import EXACT, redrawn, run
 
 SUBGROUPS = {"flagged": "flag = 1", "others": "flag = 0"}
 
@@ -35,5 +35,5 @@ def widths(kind, options):
 
 @pytest.mark.parametrize("kind", ["spread", "overlap", "treated"])
 def test_noise_does_not_narrow_an_interval(kind):
-    ratios = widths(kind, None) / widths(kind, EXACT)
+    ratios = np.mean([widths(kind, redrawn(draw)) for draw in range(4)], axis=0) / widths(kind, EXACT)
     assert ratios.min() > 0.97 and ratios.max() < 2

@@ -1,7 +1,10 @@
 """Intervals allow for a few patients whom a site hides, or happens not to have."""
 
+import numpy as np
+import pytest
+
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import covers, run
+from tests.estimation.pipeline.wards import covers, redrawn, run
 
 
 def test_a_subgroup_allows_for_the_few_outside_it_where_the_cohort_stands_for_it():
@@ -16,11 +19,23 @@ def test_a_subgroup_allows_for_the_few_outside_it_where_the_cohort_stands_for_it
     assert covers(found, -1) and found.high - found.low < 0.35
 
 
-def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows():
+@pytest.fixture(scope="module")
+def with_a_rare_harm():
+    """About 45 patients have the whole effect of 0.4, and Profile's noise often hides them."""
+
     def harm(random, rows, at):
         return {"harm": (random.random(rows) < 0.004) * random.gamma(4, 25, rows)}
 
     sites = network([8000] * 2 + [600] * 12, harm, lambda c: c["harm"])
-    entries = run(sites, covariates=["age"]).estimate.sites
+    return [run(sites, redrawn(draw), covariates=["age"]).estimate for draw in range(6)]
+
+
+def test_a_rare_large_harm_counts_in_the_headline_whatever_the_noise(with_a_rare_harm):
+    assert all(each.outcome_bounds.high > 100 for each in with_a_rare_harm)
+    assert np.mean([each.effect.estimate for each in with_a_rare_harm]) > 0.25
+
+
+def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows(with_a_rare_harm):
+    entries = [site for each in with_a_rare_harm for site in each.sites]
     given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
-    assert sum(all(covers(each, 0.4) for each in intervals) for intervals in given) >= 13
+    assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14

@@ -39,6 +39,20 @@ def cut_counts(question: Question, encoding: Encoding, table: Table, workspace: 
     return cut
 
 
+def beyond_counts(question: Question, encoding: Encoding, table: Table, workspace: Workspace) -> Floats:
+    """(continuous outcomes, below and above, bins): the patients beyond bounds that nobody declared."""
+    columns = continuous_outcomes(question)
+    counts = np.zeros((len(columns), 2, len(distances.DOUBLINGS)))
+    for sides, column, outcome in zip(counts, columns, (encoding.outcome, *encoding.others), strict=False):
+        if outcome.bounds_from != "profile":
+            continue
+        for ends in _patients_ends(column, question, table, workspace):
+            for side, values, bound in zip(sides, ends, outcome.bounds, strict=True):
+                if bound != outcome.centre:
+                    side += distances.doubling_counts((values - outcome.centre) / (bound - outcome.centre))
+    return counts
+
+
 def _patients_ends(
     column: str, question: Question, table: Table, workspace: Workspace
 ) -> Iterator[tuple[Floats, Floats]]:

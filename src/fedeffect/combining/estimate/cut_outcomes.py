@@ -69,7 +69,10 @@ class Cut:
 
     def _far(self) -> Floats:
         """The far bins' counts. They need less evidence once some patients were surely cut."""
-        return self._sure(_TO_ALLOW if self._sure(_TO_ALLOW)[0] else _TO_ALLOW_FAR)[1:]
+        if not self._sure(_TO_ALLOW)[0]:
+            return self._sure(_TO_ALLOW_FAR)[1:]
+        is_in_tail = np.logical_and.accumulate(self.counts > _TO_SHOW * math.sqrt(self.variance))
+        return np.where(is_in_tail, self.counts, self._sure(_TO_ALLOW))[1:]
 
     def _sure(self, deviations: float) -> Floats:
         """The counts, with 0 for each that noise could have made."""

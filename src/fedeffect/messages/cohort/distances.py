@@ -19,6 +19,15 @@ FAR_EDGES = np.ldexp(1.0, 3 * np.arange(20))
 """Where each bin past a bound begins, in multiples of the bounds' width."""
 CUT_COUNTS = 1 + len(FAR_EDGES)
 
+DOUBLINGS = np.ldexp(1.0, np.arange(8))
+"""Where each of the Census's bins begins, in multiples of a bound's distance from the centre."""
+
+
+def doubling_counts(multiples: Floats) -> NDArray[np.int64]:
+    """A value beyond the last bin is in none, since no sum could hold its square."""
+    bins = np.searchsorted(DOUBLINGS, multiples[(multiples > 1) & (multiples <= 2 * DOUBLINGS[-1])]) - 1
+    return np.bincount(bins, minlength=len(DOUBLINGS))
+
 
 def cut_counts(excess: Floats) -> NDArray[np.int64]:
     """All who are past a bound, and then those in each far bin. `excess` is in widths of the bounds."""

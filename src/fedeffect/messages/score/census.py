@@ -8,6 +8,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from fedeffect.messages.cohort.distances import DOUBLINGS
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.messages.score.sealed import part
@@ -15,6 +16,8 @@ from fedeffect.messages.score.table_terms import term_count
 from fedeffect.messages.sums import Layout
 
 NOISE = 8.0  # patients
+_BEYOND_NOISE = 2.5
+"""Few patients are beyond an outcome's bounds, and a few dozen of them can be the whole effect."""
 MOST_ROWS = 20
 """Of one patient's, that count."""
 TABLE_ROWS = 4096
@@ -25,7 +28,7 @@ ABSENT, EVENTS, LIVED = range(3)
 
 
 @lru_cache(maxsize=4)
-def census_layout(encoding: Encoding, subgroups: int, outcomes: int) -> Layout:
+def census_layout(encoding: Encoding, subgroups: int, outcomes: int, continuous: int) -> Layout:
     intervals = len(FINE_EDGES) - 1
     course = np.full((2, intervals), NOISE)
     return Layout(
@@ -36,6 +39,7 @@ def census_layout(encoding: Encoding, subgroups: int, outcomes: int) -> Layout:
             part("outcomes", np.full((outcomes, 3), NOISE)),
             part("course", course),  # the main outcome's events, and those that the models expect
             part("censoring", [course, course * math.sqrt(intervals)]),  # each arm's censored, and at risk
+            part("beyond", np.full((continuous, 2, len(DOUBLINGS)), _BEYOND_NOISE)),  # the default bounds
             part("terms", np.full(term_count(encoding), NOISE)),
         )
     )

@@ -116,7 +116,7 @@ def agree_outcome(
     if declared and declared[0] == declared[1]:
         declared = None
     if seen is None and declared is None and column.mean:  # nearly everyone's value is then the only scale
-        seen = _rounded(column.mean - abs(column.mean), column.mean + abs(column.mean))
+        seen = rounded_outwards(column.mean - abs(column.mean), column.mean + abs(column.mean))
     if place == 0 and question.outcome_bounds:
         chosen: tuple[Bounds, BoundsSource] | None = question.outcome_bounds, "study"
     else:
@@ -153,7 +153,7 @@ def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:
     below, above = reaches
     if median - below == median + above:
         return None, 0.0
-    return _rounded(median - below, median + above), math.sqrt(variance)
+    return rounded_outwards(median - below, median + above), math.sqrt(variance)
 
 
 def _chosen(declared: Bounds | None, seen: Bounds | None) -> tuple[Bounds, BoundsSource] | None:
@@ -165,7 +165,7 @@ def _chosen(declared: Bounds | None, seen: Bounds | None) -> tuple[Bounds, Bound
     return ((low, high), "profile") if low < high else (declared, "dictionary")
 
 
-def _rounded(low: float, high: float) -> Bounds:
+def rounded_outwards(low: float, high: float) -> Bounds:
     """Outwards, to two digits of their distance apart."""
     step = Decimal(1).scaleb(Decimal(high - low).adjusted() - 1)
     return (

@@ -22,9 +22,9 @@ def census_sums(
     encoding: Encoding,
     kind: OutcomeType,
     cohort: Cohort,
-    modelled: dict[str, Floats] | None = None,
+    further: dict[str, Floats] | None = None,
 ) -> Vector:
-    """`modelled` has the parts that need the models: those of proxies, or of a survival study's course."""
+    """`further` has the parts that need the models or the table, and not just the cohort's rows."""
 
     def of_block(start: int, stop: int) -> Named:
         return _block_sums(cohort.block(start, stop, ()), kind)
@@ -39,7 +39,7 @@ def census_sums(
     terms = table.term_sums(encoding, histograms, reach=0.0)  # only the flags are counted
     parts["terms"] = terms[0, 0] + terms[0, 1]
     parts |= dict.fromkeys(("course", "censoring"), floats(0.0))
-    return layout.pack(sums["patients"] / ONE, parts | (modelled or {}))
+    return layout.pack(sums["patients"] / ONE, parts | (further or {}))
 
 
 def _block_sums(block: Block, kind: OutcomeType) -> Named:
