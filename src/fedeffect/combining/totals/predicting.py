@@ -14,7 +14,7 @@ from fedeffect.combining.totals.sites import site_entries
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.encoding import Category, Codes, Number
 from fedeffect.messages.pooled import PooledScore
-from fedeffect.messages.score.effect_traits import MOST_LEVELS, Bins, Trait
+from fedeffect.messages.score.effect_traits import MOST_LEVELS, Bins, Trait, lopsided_subgroups
 from fedeffect.messages.sums import Total
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.spelling import unknown
@@ -49,7 +49,7 @@ def predicted(
     else:
         effects = at_site(function, bins, entry) if entry else function.at(bins)
         findings = chain(findings, _unseen(function, bins, site))
-    causes = first_causes(profiles.rows, chain(findings, _in_small_subgroups(asked, profiles, bins)))
+    causes = first_causes(profiles.rows, chain(findings, _in_small_subgroups(asked, profiles)))
     return [cause or effect for cause, effect in zip(causes, effects, strict=True)]
 
 
@@ -115,15 +115,11 @@ def _unseen(function: Profiles, bins: Mapping[Trait, Bins], site: str | None) ->
             yield is_unseen, f"Column {trait.name!r} has a value that next to nobody in the study had."
 
 
-def _in_small_subgroups(request: PooledScore, profiles: Table, bins: Mapping[Trait, Bins]) -> Findings:
-    """The profiles on the smaller side of a subgroup that was too small, or too large, to be a trait."""
-    fitted = {trait.name for trait in bins if trait.column is None}
-    everyone, *others = request.plan.populations
-    rows = [sum(each.rows) for each in others if each.subgroup is not None]
-    by_name = dict(zip(sorted(request.question.subgroups), rows, strict=True))
+def _in_small_subgroups(request: PooledScore, profiles: Table) -> Findings:
+    smaller_sides = lopsided_subgroups(request.question, request.plan)
     for name, inside in _given_subgroups(request, profiles).items():
-        if name not in fitted:
-            yield inside != (2 * by_name[name] > sum(everyone.rows)), _too_few(name)
+        if name in smaller_sides:
+            yield inside == smaller_sides[name], _too_few(name)
 
 
 def _too_few(subgroup: str) -> str:

@@ -110,8 +110,9 @@ class ProfileSums:
         covariance = linalg.matmul(linalg.matmul(centring, sums.pull_covariance(sums.level)), centring.T)
         whitening = linalg.solve_lower(linalg.cholesky(covariance), centring)
         scores = linalg.matvec(whitening, sums.pull)
-        ratios = self.relative_variance(plain, whitening[: len(plain) - 1, : len(plain)])
-        ratios = np.append(np.maximum(ratios, 1.0), np.ones(len(parabolas)))
+        leading = [at for at in plain if at < self.features.plain]
+        ratios = self.relative_variance(leading, whitening[: len(leading) - 1, : len(leading)])
+        ratios = np.append(np.maximum(ratios, 1.0), np.ones(len(scores) - len(ratios)))
         return float(total(scores * scores / ratios)), len(scores)
 
 

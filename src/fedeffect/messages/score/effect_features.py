@@ -27,9 +27,9 @@ Kind = Literal["plain", "bend", "product", "finer product"]
 _LENGTH: dict[Kind, float] = {"plain": 0.4, "bend": 0.22, "product": 0.15, "finer product": 0.18}
 _PROBES_LENGTH = 0.05
 """Each kind's share of the vector's squared length. A larger share has less noise."""
-_MOST = 160
+_MOST, _MOST_LEADING = 160, 48
 _LEAST_BENDS, _MOST_BENDS = 3, 32
-_LEAST_PRODUCTS = 24
+_LEAST_PRODUCTS = 12
 _HIGHEST_IN_PAIR, _HIGHEST_IN_TRIPLE = 14, 3  # orders
 _IN_TRIPLES = 6  # leading traits
 _TRIPLE_COST, _SUBGROUP_COST = 4.0, 2.0
@@ -66,9 +66,10 @@ class EffectFeatures:
         plain = [Feature("plain")]
         for trait in traits:
             plain += [Feature("plain", (trait,), (shape,)) for shape in (*trait.plain, trait.blank)]
-        self.plain = len(plain)
+        self.plain = min(len(plain), _MOST_LEADING)
+        """How many of the leading plain features have further sums, for variances and for single sites."""
 
-        room = min(12 + math.isqrt(int(rows)) // 2 + math.comb(len(traits), 2), _MOST - self.plain)
+        room = min(12 + math.isqrt(int(rows)) // 2 + math.comb(len(traits), 2), _MOST - len(plain))
         numbers = [trait for trait in traits if isinstance(trait, NumberTrait)]
         each = min(max(room * 2 // 5 // max(len(numbers), 1), _LEAST_BENDS), _MOST_BENDS)
         bends = [Feature("bend", (trait,), (shape,)) for trait in numbers for shape in trait.bends(each)]

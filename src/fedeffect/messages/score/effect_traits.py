@@ -21,7 +21,8 @@ Bins = NDArray[np.intp]
 
 MOST_LEVELS = 12
 """Of one category, that are told apart. The others share a bin."""
-_MOST_LEVELS_IN_ALL = 120
+_MOST_PLAIN = 148
+"""Shapes of all the traits together, blanks included. A summary grows with the square of this."""
 _LEAST_SUBGROUP = 66.0
 """The rows that the Census must show both inside a subgroup and outside it."""
 _FURTHEST = 4.0  # standard deviations, for a number's own value
@@ -130,7 +131,8 @@ def traits_of(question: Question, encoding: Encoding, plan: ScorePlan) -> list[T
     """A number that no site could describe has no common scale, and is left out."""
     sources = [question.covariates.index(name) for name in question.modifiers]
     categories = sum(isinstance(encoding.columns[source], Category) for source in sources)
-    most_levels = min(MOST_LEVELS, _MOST_LEVELS_IN_ALL // max(categories, 1))
+    for_each = (_MOST_PLAIN - 2 * (len(sources) - categories)) // max(categories, 1)
+    most_levels = min(MOST_LEVELS, for_each - 2)  # beside the other levels, and a blank
     traits: list[Trait] = []
     for source in sources:
         column = encoding.columns[source]
@@ -138,12 +140,21 @@ def traits_of(question: Question, encoding: Encoding, plan: ScorePlan) -> list[T
             traits.append(LevelTrait(column.name, source, column, min(len(column.levels), most_levels)))
         elif column.typical:
             traits.append(NumberTrait(column.name, source, column))
-    names = sorted(question.subgroups)
+    room = (_MOST_PLAIN - sum(len(trait.plain) + 1 for trait in traits)) // 2
+    lopsided = lopsided_subgroups(question, plan)
+    subgroups = [LevelTrait(name, at, None, 2) for at, name in enumerate(sorted(question.subgroups))]
+    return [*traits, *[each for each in subgroups if each.name not in lopsided][:room]]
+
+
+def lopsided_subgroups(question: Question, plan: ScorePlan) -> dict[str, bool]:
+    """Those with too few patients on one side to be traits, and whether that side is the inside."""
     everyone = sum(plan.populations[0].rows)
-    for each in plan.populations:
-        if each.subgroup is not None and _LEAST_SUBGROUP <= sum(each.rows) <= everyone - _LEAST_SUBGROUP:
-            traits.append(LevelTrait(names[each.subgroup], each.subgroup, None, 2))
-    return traits
+    sizes = (sum(each.rows) for each in plan.populations if each.subgroup is not None)
+    return {
+        name: 2 * rows < everyone
+        for name, rows in zip(sorted(question.subgroups), sizes, strict=True)
+        if min(rows, everyone - rows) < _LEAST_SUBGROUP
+    }
 
 
 def is_misread_if_odd(column: Number | Category) -> bool:
