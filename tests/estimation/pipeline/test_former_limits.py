@@ -47,7 +47,8 @@ def test_two_extreme_outcomes_stay_in_the_mean():
 
 @known("the reading varies by about 5% with the seed")
 def test_a_site_with_no_floor_shows_an_extreme_outcome_to_a_twentieth():
-    assert read_cost(1e4, UNPROTECTED) == pytest.approx(1e4, rel=0.05)
+    for seed in range(20):
+        assert read_cost(1e4, UNPROTECTED, seed=seed) == pytest.approx(1e4, rel=0.05)
 
 
 @pytest.mark.parametrize("differing", [0, 1, 3])

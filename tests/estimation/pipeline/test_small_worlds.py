@@ -135,7 +135,7 @@ def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
     exact = run(sites, EXACT, **STUDY, subgroups={"old": "age >= 60"}).estimate.estimands.overlap
     assert exact.high - exact.low < 0.045
     assert all(miss(each, -0.04) < 3 for each in overlaps)
-    assert any("widened" in warning for warning in estimate.warnings)
+    assert any("allows for any effect" in warning for warning in estimate.warnings)
 
 
 @pytest.mark.parametrize(("sizes", "exceptions"), [((150,) * 30, 0), ((8000,) * 2, 0.001)])
