@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import EXACT, check, joined, known, redrawn, run
+from tests.estimation.pipeline.wards import EXACT, check, joined, redrawn, run
 
 STUDY = {
     "outcome": "y",
@@ -158,7 +158,6 @@ def test_a_continuous_outcome_is_bounded_too():
     assert "'egfr'" in check(estimate, "overlap").sentence
 
 
-@known("over 30 draws of the noise the median width is 0.0423, and it was 0.0396 in 0.4.0")
 def test_a_subgroup_with_overlap_stays_narrow_with_a_continuous_outcome():
     def width(draw):
         _, estimate = barred_with_a_continuous_outcome(redrawn(draw))

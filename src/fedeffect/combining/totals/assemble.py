@@ -44,7 +44,7 @@ def combine(
     table_one = table.table_one(everyone, odd)
 
     controls = Controls.of(network)
-    checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
+    checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone, table_one)]
     flags = history.balance(everyone, asked.sparse) if asked.sparse else None
     checks += [history.diagnostic(flags)] if flags else []
     checks += proxy_diagnostics(request) if question.proxies else []

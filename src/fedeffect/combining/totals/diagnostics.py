@@ -25,14 +25,14 @@ _LEAST_CHANGE = 0.3  # in the log hazard ratio, that is worth a warning
 _PLAINLY = 3.0  # standard errors, beyond which a hazard ratio is said to change
 
 
-def diagnostics(reading: Reading) -> Iterator[Diagnostic]:
+def diagnostics(reading: Reading, table: TableOne | None = None) -> Iterator[Diagnostic]:
     headline = reading.headline
     equipoise, tails, errors, followed = map(
         reading.totals.part, ("equipoise", "tails", "errors", "followed")
     )
     assert headline and equipoise and tails and errors and followed  # they open together
     yield _equipoise(reading, equipoise)
-    yield _overlap(reading, tails)
+    yield _overlap(reading, tails, table)
     yield _effective_size(reading)
     yield _model_fit(reading, headline, errors)
     yield _model_bias(reading, headline)
@@ -92,7 +92,7 @@ def _equipoise(reading: Reading, counted: Noisy) -> Diagnostic:
     )
 
 
-def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
+def _overlap(reading: Reading, tails: Noisy, table: TableOne | None) -> Diagnostic:
     counts = np.maximum(tails.values[sealed.UNLIKELY, 0], reading.off_support)
     is_sure = counts > _SURE * np.sqrt(tails.variances[sealed.UNLIKELY, 0])
     always, never = (round(each) for each in np.where(is_sure, counts, 0.0).tolist())
@@ -104,11 +104,14 @@ def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
         consequence = (
             "One arm has nobody like them, so overlap fails, and the interval allows for any effect in them."
         )
+    if table and table.lines:
+        widest = max(table.lines, key=lambda line: abs(line.before.difference or 0.0))
+        consequence += f" Before weighting, the arms differ most in {widest.covariate!r}."
     share = min((always + never) / rows, 1.0)
     return verdict(
         "overlap",
         share,
-        extrapolated <= MOST_WITHOUT_CHOICE * rows,
+        extrapolated <= (0 if reading.off_support.any() else MOST_WITHOUT_CHOICE * rows),
         f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost always "
         f"({share:.1%} in all).",
         f"{consequence} {_remedy(reading)}",

@@ -25,8 +25,8 @@ MOST_WITHOUT_CHOICE = 0.05
 _EMPTY = 0.002
 """An arm is empty among such patients if it holds under this share of them, beyond the noise."""
 _APART = 0.6
-"""Noise can make any thin tail look empty. So the wider tails count only if this share of the widest lies
-within the next, as a barred kind of patient does. A smooth tail has about 0.4 there."""
+"""Noise can make any thin tail look empty. So a tail counts only if it holds this share of the next wider
+one, as a barred kind of patient does. A smooth tail holds about 0.4."""
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
 
@@ -61,7 +61,8 @@ class Reading:
             either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
             return Contrast(arms, (either_way, either_way), scaling, measure.is_risk)
-        allowances = either_way + max(-self.bias, 0.0), either_way + max(self.bias, 0.0)
+        bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else self.bias
+        allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, self.encoding.outcome, measure.is_risk)
 
     def cut(self, outcome: int) -> Cut | None:
@@ -92,8 +93,11 @@ class Reading:
         lie."""
         if self.model_bias is not None:
             return self.model_bias
-        evidence = self.totals.part("evidence")
-        arms = self.totals.means(self.totals.plan.headline)
+        return self._bias_in(self.totals.plan.headline, "evidence")
+
+    def _bias_in(self, measure: Measure, part: str) -> float:
+        evidence = self.totals.part(part)
+        arms = self.totals.means(measure)
         if evidence is None or arms is None:
             return 0.0
         size = float(arms.denominators[0])
@@ -109,8 +113,11 @@ class Reading:
         nobody = _nobody(tails)
         is_empty = tails.values[sealed.AGAINST_ODDS] <= nobody
         is_many = unlikely > np.maximum(MOST_WITHOUT_CHOICE * (self.rows[0] + self.rows[1]), nobody)
-        is_many[1:] &= unlikely[1] > _APART * unlikely[-1]
-        return np.where(is_empty & is_many, unlikely, 0.0).max(axis=0)
+        # Noise can give a few patients any shape, so theirs must be beyond it.
+        doubt = np.where(is_many, 0.0, _MANY_NOISES * np.sqrt(tails.variances[sealed.UNLIKELY]))
+        is_barred = (unlikely - doubt)[:-1] > _APART * np.maximum(unlikely[1:], nobody[1:])
+        is_barred[0] |= is_many[0]
+        return np.where(is_empty[:-1] & is_barred, unlikely[:-1], 0.0).max(axis=0)
 
     @cached_property
     def never_recorded(self) -> Floats:
@@ -160,12 +167,12 @@ class Reading:
         return min(float(counted.values[0] / arms.denominators[0]), 1.0)
 
     def extrapolated(self, measure: Measure) -> float:
-        """Manski's bound on the error in the models' guess for those rows. They could all be in a
-        subgroup."""
+        """Manski's bound on the error in the models' guess for those rows."""
         whom = measure.whom
+        off_support = self.off_support if whom.subgroup is None else self._off_support_in(measure)
         needed = {
-            "ate": self.off_support[0] + self.off_support[1],
-            "att": self.off_support[0],
+            "ate": off_support[0] + off_support[1],
+            "att": off_support[0],
             "overlap": 0.0,
         }
         unrecorded = 0.0 if measure.outcome else float(self.never_recorded.max())
@@ -173,6 +180,14 @@ class Reading:
         planned = math.fsum(self.totals.plan.populations[0].rows)
         share = (needed[whom.estimand] + unrecorded) / (stands_for * (self.rows[0] + self.rows[1]) / planned)
         return min(float(share), 1.0) * furthest_mean(measure)
+
+    def _off_support_in(self, subgroup: Measure) -> Floats:
+        everyone = self.totals.part("tails")
+        inside = self.totals.part(f"tails {subgroup.name}")
+        if everyone is None or inside is None:
+            return self.off_support
+        is_barred = (everyone.values[sealed.UNLIKELY, :-1] == self.off_support) & (self.off_support > 0)
+        return np.where(is_barred, inside.values, 0.0).max(axis=0).clip(0.0, self.off_support)
 
     def with_bias_of(self, network: "Reading") -> "Reading":
         return replace(self, model_bias=network.bias)

@@ -41,7 +41,7 @@ rows, and adds up how far after the interval's middle the events came, as a shar
 UNKNOWN, REACHED = range(2)
 """The rows of the part "followed": an outcome that is missing or censored, and follow-up to the horizon."""
 
-TAILS = (0.02, 0.05, 0.1)
+TAILS = (0.02, 0.05, 0.1, 0.2)
 """Chances of being in an arm, were the arms of one size. One under the first is next to none."""
 UNLIKELY, AGAINST_ODDS = range(2)
 """The part "tails" counts, for each of those and each arm, who had less chance of the arm; and then those of
@@ -145,8 +145,11 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
     if measure.is_restated:
+        yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.noise.max() / 2))
         return
     count = measure.event_noise
+    if subgroup is not None:
+        yield part(f"tails {measure.name}", np.tile(2 * count, (len(TAILS) - 1, 1)), needs)
     if measure.outcome == 0:
         yield part(f"rows {measure.name}", count, needs)
     if plan.is_own:

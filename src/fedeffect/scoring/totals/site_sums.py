@@ -14,7 +14,7 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import Trait
-from fedeffect.messages.score.plan import Measure, ScorePlan
+from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.scoring.totals import table
@@ -24,7 +24,7 @@ from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, 
 from fedeffect.scoring.totals.other_outcomes import other_sums
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
-from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed
+from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed, tilt
 
 _LEAST_RECORDED = 0.05
 """The floor on a row's chance of having its outcome recorded, as a share of the network's."""
@@ -124,6 +124,10 @@ def _block_sums(
         whole = replace(whole, retention=scored.retention)
         rows = whole if block.excluded is None else whole.only(~block.excluded)
         yield _named(measure, _main_sums(measure, block, rows, outcome))
+        if measure.is_restated:
+            yield _named(measure, {"evidence": _restated_evidence(measure, rows, scored.fitted)})
+        if measure.whom.subgroup is not None:
+            yield _named(measure, {"tails": _in_tails(measure, rows, scored.fitted.propensity)})
         if not measure.is_headline:
             continue
         yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
@@ -167,6 +171,20 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
 def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     furthest = float(rounded(measure.furthest.max() / 2))
     return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
+
+
+def _restated_evidence(measure: Measure, rows: WeightedRows, fitted: Fitted) -> Whole:
+    propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
+    retilted = tilt(measure.whom.estimand, propensity) / tilt(measure.plan.headline.whom.estimand, propensity)
+    return _evidence(measure, rows, fitted.evidence[: measure.plan.evidence] * retilted)
+
+
+def _in_tails(measure: Measure, rows: WeightedRows, propensity: Floats) -> Whole:
+    """A subgroup's rows with less chance of an arm than each of the tails but the widest."""
+    unlikely = np.stack([1 - propensity, propensity]) < sealed.tail_chances(measure.plan)[:-1, :, None]
+    return summed(
+        unlikely * rounded(rows.inside * rows.share_within(measure.plan.rows_each * FURTHEST))
+    ).ravel()
 
 
 def _parts(plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int]) -> dict[str, Floats]:
