@@ -69,7 +69,7 @@ class ToyCompute:
             ]
         return canonical_json(estimate)
 
-    async def count(self, question, summaries):
+    async def count(self, round, summaries, opening):
         rows = {site: summary["rows"] for site, summary in (await self._read(summaries)).items()}
         sites = {site: {"rows": size, "attrition": [["table", size]]} for site, size in rows.items()}
         return sites, {"rows": sum(rows.values())}

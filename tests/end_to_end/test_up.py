@@ -1,5 +1,6 @@
 """`up` and `run` as launchers: what they start, what they leave behind, and how they fail."""
 
+import json
 import os
 import signal
 import socket
@@ -101,6 +102,13 @@ def held_run(sites, study, scratch):
             run.terminate()
     eventually(lambda: not any(map(is_running, everyone)))
     assert not list(scratch.glob("fedeffect-*"))
+
+
+@pytest.mark.parametrize(("line", "seals"), [("", True), ("seal = false", False)])
+def test_a_local_networks_policy_seals_unless_it_says_otherwise(sites, study, tmp_path, line, seals):
+    (policy := tmp_path / "policy.toml").write_text(f'[columns]\nany = ["*"]\n[release]\n{line}\n')
+    result = json.loads(fedeffect("run", study, "--sites", sites, "--policy", policy, "--json").stdout)
+    assert bool(result.get("unsealed")) != seals
 
 
 def test_a_column_that_the_policy_hides_is_not_just_called_unknown(sites, study, tmp_path):

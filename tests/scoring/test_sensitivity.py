@@ -10,6 +10,8 @@ from msgspec import ValidationError, structs
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of, with_header
 from fedeffect.messages.score.plan import FURTHEST
@@ -27,7 +29,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-PREDICTIONS = known("The floor on a numerator's noise allows for predictions within a half of the mean.")
 CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
 TABLE = pytest.mark.xfail(
     strict=False,  # the fitted models decide how heavy her weight is, and they follow the noise
@@ -86,13 +87,10 @@ def cohort(world, estimand="ate", treated=0.5):
 @pytest.mark.parametrize("world", [binary, survival])
 @pytest.mark.parametrize("her_rows", [1, 40])
 @pytest.mark.parametrize(("estimand", "treated"), [*product(["ate", "att", "overlap"], [0.02, 0.5, 0.98])])
-def test_no_patient_moves_an_entry_too_far(world, her_rows, estimand, treated, request):
-    if world is binary and her_rows > 1 and (estimand == "overlap" or (estimand, treated) == ("att", 0.02)):
-        request.applymarker(PREDICTIONS)
+def test_no_patient_moves_an_entry_too_far(world, her_rows, estimand, treated):
     assert moved_too_far(cohort(world, estimand, treated), her_rows) == {}
 
 
-@known("Her events are centred on the rate times her time at risk, and only her weight is limited.")
 def test_nor_does_a_survivor_where_nearly_everyone_soon_has_the_event():
     rows, _ = survival(np.random.default_rng(1), 3000, rate=8.0, others=1)
     assert moved_too_far(rows) == {}
@@ -150,3 +148,15 @@ def test_a_site_refuses_a_plan_that_no_cohort_could_have(scored, tmp_path, of_pl
     plan = structs.replace(header.totals, outcomes=(outcome,), **of_plan)
     with pytest.raises(ValidationError, match="totals"):
         exact_sums(with_header(request, structs.replace(header, totals=plan)), columns, tmp_path)
+
+
+@pytest.mark.parametrize("stage", ["fit", "survey"])
+@pytest.mark.parametrize("understated", ["information", "dispersions"])
+def test_a_request_cannot_lower_the_noise_of_a_round_of_fitting(scored, stage, understated):
+    """A row of a logistic model has a variance of at most a quarter, over the dispersion."""
+    models = SharedModels.of(scored[0])
+    models = replace(models, **{understated: getattr(models, understated) / 10_000})
+    layout = Request(stage, 1, models, 1000, (), np.zeros((0, 0))).layout
+    for part in layout.parts:
+        if part.name in ("gradient", "curvature", "cell residuals", "cell information", "waves"):
+            assert 0.25 / models.dispersions[0] <= FURTHEST * np.min(part.noise) * (1 + 1e-9), part.name

@@ -12,14 +12,16 @@ from msgspec import Struct
 from msgspec.structs import astuple
 from numpy.typing import ArrayLike
 
+from fedeffect.disclosure.profile import ROWS_COST
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort import dry_run_summary
 from fedeffect.messages.learner.sparse import balance
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.traits import cost_of_traits, traits_layout
-from fedeffect.messages.sums import Layout
+from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes
 
@@ -53,6 +55,9 @@ class Cost(Struct, frozen=True, omit_defaults=True):
 PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariate=0.02)
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
 figures. journal/privacy-of-totals.md measures it."""
+
+_COUNTED = 1 / (dry_run_summary.NOISE * dry_run_summary.NOISE)
+DRY_RUN = Cost(outcome=_COUNTED, member=ROWS_COST + 1 / (COUNT_NOISE * COUNT_NOISE), criterion=2 * _COUNTED)
 
 
 def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:

@@ -2,10 +2,9 @@
 
 from dataclasses import replace
 
-from fedeffect.disclosure.cost import cost_of
+from fedeffect.disclosure.cost import DRY_RUN, cost_of
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
-from fedeffect.disclosure.profile import DRY_RUN
 from fedeffect.disclosure.protect import Protected, protect
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sums import protected, protection_of

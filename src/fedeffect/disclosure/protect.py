@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from fedeffect.disclosure import own_part
 from fedeffect.disclosure.cost import Cost
 from fedeffect.disclosure.noise import Noise, for_study
-from fedeffect.disclosure.profile import noisy_dry_run, noisy_profile
+from fedeffect.disclosure.profile import noisy_profile
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
@@ -29,4 +29,4 @@ def protect(request: Message, site: str, exact: Message, limits: Limits) -> Prot
     if header.step != "profile":
         return Protected(exact)
     noise = Noise(limits, site.encode(), (essence(request) or "").encode(), exact.encode())
-    return Protected((noisy_dry_run if header.dry_run else noisy_profile)(noise, exact, limits))
+    return Protected(noisy_profile(noise, exact, limits))

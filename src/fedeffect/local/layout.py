@@ -12,6 +12,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import tomli_w
 from msgspec.structs import replace
 
 from fedeffect import coordinator, site
@@ -24,8 +25,9 @@ from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import LedgerError, find_etcd
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
-from fedeffect.site.access.policy import open_policy, read_policy, write_policy
+from fedeffect.site.access.policy import PolicyError, open_policy, read_policy, write_policy
 from fedeffect.site.home import SiteHome, SiteSettings
+from fedeffect.study.strict import read_toml
 from fedeffect.support.threads import threads_before_a_fork
 from fedeffect.wire.api import Role
 
@@ -149,11 +151,21 @@ def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
     home = SiteHome(folder)
     write_toml(home.settings_file, SiteSettings(source, local_network=True))
     if policy:
-        home.policy_file.write_bytes(policy.read_bytes())
+        home.policy_file.write_bytes(_sealing_by_default(policy))
     elif not home.policy_file.exists():
         write_policy(home.policy_file, open_policy())
     else:
         home.policy()  # a site with a mistake in it would never register
+
+
+def _sealing_by_default(policy: Path) -> bytes:
+    """Whoever runs a local network's coordinators has its tables too, so sealing asks for no further
+    trust."""
+    document = read_toml(policy, PolicyError)
+    release = document.get("release", {})
+    if "seal" in release:
+        return policy.read_bytes()
+    return tomli_w.dumps(document | {"release": release | {"seal": True}}).encode()
 
 
 def _node(name: str, role: Role, folder: Path, serve: Callable[[Path], object]) -> NodeProcess:

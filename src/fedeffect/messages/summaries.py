@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout, pooled, sealed
-from fedeffect.messages.cohort import dry_run_summary, profile_summary, provenance
+from fedeffect.messages.cohort import profile_summary, provenance
+from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
 from fedeffect.messages.request import header_of
 from fedeffect.messages.sums import Layout
 
@@ -21,7 +22,10 @@ def sealed_layout(request: Message) -> Layout | None:
 
     Where answers are shared between studies, it must follow from the request's core alone.
     """
-    return None if header_of(request).step == "profile" else pooled.sums_layout(request)
+    header = header_of(request)
+    if header.step == "profile":
+        return dry_run_layout(header.question) if header.dry_run else None
+    return pooled.sums_layout(request)
 
 
 def unsealed_layout(request: Message, summary: Message) -> Layout:
@@ -30,7 +34,8 @@ def unsealed_layout(request: Message, summary: Message) -> Layout:
     A large study's noise is a share of its sampling error. Every such site adds its own, so it takes that
     share of its own error, or else the noise that a study of its size would have.
     """
-    whole = pooled.sums_layout(request)
+    whole = sealed_layout(request)
+    assert whole is not None
     if header_of(request).step != "score":
         return whole
     score = pooled.PooledScore.read(request)
@@ -55,10 +60,9 @@ def _shapes(request: Message, site: str) -> layout.Shapes:
 def _open_shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "profile":
-        further = dry_run_summary.shapes(header.question) if header.dry_run else {}
         stated = provenance.shapes(header.question, not header.counts_only)
         described = replace(header, question=provenance.with_room_for_measurements(header.question))
-        return {**profile_summary.shapes(described), **further, **stated}
+        return {**profile_summary.shapes(described), **stated}
     stated = provenance.shapes(header.question, False) if header.step == "score" else {}
     return {**pooled.open_shapes(request, site), **stated}
 
@@ -78,8 +82,6 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
         provenance.check(summary)
     if step == "profile":
         profile_summary.check(summary)
-        if header_of(request).dry_run:
-            dry_run_summary.check(summary)
     else:
         pooled.check_open(request, summary)
 

@@ -9,9 +9,11 @@ import pytest
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.dry_run import count
 from fedeffect.combining.estimate.types import Criterion
-from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.sealing.alone import open_alone
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.summaries import check_summary, summary_bytes
+from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from tests.estimation.pipeline.wards import BINARY, EXACT, joined, run, study, tables, wards
@@ -46,10 +48,11 @@ def dry_run(sites, folder, limits, **changes):
     request = first_step(question, dry_run=True).request
     for site, table in tables(sites).items():
         draft = answers.answer(request, site, table, limits, Workspace(folder, table_cache=folder / site))
-        summaries[site] = protect(request, site, draft.summary, limits).summary
+        summaries[site] = outgoing(request, site, draft, limits).summary
         check_summary(request, site, summaries[site])
         assert len(summaries[site].encode()) == summary_bytes(request, site)
-    return count(question, summaries)
+    opening = open_alone(sealed_layout(request), summaries, limits.secret, dict.fromkeys(summaries))
+    return count(question, summaries, totals_of(request, summaries, opening))
 
 
 def test_without_noise_each_criterion_loses_what_pandas_finds():
@@ -68,13 +71,12 @@ def test_with_noise_the_criteria_still_add_up_and_none_stays_none():
     assert sum(each.failed + each.blank for each in estimate.criteria) == estimate.attrition[0].lost
 
 
-def test_losses_too_small_to_place_at_each_site_are_given_apart(tmp_path):
+def test_losses_too_small_to_show_at_each_site_are_placed_in_the_total(tmp_path):
     sites = wards(*[400] * 30)
     for columns in sites.values():
         columns["lab"][np.flatnonzero(columns["age"] >= 60)[:10]] = np.nan
-    *criteria, rest = dry_run(sites, tmp_path, Limits(), cohort="age >= 60 AND lab > 0")[1].criteria
-    assert criteria[1].blank == 0
-    assert (rest.condition, rest.failed) == (None, pytest.approx(300, abs=150))
+    criteria = dry_run(sites, tmp_path, Limits(), cohort="age >= 60 AND lab > 0")[1].criteria
+    assert [each.blank for each in criteria] == [0, pytest.approx(300, abs=15)]
 
 
 def test_one_patients_many_admissions_are_not_a_count(tmp_path):
@@ -95,7 +97,7 @@ def test_a_dry_run_gives_each_arms_size_and_the_networks_events(tmp_path, mu, sl
     assert [each.blank for each in totals.criteria] == pytest.approx(
         [each.blank for each in criteria], abs=slack
     )
-    assert sum(site["treated"] for site in by_site.values()) == totals.treated
+    assert sum(site["treated"] for site in by_site.values()) == pytest.approx(totals.treated, abs=slack)
     assert not any("events" in site for site in by_site.values())
 
 
@@ -123,3 +125,12 @@ def test_a_cohort_of_many_terms_or_of_formulas_is_counted_whole(tmp_path):
     assert (first.remaining, second.remaining) == pytest.approx(
         (inside.sum(), (inside & (np.abs(lab - 140) < 4)).sum()), abs=6
     )
+
+
+def test_a_dry_run_counts_sites_with_six_treated_patients_as_closely_as_one_site(tmp_path):
+    sites = wards(*[60] * 30)
+    for columns in sites.values():
+        columns["treated"] = 1.0 * (np.arange(60) < 6)
+    by_site, totals = dry_run(sites, tmp_path, Limits(), **BINARY)
+    assert (totals.treated, totals.events) == pytest.approx((180, joined(sites)["died"].sum()), abs=15)
+    assert sum("treated" in site for site in by_site.values()) < 12

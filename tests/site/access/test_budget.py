@@ -10,9 +10,8 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.cost import Cost, expected_cost
+from fedeffect.disclosure.cost import DRY_RUN, Cost, expected_cost
 from fedeffect.disclosure.outgoing import outgoing
-from fedeffect.disclosure.profile import DRY_RUN
 from fedeffect.exact.message import canonical_json
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import question_of
@@ -192,7 +191,7 @@ def test_dry_runs_aimed_at_one_patient_are_held_in_time():
         if ledger.would_overspend(str(count), "ann", asked, table, Policy(), lambda: None, dry_run=True):
             break
         ledger.charge(str(count), "ann", asked, DRY_RUN, Policy())
-    assert 30 < count < 4 / 0.03
+    assert 30 < count <= 4 / DRY_RUN.outcome
 
 
 def test_a_patient_with_many_rows_is_one_patient():
@@ -448,10 +447,11 @@ def test_one_study_with_many_outcomes_for_one_patient_is_held_at_once(role):
     assert answered([{role: tuple(spellings("(n = 17 AND hiv", 20, 0))}]) == 0
 
 
-@pytest.mark.parametrize("written", ["y{k}", "y{k} OR fell", "code = {k}"])
+@pytest.mark.parametrize("written", ["y{k}", "y{k} AND days{k} <= 90", "code = {k}"])
 def test_a_thousand_outcomes_are_not_held_and_leave_the_budget_free(written):
     random = np.random.default_rng(2)
     flags = {f"y{k}": lambda _, k=k: random.random(ROWS) < 0.2 / (1 + k % 100) for k in range(1000)}
+    flags |= {f"days{k}": lambda _: random.integers(1, 365, ROWS) for k in range(1000)}
     table = with_columns(code=lambda _: random.integers(0, 1000, ROWS), **flags)
     texts = tuple(written.format(k=k) for k in range(1000))
     wide = {"secondary_outcomes": texts[:500], "negative_controls": texts[500:]}
@@ -535,7 +535,7 @@ def test_repeats_of_a_sealed_study_of_one_patient_are_held():
     ids=repr,
 )
 def test_each_kind_of_entry_that_release_0_4_0_stored_still_counts(counts):
-    entry = question(**FOR_ONE, treatment="n < 500", covariates=("x",), derived={"x": "died * (n = 17)"})
+    entry = question(**FOR_ONE, treatment="age > 0", covariates=("x",), derived={"x": "died * (n = 17)"})
     if counts:
         entry = {"question": entry, "conditions": [], "columns": [], "cells": [], "described": []} | counts
     database = Database(":memory:")

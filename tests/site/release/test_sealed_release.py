@@ -10,10 +10,8 @@ from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, new_key
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages import sealed, summaries
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.sums import Layout, Part
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
-from fedeffect.site.access import budget
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.database import Database
 from fedeffect.site.release import gate as gates
@@ -23,7 +21,8 @@ from fedeffect.wire import site_api
 from fedeffect.wire.committee import Committee, EnvelopeKey, Parcel
 from tests.site.harness import SITE, patients, question
 
-LAYOUT = Layout((Part("events", (2,), 2.0**-8, 3.0),))
+REQUEST = first_step(question(), dry_run=True).request
+LAYOUT = summaries.sealed_layout(REQUEST)
 HOLDERS = [Addressee(new_key()) for _ in range(3)]
 COMMITTEE = Committee(
     {seat: EnvelopeKey(f"c{seat}", each.public) for seat, each in enumerate(HOLDERS)}, "era"
@@ -37,14 +36,11 @@ def database(tmp_path):
 
 
 @pytest.fixture
-def release(tmp_path, database, monkeypatch):
-    for module in (summaries, gates, budget):
-        monkeypatch.setattr(module, "sealed_layout", lambda request: LAYOUT)
-    request = first_step(question(), dry_run=True).request
+def release(tmp_path, database):
     limits = Limits(secret="the table")
-    draft = answers.answer(request, SITE, MemoryTable.of(patients()), limits, Workspace(tmp_path))
-    draft = dataclasses.replace(draft, sums=LAYOUT.pack([300, 300], {"events": [40, 50]}))
-    answer = gates.ProposedSummary(TASK, "pin", request, limits, "key", draft, committee=COMMITTEE)
+    draft = answers.answer(REQUEST, SITE, MemoryTable.of(patients()), limits, Workspace(tmp_path))
+    draft = dataclasses.replace(draft, sums=LAYOUT.pack([300, 300], dict.fromkeys(LAYOUT.places, 40)))
+    answer = gates.ProposedSummary(TASK, "pin", REQUEST, limits, "key", draft, committee=COMMITTEE)
     gate = gates.Gate(SITE, ReleaseLog(tmp_path / "log"), database)
     return lambda **changes: gate.release(dataclasses.replace(answer, **changes), open_policy())
 
@@ -54,7 +50,9 @@ def test_the_envelopes_are_logged_and_each_holds_only_some_seeds(release, tmp_pa
     summary, parcel = Message.decode(sent.body), Parcel.decode(sent.query["parcel"])
     assert sealed.is_sealed(summary) and parcel.committee == COMMITTEE.digest
     label = sealed.Label.of(LAYOUT, SITE, summary)
-    held = [each.seeds(Scope("s", "hash", "era"), label, parcel.envelopes[each.public]) for each in HOLDERS]
+    held = [
+        each.seeds(Scope("s", "hash", "era", 1), label, parcel.envelopes[each.public]) for each in HOLDERS
+    ]
     assert sorted(map(len, held)) == [6, 7, 7]
     logged = [(entry.kind, entry.sha256) for entry in read_log(tmp_path / "log")]
     assert logged == [("envelopes", sha256(sent.query["parcel"].encode())), ("summary", sha256(sent.body))]
@@ -64,7 +62,10 @@ def test_a_site_that_does_not_seal_sends_no_envelope_and_no_exact_sum(release):
     sent = release(limits=Limits(secret="the table", seals=False))
     vector = sealed.vector_of(Message.decode(sent.body)) * LAYOUT.units
     assert "parcel" not in sent.query
-    assert vector == pytest.approx([300, 300, 40, 50], abs=15) and not {*vector} & {300, 40, 50}
+    assert vector == pytest.approx([300, 300, *[40] * (LAYOUT.size - 2)], abs=15) and not {*vector} & {
+        300,
+        40,
+    }
 
 
 def test_a_retry_is_free_but_another_study_or_a_restore_is_charged(release, database):

@@ -32,7 +32,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
-from fedeffect.study.outcomes import FURTHEST_LABEL, shapes_outcome
+from fedeffect.study.outcomes import FURTHEST_LABEL
 from fedeffect.study.table import Table
 from fedeffect.support.caching import cached_property
 
@@ -66,7 +66,7 @@ class EncodedCohort:
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.outcome, self._table = encoding.outcome, table
-        self._has_far_labels = shapes_outcome(question)
+        self._has_far_labels = question.outcome_type == "continuous"
         self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""

@@ -1,14 +1,10 @@
 """Counts the rows that each of the cohort's criteria excludes, of those that the ones before it kept."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from fedeffect.cohort.flat.selection import condition_masks
 from fedeffect.disclosure.decisions import always_enough, are_enough, counted_by
-from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.message import Message
 from fedeffect.exact.rows import pack, unpack
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.messages.protocol import Limits
@@ -16,11 +12,6 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
 _ROWS = 1 << 19  # at a time; a whole number of words
-
-
-def with_excluded(draft: Draft, question: Question, table: Table, limits: Limits) -> Draft:
-    arrays = {**draft.summary.arrays, "excluded": excluded_rows(question, table, limits)}
-    return replace(draft, summary=Message({}, arrays))
 
 
 def excluded_rows(question: Question, table: Table, limits: Limits, *, for_total: bool = False) -> Floats:

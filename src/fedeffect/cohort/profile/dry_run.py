@@ -1,46 +1,41 @@
-"""A dry run's answer: a site's Profile summary, with further counts."""
+"""A dry run's answer: a site's Profile summary, and its part of the network's counts."""
 
 from dataclasses import replace
 
 import numpy as np
-from msgspec import structs
 
-from fedeffect.cohort.flat.exclusions import with_excluded
+from fedeffect.cohort.flat.exclusions import excluded_rows
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.selection import first_rows, select
 from fedeffect.cohort.profile import profile_round
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
-from fedeffect.exact.message import Message
-from fedeffect.messages import layout
-from fedeffect.messages.cohort.dry_run_summary import shapes
-from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
+from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
 
-_ONLY_IN_TOTALS = "It has too few patients in an arm to give its own counts, but the study will include it."
-
 
 def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    """A dry run's counts are not sealed, so a site may be too small for it and not for the study."""
-    unsealed = structs.replace(limits, seals=False)
-    try:
-        draft = profile_round.answer(header, table, unsealed, workspace)
-    except NotEstimable as refusal:
-        CohortMembership(header.question, table).census().check(limits)
-        if limits.seals and refusal.cohort_rows:
-            raise NotEstimable(_ONLY_IN_TOTALS, refusal.cohort_rows) from refusal
-        raise
-    return _added_to(draft, header.question, table, unsealed, workspace)
+    question = header.question
+    draft = profile_round.answer(header, table, limits, workspace)
+    census = CohortMembership(question, table).census()
+    sums = {
+        "further rows": np.subtract(census.rows, census.patients),
+        "lost": census.attrition_for_total(limits),
+        "excluded": excluded_rows(question, table, limits, for_total=True),
+        "events": _patients_with_events(question, table, workspace),
+    }
+    return replace(draft, sums=dry_run_layout(question).pack(census.patients, sums))
 
 
-def _added_to(draft: Draft, question: Question, table: Table, limits: Limits, workspace: Workspace) -> Draft:
-    arrays = {**draft.summary.arrays, **layout.zeros(shapes(question))}
-    for span in spans(table) if arrays["events"].size else ():
+def _patients_with_events(question: Question, table: Table, workspace: Workspace) -> int:
+    patients = 0
+    for span in spans(table) if question.outcome_type != "continuous" else ():
         workspace.checkpoint()
         rows = select(question, table, *span)
         had_event = rows.outcome == 1 if rows.ending is None else rows.ending == Ending.EVENT
-        arrays["events"] += np.count_nonzero(first_rows(table.keys(*span)[rows.kept & had_event]))
-    return with_excluded(replace(draft, summary=Message({}, arrays)), question, table, limits)
+        patients += int(np.count_nonzero(first_rows(table.keys(*span)[rows.kept & had_event])))
+    return patients

@@ -1,38 +1,63 @@
-"""A dry run's counts, from its summaries."""
+"""A dry run's counts: each site's from its summary, and the network's from the totals."""
 
-import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
+import numpy as np
 from msgspec import UNSET
 
 from fedeffect.combining.estimate import omop
 from fedeffect.combining.estimate.attrition import by_criterion, steps
 from fedeffect.combining.estimate.estimands import shown_events
 from fedeffect.combining.estimate.types import Totals
-from fedeffect.combining.sums.decoding import excluded_rows, lost_rows
+from fedeffect.combining.sums.types import Excluded
+from fedeffect.combining.totals.batches import added
+from fedeffect.combining.totals.table import shown
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
+from fedeffect.messages.layout import MASKED
+from fedeffect.messages.sealed import protection_in
+from fedeffect.messages.sums import Total
 from fedeffect.study.model import Question
 
+_TOO_FEW = "Some sites have too few patients in an arm, even together, so the totals leave them out."
 
-def count(question: Question, summaries: Mapping[str, Message]) -> tuple[dict[str, dict[str, Any]], Totals]:
+
+def count(
+    question: Question, summaries: Mapping[str, Message], totals: Sequence[Total]
+) -> tuple[dict[str, dict[str, Any]], Totals]:
     """Each site's figures, and the network's. Events are given only for the network."""
-    sent, sites = [summaries[site] for site in sorted(summaries)], {}
-    for site, summary in zip(sorted(summaries), sent, strict=True):
-        control, treated = summary.arrays["rows"].tolist()
-        lost = steps(control + treated, [lost_rows(summary)])
-        sites[site] = {"rows": control + treated, "treated": treated, "control": control, "attrition": lost}
-    rows, treated = (sum(site[name] for site in sites.values()) for name in ("rows", "treated"))
-    events = sum(int(summary.arrays["events"].sum()) for summary in sent)
-    noise = math.fsum(summary.arrays["event_noise"][0] for summary in sent)
-    lost = steps(rows, [*map(lost_rows, sent)])
-    return sites, Totals(
+    layout = dry_run_layout(question)
+    nobody = layout.read(np.zeros(layout.size, np.int64), (), floor=0, noise_scale=0)
+    parts = added([nobody, *totals], "further rows", "lost", "excluded", "events")
+    assert parts is not None
+    further, lost, excluded, events = parts
+    arms = sum((total.patients for total in totals if total.sums), further.values)
+    control, treated = (max(round(arm), 0) for arm in arms.tolist())
+    rows = control + treated
+    *dropped, unknown = shown(lost.values, lost.variances).tolist()
+    attrition = steps(rows, [[*dropped, min(unknown, rows)]])
+    by_criteria = Excluded(shown(excluded.values, excluded.variances), float(lost.variances[0]))
+    warnings = omop.describe(question, summaries)[1] if question.is_omop else []
+    if not all(total.sums for total in totals):
+        warnings = [*warnings, _TOO_FEW]
+    return {site: _of_site(summaries[site]) for site in sorted(summaries)}, Totals(
         outcome_type=question.outcome_type,
         rows=rows,
         treated=treated,
-        control=rows - treated,
-        events=shown_events(events, rows, noise),
-        attrition=lost,
-        criteria=by_criterion(question, lost, [*map(excluded_rows, sent)]),
-        warnings=tuple(omop.describe(question, summaries)[1]) if question.is_omop else UNSET,
+        control=control,
+        events=shown_events(round(float(events.values.sum())), rows, float(events.variances.sum())),
+        attrition=attrition,
+        criteria=by_criterion(question, attrition, [by_criteria]),
+        warnings=tuple(warnings) if warnings or question.is_omop else UNSET,
     )
+
+
+def _of_site(summary: Message) -> dict[str, Any]:
+    """A site states an arm of too few patients as its smallest cell, which is then not shown."""
+    control, treated = summary.arrays["rows"].tolist()
+    lost = [None if rows == MASKED else rows for rows in summary.arrays["attrition"].tolist()]
+    figures = {"rows": control + treated, "attrition": steps(control + treated, [lost])}
+    if min(control, treated) > protection_in(summary).min_cell:
+        figures |= {"treated": treated, "control": control}
+    return figures

@@ -152,7 +152,7 @@ def overlap(reading: Reading) -> Overlap | None:
     part = reading.totals.part("propensities")
     if part is None:
         return None
-    control, treated = _shown(part.values, part.variances).tolist()
+    control, treated = shown(part.values, part.variances).tolist()
     return Overlap(tuple(edge / BINS for edge in range(BINS + 1)), tuple(treated), tuple(control))
 
 
@@ -164,7 +164,7 @@ def attrition(reading: Reading) -> tuple[Attrition, ...]:
     counts = np.append(lost.values, total(followed.values[sealed.UNKNOWN]))
     noise = np.append(lost.variances, total(followed.variances[sealed.UNKNOWN]))
     rows = sum(round(each) for each in reading.rows.tolist())
-    *dropped, unknown = _shown(counts, noise).tolist()
+    *dropped, unknown = shown(counts, noise).tolist()
     return steps(rows, [[*dropped, min(unknown, rows)]])
 
 
@@ -173,7 +173,7 @@ def unassigned(reading: Reading) -> float:
     lost = reading.totals.part("lost")
     if lost is None:
         return 0.0
-    blank = _shown(lost.values, lost.variances)[STEPS.index("treatment unknown")]
+    blank = shown(lost.values, lost.variances)[STEPS.index("treatment unknown")]
     return float(blank / (blank + total(reading.rows)))
 
 
@@ -181,11 +181,11 @@ def criteria(question: Question, reading: Reading) -> tuple[Criterion, ...]:
     excluded = reading.totals.part("excluded")
     if excluded is None or not excluded.values.size:
         return ()
-    counts = Excluded(_shown(excluded.values, excluded.variances), float(excluded.variances.max()))
+    counts = Excluded(shown(excluded.values, excluded.variances), float(excluded.variances.max()))
     return by_criterion(question, attrition(reading), [counts])
 
 
-def _shown(counts: Floats, variances: Floats) -> np.ndarray:
+def shown(counts: Floats, variances: Floats) -> np.ndarray:
     """Whole counts, with zero for any that is too small to show, or that the noise could have made."""
     least = np.maximum(least_shown(0.0), _SURE * np.sqrt(variances))
     return np.where(counts >= least, np.rint(counts), 0.0).astype(np.int64)

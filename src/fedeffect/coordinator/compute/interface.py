@@ -84,7 +84,9 @@ class Compute(Protocol):
     ) -> bytes:
         """The estimate's canonical bytes."""
 
-    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
+    async def count(
+        self, round: Round, summaries: Mapping[str, str], opening: str | None
+    ) -> tuple[dict[str, Any], Any]:
         """For a dry run: the fields of each site's `SiteCount`, and the network's totals."""
 
     async def summary_bytes(self, round: Round, site: str) -> int:

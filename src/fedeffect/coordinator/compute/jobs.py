@@ -19,6 +19,7 @@ from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import NonContributor, NotEstimable
+from fedeffect.messages.request import question_of
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
@@ -101,8 +102,10 @@ def estimate(
     ).encode()
 
 
-def count(question: Question, summaries: Paths) -> tuple[dict[str, Any], Any]:
-    return combining_dry_run.count(question, _Summaries(summaries))
+def count(request: Path, summaries: Paths, opening: Path | None) -> tuple[dict[str, Any], Any]:
+    asked, answers = _read(request), _Summaries(summaries)
+    totals = totals_of(asked, answers, _read(opening) if opening else None)
+    return combining_dry_run.count(question_of(asked), answers, totals)
 
 
 def attempt(job: Callable[..., T], *arguments: object) -> T:

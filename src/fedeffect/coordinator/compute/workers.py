@@ -123,8 +123,12 @@ class Workers:
             sha256(canonical_json([round.request, summaries, non_contributors, opening])), estimate
         )
 
-    async def count(self, question: Question, summaries: Mapping[str, str]) -> tuple[dict[str, Any], Any]:
-        return await self._run(jobs.count, question, await self._ledger.file_paths(summaries))
+    async def count(
+        self, round: Round, summaries: Mapping[str, str], opening: str | None
+    ) -> tuple[dict[str, Any], Any]:
+        request = await self._ledger.file_path(round.request)
+        paths = await self._ledger.file_paths(summaries)
+        return await self._run(jobs.count, request, paths, await self._path(opening))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""

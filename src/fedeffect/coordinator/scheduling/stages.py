@@ -125,7 +125,7 @@ class Stages:
             if closing.failure:
                 await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
             elif active.submitted.dry_run:
-                await self._count(active, participants, closing)
+                await self._count(active, round, participants, closing)
             elif round.final:
                 await self._publish(active, round, participants, closing)
             elif round.number >= MAX_ROUNDS:
@@ -316,8 +316,11 @@ class Stages:
             and active.basis(roster).withdrawn == closing.basis.withdrawn
         )
 
-    async def _count(self, active: ActiveStudy, participants: Participants, closing: Closing) -> None:
-        sites, totals = await self._compute.count(active.study.question(), rounds.summaries(participants))
+    async def _count(
+        self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing
+    ) -> None:
+        opening = await self._opener.open(active, round, participants)
+        sites, totals = await self._compute.count(round, rounds.summaries(participants), opening)
         counts = [SiteCount(site=site, status="included", **figures) for site, figures in sites.items()]
         for other in rounds.non_contributors(participants, closing.outdated):
             reason = "It did not answer." if other.reason == rounds.ABSENT else other.reason

@@ -49,7 +49,8 @@ class _Headline(msgspec.Struct):
 
 
 def of_counts(content: bytes) -> study_api.Figures:
-    sites = records.Counted.decode(content).sites
+    counted = records.Counted.decode(content)
+    sites = counted.sites
     rows = [site.rows or 0 for site in sites if site.status == "included"]
     uncounted: dict[str, list[str]] = {}
     for site in sites:
@@ -58,7 +59,8 @@ def of_counts(content: bytes) -> study_api.Figures:
     warnings = tuple(
         f"Not counted at {some_of(names, MOST_NAMED)}: {reason}" for reason, names in uncounted.items()
     )
-    return study_api.Figures(rows=sum(rows), contributed=len(rows), sites=len(sites), warnings=warnings)
+    in_all = counted.totals["rows"] if counted.totals else sum(rows)
+    return study_api.Figures(rows=in_all, contributed=len(rows), sites=len(sites), warnings=warnings)
 
 
 def of_estimate(content: bytes, digest: str, outcome: str) -> study_api.Figures:

@@ -1,23 +1,24 @@
-"""What a dry run's summary holds beyond a Profile's: each criterion's losses, and the events."""
+"""What a dry run's summary holds beyond a Profile's: sums that add up to the network's counts."""
 
-from fedeffect.exact.message import Message
-from fedeffect.messages import layout
-from fedeffect.messages.cohort.criteria import criteria
+import numpy as np
+
+from fedeffect.messages.cohort.criteria import STEPS, criteria
+from fedeffect.messages.score.sealed import part
+from fedeffect.messages.sums import Layout
 from fedeffect.study.model import Question
 
+NOISE = 4.0  # patients
 
-def shapes(question: Question) -> layout.Shapes:
-    """The events are of both arms together, so that a dry run says nothing of the effect."""
-    return {
-        "excluded": ("int64", (len(criteria(question)), 2)),
-        "excluded_noise": ("float64", (1,)),
-        "events": ("int64", (int(question.outcome_type != "continuous"),)),
-        "event_noise": ("float64", (1,)),
+
+def dry_run_layout(question: Question) -> Layout:
+    """The events are of both arms together, so that a dry run says nothing of the effect.
+
+    An arm's further rows are those beyond its count of patients with an outcome.
+    """
+    shapes = {
+        "further rows": (2,),
+        "lost": (len(STEPS),),
+        "excluded": (len(criteria(question)), 2),
+        "events": (int(question.outcome_type != "continuous"),),
     }
-
-
-def check(summary: Message) -> None:
-    """Checks ranges. The count of events may be negative, because it has noise."""
-    layout.check_range(summary, "events", -layout.MOST_ROWS, layout.MOST_ROWS)
-    for name in ("excluded", "excluded_noise", "event_noise"):
-        layout.check_range(summary, name, 0, layout.MOST_ROWS)
+    return Layout(tuple(part(name, np.full(shape, NOISE)) for name, shape in shapes.items()))

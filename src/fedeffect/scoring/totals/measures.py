@@ -29,6 +29,9 @@ class Modelled:
 
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
     share = rows.share_within(measure.most_rows)
+    if not rows.first.all():  # the noise allows for so many rows only if their predictions are near the mean
+        away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
+        share = np.minimum(share, rows.room(away, np.full(2, measure.most_rows / 2)))
     members = rows.members * share
     recorded = replace(rows, weights=rows.weights * share * outcome.recorded, retention=None)
     weights = recorded.limited(measure.furthest, outcome.residual).weights

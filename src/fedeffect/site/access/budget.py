@@ -13,13 +13,11 @@ from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 
-from fedeffect.disclosure.cost import Cost, expected_cost
+from fedeffect.disclosure.cost import DRY_RUN, Cost, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST
-from fedeffect.disclosure.profile import DRY_RUN
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site.access import spending
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Asked, Counts, Sums
@@ -256,9 +254,14 @@ def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
 
 def occasion_of(task: site_api.Task, request: Message, limits: Limits) -> str | None:
     """Names a chance to open a sealed answer that the budget counts. A restore changes `committee`."""
-    if limits.seals and is_charged(request) and sealed_layout(request):
-        return sha256(canonical_json([task.study, task.request, task.committee]))
+    if limits.seals and is_charged(request):
+        return sha256(canonical_json([task.study, task.request, task.committee, opened_in(task, request)]))
     return None
+
+
+def opened_in(task: site_api.Task, request: Message) -> int:
+    """The round that names its list of batches. Score has one list, however often it is asked."""
+    return 0 if header_of(request).step == "score" else task.round
 
 
 def is_charged(request: Message) -> bool:

@@ -31,7 +31,7 @@ from fedeffect.messages.sealed import Label, nonce_of
 from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
 from fedeffect.messages.sums import Layout
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Budget, is_charged, occasion_of
+from fedeffect.site.access.budget import Budget, is_charged, occasion_of, opened_in
 from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.outbox import Outbox
@@ -197,7 +197,7 @@ class Gate:
     def _parcel(self, answer: ProposedSummary, layout: Layout, summary: Message) -> Parcel:
         committee = answer.committee
         assert committee is not None
-        round = 0 if is_charged(answer.request) else answer.task.round
+        round = opened_in(answer.task, answer.request)
         scope = Scope(answer.task.study, answer.task.request, committee.era, round)
         label = Label.of(layout, self._site, summary)
         envelopes = address(scope, label, nonce_of(summary), answer.limits.secret, committee.keys)

@@ -14,11 +14,10 @@ from fedeffect.learner.site.stages.passes import Sample, rounded
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.stages.models import Basis, SharedModels
+from fedeffect.messages.learner.stages.request import LARGEST_RESIDUAL, residual_scales
 from fedeffect.messages.learner.terms import Term
 from fedeffect.support.caching import cached_property
 
-_LARGEST_RESIDUAL = 6.0
-"""Huber's threshold, in the outcome's standard deviations, so that no extreme cost steers a model."""
 _PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
 _MOST_LOG_HAZARD = 8.0  # for each whole follow-up
 _MOST_STEPS = 50
@@ -118,11 +117,12 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
     models = design.models
     shared = sample.predict(models.basis, coefficients)
     features = sample.features(design.basis)
+    scales = residual_scales(models).tolist()
     fits = []
     for m, offset in enumerate(shared):
         columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
         worth = sample.worth[m] / models.dispersions[m]
-        regression = Regression(sample.labels[m], worth, models.links[m], design.precisions[m])
+        regression = Regression(sample.labels[m], worth, models.links[m], design.precisions[m], scales[m])
         fit = newton(sample, regression, columns, offset)
         if fit.heed < 0.5:  # the shared model is plainly wrong here, so the site is freed from it
             freed = np.append(regression.precisions[:-1], 1.0)
@@ -136,18 +136,21 @@ class Regression(NamedTuple):
     worth: Floats
     link: str
     precisions: Floats  # of the effects' prior
+    scale: float = 1.0  # of the residuals
 
 
 def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: Floats) -> OwnFit:
     """Newton's method, which halves any step that raises the loss."""
-    labels, worth, link, precisions = regression
+    labels, worth, link, precisions, scale = regression
     effects = np.zeros(len(precisions))
     step = np.zeros(len(precisions))
     least = np.inf
     for _ in range(_MOST_STEPS):
         tried = effects + step
         predictor = offset + columns.predict(tried[None])[0]
-        losses, residuals, variances = _errors(predictor, labels, link, sample.exposure)
+        losses, residuals, variances = _errors(
+            predictor, labels, link, sample.exposure, LARGEST_RESIDUAL * scale
+        )
         loss = float(linalg.dot(worth, losses) + linalg.dot(precisions, tried * tried) / 2)
         if loss > least:
             step = step / 2
@@ -166,7 +169,9 @@ def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: 
     return fit
 
 
-def _errors(predictor: Floats, labels: Floats, link: str, exposure: Floats) -> tuple[Floats, Floats, Floats]:
+def _errors(
+    predictor: Floats, labels: Floats, link: str, exposure: Floats, largest: float
+) -> tuple[Floats, Floats, Floats]:
     """Each row's loss, residual and variance function."""
     mean = mean_of(predictor, link)
     if link == "log":
@@ -176,5 +181,5 @@ def _errors(predictor: Floats, labels: Floats, link: str, exposure: Floats) -> t
     if link == "logistic":
         losses = np.maximum(predictor, 0) - log(np.maximum(mean, 1 - mean)) - labels * predictor
         return losses, residuals, variance_of(mean, link)
-    held = residuals.clip(-_LARGEST_RESIDUAL, _LARGEST_RESIDUAL)
+    held = residuals.clip(-largest, largest)
     return held * (residuals - held / 2), held, variance_of(mean, link)

@@ -19,6 +19,7 @@ from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
 from fedeffect.messages.learner.stages.survey import FREQUENCIES, Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
+from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property
 
@@ -29,6 +30,13 @@ PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 
 SITE_ROWS = 400_000
 """The most rows that a site fits on, which bounds its memory. Every row is scored."""
+
+LARGEST_RESIDUAL = 6.0
+"""Huber's threshold, in a model's `residual_scales`, so that no extreme cost steers it or shows in it."""
+
+_LEAST_SCALE = 0.5
+"""Of the outcome's standard deviation. A study can write an outcome that is a known formula for all but one
+patient, so the noise must not shrink with the residuals."""
 
 _BALANCE = 0.5
 """A share of the noise that would hide a patient's weight in one group's imbalance. It hardly follows her
@@ -118,14 +126,25 @@ def _pairs(count: int) -> int:
     return count * (count + 1) // 2
 
 
+def residual_scales(models: SharedModels) -> Floats:
+    """(models,): an event, or a standard deviation of the residuals."""
+    return np.maximum(np.sqrt(models.dispersions), np.where(models.linear, _LEAST_SCALE, 1.0))
+
+
+def _information(models: SharedModels) -> Floats:
+    """(models,): a usual row's, or else enough that no row has over `FURTHEST` times as much."""
+    most = np.where(models.linear, 1.0, 0.25) / models.dispersions
+    return np.maximum(models.information, most / FURTHEST)
+
+
 def _residuals(models: SharedModels) -> Floats:
-    """(models, 1): an event, or a standard deviation of the residuals, over the dispersion.
+    """(models, 1): `residual_scales` over the dispersion.
 
     For the treatment, it is the residual of a usual patient in the smaller arm.
     """
-    residuals = 1 / np.sqrt(models.dispersions)
+    residuals = residual_scales(models)
     residuals[TREATMENT] = max(models.treated_share, 1 - models.treated_share)
-    return residuals[:, None]
+    return (residuals / models.dispersions)[:, None]
 
 
 def _graded(mean_squares: Floats, entries: int) -> Floats:
@@ -135,7 +154,7 @@ def _graded(mean_squares: Floats, entries: int) -> Floats:
 
 def _fit(models: SharedModels) -> list[Part]:
     count, terms = models.coefficients.shape
-    information = models.information[:, None]
+    information = _information(models)[:, None]
     kept = len(models.fixed) + int(np.count_nonzero(models.coefficients[OUTCOME, len(models.fixed) :]))
     return [
         _part("gradient", (count, terms), _residuals(models) * _graded(models.mean_squares, kept)),
@@ -149,18 +168,21 @@ def _fit(models: SharedModels) -> list[Part]:
 def _variation(models: SharedModels) -> list[Part]:
     """What tunes the variances of the sites' own effects, and the dispersions."""
     deviations = np.sqrt(models.own_variances[:, np.append(models.varied, -1)])
+    errors = np.where(
+        models.linear, np.square(LARGEST_RESIDUAL * residual_scales(models)) / FURTHEST, COUNT_NOISE
+    )
     influence = np.minimum(deviations * _residuals(models), 1.0)
     return [
         _part("own squares", deviations.shape, influence),
         _part("own freedom", deviations.shape, influence),
         _part("known", models.dispersions.shape, COUNT_NOISE),
-        _part("errors", models.dispersions.shape, COUNT_NOISE * models.dispersions),
+        _part("errors", models.dispersions.shape, errors),
     ]
 
 
 def _survey(survey: Survey) -> list[Part]:
     residuals = _residuals(survey.models)[GUIDES]
-    information = survey.models.information[GUIDES, None]
+    information = _information(survey.models)[GUIDES, None]
     cells = sum(each.cells * len(each.parents) for each in survey.histograms)
     return [
         _part("cell residuals", (2, cells), residuals),
@@ -179,7 +201,7 @@ def _balanced(models: SharedModels) -> Floats:
 def _imbalance(models: SharedModels) -> list[Part]:
     terms = len(models.terms)
     numbers = len(models.leading_numbers)
-    information = models.information[OUTCOME]
+    information = _information(models)[OUTCOME]
     return [
         _part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),
         _part("curvature", (_pairs(terms),), information),
