@@ -27,13 +27,18 @@ _LONGEST_NAME = 64  # which leaves a summary room for the unit
 
 
 def compile_cohort(
-    source: Source, design: Design, access: Access, allowance: Allowance, folder: Path
+    source: Source,
+    design: Design,
+    access: Access,
+    allowance: Allowance,
+    folder: Path,
+    extracts: Path | None = None,
 ) -> None:
     """Fills an empty folder. The same rows give the same files, in any order and from any format.
 
     Raises `Unusable` if the arms or the main outcome cannot be resolved, and `TableError` for faulty tables.
     """
-    with opening.opened(source, allowance, folder / "spill") as (engine, tables):
+    with opening.opened(source, allowance, folder / "spill", extracts) as (engine, tables):
         resolved = vocabulary.resolve(engine, tables, design, access)
         for name in (*design.arms, design.outcomes[0]):
             if name in resolved.problems:

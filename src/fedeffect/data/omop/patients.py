@@ -1,6 +1,7 @@
 """Finds each patient's day 0, arm and follow-up.
 
-It leaves the table `cohort (row, person, day0, observed_from, at_risk)` of those who meet the design's rules.
+It leaves the table `cohort (row, person, day0, observed_from, at_risk)` of those who meet the design's rules,
+and `exposed (person, is_first)` of all who have a record of either arm.
 """
 
 import datetime
@@ -22,6 +23,11 @@ from fedeffect.study.omop.sections import Entry, OnTreatment
 
 _EPOCH = datetime.date(1970, 1, 1)
 _STARTERS = Among("person", "SELECT person FROM starts")
+_ARMS = Among(
+    "concept",
+    "SELECT concept FROM arms",
+    ("SELECT concept FROM arms WHERE is_first", "SELECT concept FROM arms WHERE NOT is_first"),
+)
 
 Dense = dict[str, NDArray[np.float32]]
 
@@ -45,6 +51,10 @@ def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Reso
     rows = np.flatnonzero(found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD])
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
     engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
+    engine.run(
+        """CREATE TEMP TABLE exposed AS
+        SELECT DISTINCT person, is_first FROM exposures WHERE person IS NOT NULL"""
+    )
     engine.run("DROP TABLE exposures; DROP TABLE starts; DROP TABLE ends")
     return keys[order], {name: values.astype(np.float32) for name, values in found.items()}
 
@@ -80,7 +90,7 @@ def _find_exposures(engine: Engine, tables: Tables, design: Design, resolved: Re
             last_day = (
                 "CASE WHEN last_day >= day THEN last_day WHEN supply > 0 THEN day + supply - 1 ELSE day END"
             )
-        records = tables.read(cdm.EVENTS[domain], Among("concept", "SELECT concept FROM arms"))
+        records = tables.read(cdm.EVENTS[domain], _ARMS)
         engine.run(
             f"""INSERT INTO exposures SELECT person, is_first, day, {last_day}
             FROM {records} JOIN arms USING (concept) WHERE day IS NOT NULL"""

@@ -21,6 +21,11 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
+_COHORT = Among(
+    "person",
+    "SELECT person FROM cohort",
+    ("SELECT person FROM exposed WHERE is_first", "SELECT person FROM exposed WHERE NOT is_first"),
+)
 _TAKES = ("any", "count", "latest")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
@@ -57,7 +62,7 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
         engine.run(
             f"""INSERT INTO records
             SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain, {value}
-            FROM {tables.read(table, Among("person", "SELECT person FROM cohort"))} JOIN cohort USING (person)
+            FROM {tables.read(table, _COHORT)} JOIN cohort USING (person)
             WHERE day <= day0 + at_risk AND (windows > 0 OR concept IN (SELECT concept FROM members))
                 AND coalesce(concept, 0) NOT IN (FROM barred)""",
             domain=DOMAINS.index(domain),

@@ -24,6 +24,8 @@ class Among(NamedTuple):
 
     field: str
     query: str
+    groups: tuple[str, ...] = ()
+    """Queries that have all those ids between them, and no null. Other designs may ask for the same ones."""
 
 
 class Store(Protocol):

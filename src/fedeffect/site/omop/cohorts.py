@@ -17,6 +17,7 @@ from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
+from fedeffect.site.omop.shared_reading import SharedReading
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import threads
 from fedeffect.study.omop.design import Design
@@ -47,6 +48,7 @@ class Cohorts:
         self._compiled: dict[str, str] = {}
         """The version that came of each state of the source, design and access."""
         self._compiling = threading.Lock()
+        self._reading = SharedReading(folder / "extracts")
 
     def versions(self) -> list[str]:
         """The versions on disk, sound or not, with the last used first."""
@@ -112,6 +114,7 @@ class Cohorts:
         try:
             for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
                 shutil.rmtree(left)
+            self._reading.prune()
             room = _KEPT_SHARE * resources.disk_mb * MB
             for place, version in enumerate(self.versions()):
                 folder = self._folder / version
@@ -129,13 +132,11 @@ class Cohorts:
         return cohort
 
     def _compile(self, source: Source, design: Design, access: Access, allowed: Allowance) -> StoredCohort:
-        from fedeffect.data.omop.compiler import compile_cohort  # a site of a flat table never loads DuckDB
-
         with self.scratch() as scratch:
             folder = scratch / "cohort"
             folder.mkdir()
             try:
-                compile_cohort(source, design, access, allowed, folder)
+                self._reading.compile(source, design, access, allowed, folder)
             finally:
                 give_back()
             version = StoredCohort(folder).version

@@ -119,7 +119,7 @@ class Workspaces:
         """
         spared = {_name(study) for study in in_use} | ({_TABLE_CACHE} if len(in_use) > 1 else set())
         sizes = {
-            folder: _bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
+            folder: bytes_under(folder) for folder in self._folder.glob("*/*") if folder.name not in spared
         }
         used = sum(sizes.values())
         limit_bytes = min(limit_bytes, (used + shutil.disk_usage(self._folder).free) // 2)
@@ -139,11 +139,11 @@ def _name(study: str) -> str:
     return sha256(study.encode())[:24]
 
 
-def _bytes_under(folder: Path) -> int:
+def bytes_under(folder: Path) -> int:
     """Another task may be deleting files meanwhile."""
     size = 0
     with suppress(FileNotFoundError), os.scandir(folder) as entries:
         for entry in entries:
             with suppress(FileNotFoundError):
-                size += _bytes_under(Path(entry)) if entry.is_dir() else entry.stat().st_size
+                size += bytes_under(Path(entry)) if entry.is_dir() else entry.stat().st_size
     return size
