@@ -8,6 +8,10 @@ import pytest
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.bundle import SEAL_BYTES, AuditError, audit, pack_bundle
+from fedeffect.combining.estimate.assemble import UNOPENED
+from fedeffect.coordinator.compute.grouping import groups_of
+from fedeffect.disclosure.outgoing import outgoing
+from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local import inprocess
@@ -93,3 +97,21 @@ def test_sites_that_do_not_seal_each_protect_their_own_sums(network, tmp_path):
         (site,) = total.sites
         exact = without_noise(run.request, {site: network[1][site]}, tmp_path)
         assert noise_in(total, exact).std() > 2 / 3
+
+
+def test_a_site_whose_total_stays_closed_has_no_summary_in_an_estimate_that_audits(network, tmp_path):
+    study, tables = network
+    request = inprocess.run_study(study, tables).request
+    strict = min(tables, key=lambda site: tables[site].rows)
+    sent = {}
+    for site, table in tables.items():
+        limits = Limits(min_cell=table.rows // 2 if site == strict else 11)
+        draft = answers.answer(request, site, table, limits, Workspace(tmp_path / site))
+        sent[site] = outgoing(request, site, draft, limits).summary
+    opening = open_alone(sealed_layout(request), sent, Limits().secret, groups_of(request, sent))
+    run = inprocess.Run(request, sent, (), opening)
+
+    (entry,) = (each for each in run.estimate.sites if each.site == strict)
+    assert (entry.status, entry.reason, entry.summary) == ("not_estimable", UNOPENED, None)
+    del sent[strict]
+    assert audit(bundle_of(run, tmp_path / "bundle", opening.encode())).estimate == run.estimate

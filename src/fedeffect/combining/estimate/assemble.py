@@ -12,7 +12,10 @@ from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.messages.request import question_of
+from fedeffect.messages.summaries import cohort_rows
 from fedeffect.study.table import Table
+
+UNOPENED = "It answered, but there are too few patients in an arm for the total that holds its sums to open."
 
 
 def combine(
@@ -24,7 +27,14 @@ def combine(
     """The estimate from each contributing site's summary. The order of the sites does not matter."""
     question = question_of(request)
     totals = totals_of(request, summaries, opening)
-    estimate = from_totals.combine(request, summaries, totals, non_contributors)
+    closed = {site for total in totals if not total.sums for site in total.sites}
+    set_aside = [
+        NonContributor(site=site, status="not_estimable", reason=UNOPENED, rows=cohort_rows(summaries[site]))
+        for site in sorted(closed)
+    ]
+    summaries = {site: summaries[site] for site in summaries if site not in closed}
+    opened = [total for total in totals if total.sums]
+    estimate = from_totals.combine(request, summaries, opened, [*non_contributors, *set_aside])
     if question.is_omop:
         sources, cautions = omop.describe(question, summaries)
         unadjusted = [] if estimate.history else [omop.adjustment_warning(question)]

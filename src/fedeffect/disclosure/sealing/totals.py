@@ -63,9 +63,10 @@ def totals(
     """One for each batch, and one for each site that protected its own sums, in the order of their sites.
 
     `unsealed` gives the layout of such a site's summary, if its noise differs.
-    Raises `BadSummary` unless the opening holds each sealed summary once, and follows the floor.
+    Raises `BadSummary` unless the opening holds each sealed summary once, and follows the floor. A batch
+    with none of these sites is passed over, since an estimate names no summary of one that stayed closed.
     """
-    batches = unpacked(opening)
+    batches = [batch for batch in unpacked(opening) if any(site in summaries for site in batch.sites)]
     opened = sorted(site for batch in batches for site in batch.sites)
     if len(set(opened)) < len(opened) or not all(site in summaries for site in opened):
         raise BadSummary("The opening does not list the summaries' sites once each.")
