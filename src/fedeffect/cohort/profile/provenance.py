@@ -90,6 +90,7 @@ def _state_sight(
     arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains")
     arrays["omop_domains"][:] = [domain in stated.domains for domain in DOMAINS]
     arrays["omop_has_deaths"][:] = stated.has_deaths
+    arrays["omop_has_outage"][:] = stated.has_outage
     if model:
         barred = [each >> (64 - model.histories.bits) for each in stated.barred_hashes]
         arrays["omop_bars_history"][:] = np.isin(barred, model.histories.listed).any()

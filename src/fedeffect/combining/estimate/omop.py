@@ -123,6 +123,11 @@ def _of_unrecorded(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
             "Some sites' whole databases have next to no record of an outcome that others record, so they "
             f"are left out of it: {_by_set(where)}."
         )
+    if interrupted := [site for site, its in sites.items() if its.has_outage]:
+        yield (
+            f"A table of outcomes has no records for months at {some_of(interrupted, _MOST_NAMED)}, though "
+            "observation periods go on. Nobody there counts as observed in those months."
+        )
     if deathless := [site for site, its in sites.items() if not its.has_deaths]:
         yield (
             f"The death table is absent or empty at {some_of(deathless, _MOST_NAMED)}. Nobody counts as "

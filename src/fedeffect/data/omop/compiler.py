@@ -43,7 +43,7 @@ def compile_cohort(
         for name in (*design.arms, design.outcomes[0]):
             if name in resolved.problems:
                 raise Unusable(resolved.problems[name])
-        keys, dense = find_patients(engine, tables, design, resolved)
+        keys, dense, has_outage = find_patients(engine, tables, design, resolved)
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
         records.gather(engine, tables, design, resolved, access)
@@ -61,6 +61,7 @@ def compile_cohort(
             outcomes=records.outcome_patients(engine, tables, design, resolved),
             domains=tuple(each for each in access.domains if tables.has_rows(cdm.EVENTS[each])),
             has_deaths=tables.has_rows(cdm.DEATH),
+            has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
         )
     checked.write(folder / "members", resolved.members.values())

@@ -5,7 +5,8 @@ and `exposed (person, is_first)` of all who have a record of either arm.
 """
 
 import datetime
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.outages import WITNESSES, Outage, find_outages
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys
@@ -30,20 +32,29 @@ _ARMS = Among(
 )
 
 Dense = dict[str, NDArray[np.float32]]
+_Found = dict[str, NDArray[Any]]
 
 
-def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> tuple[Keys, Dense]:
-    """The keys of everyone who has a day 0, in rising order, and their columns."""
+class Patients(NamedTuple):
+    """Everyone who has a day 0."""
+
+    keys: Keys  # in rising order
+    dense: Dense
+    has_outage: bool
+
+
+def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Patients:
     _find_exposures(engine, tables, design, resolved)
     if design.entry:
         _start_at_entry(engine, design.entry)
     else:
         _start_new_users(engine)
     _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
-    found = _followed(engine, tables, design)
-    keys = identifier_hashes(pa.array(found["person"], pa.int64()))
-    order = np.lexsort((found["person"], keys))
-    found = {name: values[order] for name, values in found.items()}
+    keys, found = _in_order(_followed(engine, tables, design, ()))
+    domains = {domain for outcome in design.outcomes for domain in resolved.domains.get(outcome, ())}
+    outages = find_outages(engine, tables, sorted(domains), _witnesses(found))
+    if outages:
+        keys, found = _in_order(_followed(engine, tables, design, outages))
     first, last = design.index.study_period or (datetime.date.min, datetime.date.max)
     found[columns.IN_PERIOD] = ((first - _EPOCH).days <= found["day0"]) & (
         found["day0"] <= (last - _EPOCH).days
@@ -56,7 +67,24 @@ def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Reso
         SELECT DISTINCT person, is_first FROM exposures WHERE person IS NOT NULL"""
     )
     engine.run("DROP TABLE exposures; DROP TABLE starts; DROP TABLE ends")
-    return keys[order], {name: values.astype(np.float32) for name, values in found.items()}
+    dense = {name: values.astype(np.float32) for name, values in found.items()}
+    return Patients(keys, dense, bool(outages))
+
+
+def _in_order(found: _Found) -> tuple[Keys, _Found]:
+    keys = identifier_hashes(pa.array(found["person"], pa.int64()))
+    order = np.lexsort((found["person"], keys))
+    return keys[order], {name: values[order] for name, values in found.items()}
+
+
+def _witnesses(found: _Found) -> _Found:
+    rows = np.flatnonzero(found[columns.OBSERVED])[:WITNESSES]
+    day0 = found["day0"][rows]
+    return {
+        "person": found["person"][rows],
+        "day0": day0,
+        "last_day": day0 + found[columns.DAYS_AT_RISK][rows],
+    }
 
 
 def merged(spans: str, gap: str) -> str:
@@ -141,7 +169,7 @@ def _end_treatment(engine: Engine, rule: OnTreatment | None) -> None:
     )
 
 
-def _followed(engine: Engine, tables: Tables, design: Design) -> dict[str, NDArray[Any]]:
+def _followed(engine: Engine, tables: Tables, design: Design, outages: Sequence[Outage]) -> _Found:
     """Repeated rows of a person give the least of each value, so the earliest death ends all observation."""
     starters = f"person IN ({_STARTERS.query})"
     periods = merged(f"FROM {tables.read(cdm.PERIOD, _STARTERS)} WHERE {starters}", "0")
@@ -152,8 +180,13 @@ def _followed(engine: Engine, tables: Tables, design: Design) -> dict[str, NDArr
         ), deaths AS (
             SELECT person, min(day) AS death
             FROM {tables.read(cdm.DEATH, _STARTERS)} WHERE {starters} GROUP BY person
+        ), outages AS (
+            SELECT unnest($paused::INTEGER[]) AS paused, unnest($resumed::INTEGER[]) AS resumed
         ), periods AS (
-            SELECT person, first_day, last_day FROM ({periods}) JOIN starts USING (person)
+            SELECT person,
+                greatest(first_day, (SELECT max(resumed) FROM outages WHERE paused < day0)) AS first_day,
+                least(last_day, (SELECT min(paused) FROM outages WHERE resumed > day0)) AS last_day
+            FROM ({periods}) JOIN starts USING (person)
             WHERE day0 BETWEEN first_day AND last_day
         )
         SELECT person, day0, coalesce(first_day - day0, 0) AS observed_from,
@@ -169,6 +202,8 @@ def _followed(engine: Engine, tables: Tables, design: Design) -> dict[str, NDArr
             {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + {columns.DAYS_AT_RISK} AS {columns.DIED}
         FROM starts JOIN people USING (person) LEFT JOIN deaths USING (person)
             LEFT JOIN periods USING (person) LEFT JOIN ends USING (person)""",
+        paused=[before for before, _ in outages],
+        resumed=[after for _, after in outages],
         sexes=list(cdm.SEX_CONCEPTS),
         prior=design.index.prior_observation_days,
         horizon=design.horizon,

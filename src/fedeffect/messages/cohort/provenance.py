@@ -43,6 +43,7 @@ class SiteProvenance:
     used_domains: set[Domain]
     """Those in which enough of its cohort have a history with standard concepts."""
     has_deaths: bool
+    has_outage: bool
     bars_history: bool
     """In Score: its policy bars a concept that the sparse model reads."""
     outcomes: dict[str, tuple[float, Domain]]
@@ -68,6 +69,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_domains": ("uint8", (len(DOMAINS),)),
         "omop_used_domains": ("uint8", (len(HISTORY_DOMAINS),)),
         "omop_has_deaths": ("uint8", (1,)),
+        "omop_has_outage": ("uint8", (1,)),
         "omop_bars_history": ("uint8", (1,)),
         "omop_outcome_shares": ("uint8", (outcomes,)),  # as `halvings`
         "omop_outcome_domains": ("uint8", (outcomes,)),
@@ -84,7 +86,15 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
 def check(summary: Message) -> None:
     layout.check_range(summary, "omop_versions", ord(" "), ord("~"))
     layout.check_range(summary, "omop_names", ord(" "), ord("~"))
-    for name in ("recorded_sets", "domains", "used_domains", "has_deaths", "bars_history", "unrecorded"):
+    for name in (
+        "recorded_sets",
+        "domains",
+        "used_domains",
+        "has_deaths",
+        "has_outage",
+        "bars_history",
+        "unrecorded",
+    ):
         layout.check_range(summary, f"omop_{name}", 0, 1)
     layout.check_range(summary, "omop_outcome_domains", 0, len(DOMAINS) - 1)
     layout.check_range(summary, "omop_unmapped_percent", 0, 100)
@@ -109,6 +119,7 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         domains=set(compress(DOMAINS, arrays["omop_domains"])),
         used_domains=set(compress(HISTORY_DOMAINS, arrays["omop_used_domains"])),
         has_deaths=bool(arrays["omop_has_deaths"][0]),
+        has_outage=bool(arrays["omop_has_outage"][0]),
         bars_history=bool(arrays["omop_bars_history"][0]),
         outcomes={name: (share, DOMAINS[domain]) for name, share, domain in recorded if share},
         unrecorded_outcomes=set(compress(outcomes, arrays["omop_unrecorded"])),

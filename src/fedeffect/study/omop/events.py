@@ -71,6 +71,8 @@ class Provenance(Struct, frozen=True):
     """Those that the policy allows, and whose table has a row."""
     has_deaths: bool
     """Whether their table has a row."""
+    has_outage: bool
+    """Whether some months were taken out of observation, since a table of outcomes has no records in them."""
     barred_hashes: tuple[int, ...]
     """Of the concepts that the policy lists as barred. The first bits of each are its cell."""
 
