@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedeffect.exact.maths import total
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import sums_layout
 from fedeffect.messages.proximal.moments import MomentPlan, Moments
@@ -20,9 +20,7 @@ def network_moments(request: Message, totals: Sequence[Total]) -> Moments:
     plan = MomentPlan.of(request)
     terms = plan.terms
     counted = Counted(sums_layout(request), [each for each in totals if each.sums])
-    gram = np.zeros((2, terms.size, terms.size))
-    first, second = np.triu_indices(terms.size)
-    gram[:, first, second] = gram[:, second, first] = counted.sums("proxy gram")
+    gram = _symmetric(counted.sums("proxy gram"), terms.size)
 
     patients = np.maximum(counted.patients, 1.0)
     weights = np.maximum(gram[:, CONSTANT, CONSTANT], 1.0)
@@ -32,4 +30,16 @@ def network_moments(request: Message, totals: Sequence[Total]) -> Moments:
     shares = np.maximum(1 - counted.surely("proxy absent") / total(patients), _LEAST_SHARE)
     shares = ((shares + shares.T) / 2)[terms.owner[:, None], terms.owner]
     gap = counted.sums("proxy gap") / (weights[:, None] * shares[CONSTANT])
-    return Moments(gram / (weights[:, None, None] * shares), gap, np.maximum(rows, 1.0))
+
+    sums = _symmetric(counted.sums("proxy even"), terms.linear) / shares[: terms.linear, : terms.linear]
+    count = float(np.clip(sums[CONSTANT, CONSTANT], 1.0, total(patients)))
+    even = Moments.of_even_sums(sums, count * count / (count + counted.variances("proxy even")[0]), terms)
+    return Moments(gram / (weights[:, None, None] * shares), gap, np.maximum(rows, 1.0), even)
+
+
+def _symmetric(triangle: Floats, size: int) -> Floats:
+    first, second = np.triu_indices(size)
+    square = np.zeros((*triangle.shape[:-1], size, size))
+    square[..., first, second] = triangle
+    square[..., second, first] = triangle
+    return square

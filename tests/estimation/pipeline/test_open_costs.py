@@ -33,7 +33,8 @@ def test_a_small_study_with_harsh_confounding_is_within_half_again_of_the_oracle
 
 @needs_public_data
 @pytest.mark.parametrize(
-    ("name", "widest"), [pytest.param("rhc", 1.3, marks=FLEXIBLE), ("rhc-proxies", np.inf)]
+    ("name", "widest"),
+    [pytest.param("rhc", 1.3, marks=FLEXIBLE), pytest.param("rhc-proxies", np.inf, marks=FLEXIBLE)],
 )
 def test_a_default_study_of_catheterisation_is_near_the_published_figure(name, widest):
     reference = real.REFERENCES[name]

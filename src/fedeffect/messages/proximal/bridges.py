@@ -13,7 +13,7 @@ See journal/proximal-totals.md.
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -79,16 +79,28 @@ def fading(sides: Sides) -> Gain:
     return lambda found: found / (found * found + chance * chance)
 
 
-def linear_bridges(moments: Moments, linear: Sides) -> Bridges:
-    """Two-stage least squares with Fuller's ridge, which follows even a faint confounder."""
-    directions = min(len(linear.instruments), len(linear.regressors))
-    return Bridges.plain(moments, linear).stepped(moments, linear, ridge(max(2 * directions - 3, 1)))
-
-
-def solve(moments: Moments, terms: Terms, usable: Mask) -> Bridges:
+def solve(moments: Moments, terms: Terms, usable: Mask | None = None) -> Bridges:
+    """A direction that is too faint for one arm follows two-stage least squares on both."""
+    assert moments.even is not None
     linear = terms.sides(1, usable)
+    added = _two_stage(moments.even, linear).outcome - Bridges.plain(moments.even, linear).outcome
+    plain = Bridges.plain(moments, linear)
     sides = terms.afforded(strengths(moments, linear).min(), usable)
-    return linear_bridges(moments, linear).stepped(moments, sides, fading(sides))
+    return replace(plain, outcome=plain.outcome + added).stepped(moments, sides, fading(sides))
+
+
+def two_stage_influence(solved: Bridges, moments: Moments, linear: Sides, plan: MomentPlan) -> Floats:
+    """Each row moves the effect by Y - h times these coefficients of its terms, through the gap that the
+    treatment bridges leave to two-stage least squares. With that in the scores, their variance is right."""
+    assert moments.even is not None
+    control, treated = solved.unbalanced(moments) * plan.other_shares[:, None]
+    return _two_stage(replace(moments.even, gap=(treated - control)[None]), linear).treatment
+
+
+def _two_stage(even: Moments, linear: Sides) -> Bridges:
+    """With only Fuller's ridge, so that it follows even a faint confounder."""
+    directions = min(len(linear.instruments), len(linear.regressors))
+    return Bridges.plain(even, linear).stepped(even, linear, ridge(max(2 * directions - 3, 1)))
 
 
 def squared_correlation(moments: Moments, sides: Sides) -> Floats:

@@ -39,7 +39,7 @@ class Findings:
         imbalance = (left - left.clip(-_SURE * errors, _SURE * errors))[:, linear.regressors]
         unmended = dot(plain.outcome[:, linear.regressors], imbalance)
 
-        added = dot(bridges.linear_bridges(moments, linear).outcome - plain.outcome, moments.gap)
+        added = dot(bridges.solve(moments, plan.terms).outcome - plain.outcome, moments.gap)
         held = max(strength, linear.least_strength)
         fieller = Z_95 * Z_95 / (held - 0.9 * math.sqrt(linear.least_strength * held))
         control, treated = ((added * fieller + unmended) * plan.other_shares).tolist()

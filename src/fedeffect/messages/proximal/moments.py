@@ -14,20 +14,20 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.proximal.measures import Measures
-from fedeffect.messages.proximal.terms import KINDS, Terms
+from fedeffect.messages.proximal.terms import CONSTANT, KINDS, Terms
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import FURTHEST, SAMPLING_SHARE
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 
 HEAVIEST = 8.0
 """The most that a row weighs in the moments, in usual weights."""
-_SAMPLING_SHARE = 0.5
+_NOISE_SHARE = 0.5
 """The noise on a moment, as a share of its sampling error. It can be large, since an error in one bridge
 reaches the estimate only times an error in the other."""
 _LEAST_ROOM = 4.0  # usual patients' products, that one patient's may reach
-_CURVED_ROOM = 9.0  # and with curved terms, whose tails are long
+_CURVED_ROOM = 10.0  # and with curved terms, whose tails are long
 _MOST_A_SIDE = 48  # terms, by judgement, since the moments grow with their square
 _LEAST_SCALE = 0.03
 
@@ -39,6 +39,13 @@ class Moments:
     gram: Floats  # (..., 2, terms, terms): the mean product of two terms
     gap: Floats  # (..., 2, terms): the other arm's mean of a term, less this arm's
     rows: Floats  # (..., 2): the effective sample size, which allows for any noise
+    even: "Moments | None" = None
+    """Those of the linear terms over both arms, unweighted, which are the most precise. They have no gap."""
+
+    @classmethod
+    def of_even_sums(cls, gram: Floats, rows: float, terms: Terms) -> "Moments":
+        means = np.pad(gram / max(gram[CONSTANT, CONSTANT], 1.0), (0, terms.size - terms.linear))
+        return cls(means[None], np.zeros((1, terms.size)), floats([max(rows, 1.0)]))
 
     def beside(self, models: Message) -> Message:
         own = to_message(self, "proxy_moments")
@@ -65,7 +72,7 @@ class MomentPlan:
         models = SharedModels.of(request)
         rows = np.maximum(models.rows * floats([1 - models.treated_share, models.treated_share]), 1.0)
         measures = Measures(header.question, header.encoding).all
-        room = FURTHEST * _SAMPLING_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
+        room = FURTHEST * _NOISE_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
         for kinds in range(len(KINDS), 1, -1):
             terms = Terms(measures, kinds)
             if terms.size <= room and terms.sides(kinds).width <= _MOST_A_SIDE:
@@ -83,13 +90,19 @@ class MomentPlan:
 
     @property
     def gram_noise(self) -> Floats:
-        return np.maximum(_LEAST_ROOM * self.terms.size / FURTHEST, _SAMPLING_SHARE * np.sqrt(self.rows))
+        return np.maximum(_LEAST_ROOM * self.terms.size / FURTHEST, _NOISE_SHARE * np.sqrt(self.rows))
+
+    @property
+    def even_noise(self) -> float:
+        """It is less, since no treatment bridge makes up for an error in a faint direction."""
+        least = _LEAST_ROOM * self.terms.linear / FURTHEST
+        return max(least, SAMPLING_SHARE * math.sqrt(total(self.rows)))
 
     @property
     def gap_noise(self) -> Floats:
         """A patient of a rare arm weighs heavily in the other arm's gap."""
         least = _LEAST_ROOM * math.sqrt(self.terms.size)
-        noise = max(least, _SAMPLING_SHARE * math.sqrt(self.rows.min()))
+        noise = max(least, _NOISE_SHARE * math.sqrt(self.rows.min()))
         return noise / np.minimum(self.usual_odds, 1.0)
 
     def parts(self) -> tuple[Part, ...]:
@@ -99,6 +112,7 @@ class MomentPlan:
         owners = len(self.terms.side_of_owner)
         return (
             part("proxy gram", self.gram_noise[:, None] * np.ones(math.comb(size + 1, 2))),
+            part("proxy even", np.full(math.comb(self.terms.linear + 1, 2), self.even_noise)),
             part("proxy gap", self.gap_noise[:, None] * np.ones(size)),
             part("proxy squared weights", np.full(2, HEAVIEST * HEAVIEST / FURTHEST)),
             part("proxy absent", np.full((owners, owners), NOISE * owners)),

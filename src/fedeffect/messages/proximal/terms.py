@@ -81,6 +81,7 @@ class Terms:
         self.kinds = kinds
         self.kind, self.owner = np.array([(0, 0), (0, 0), *listed]).T
         self.size = len(self.kind)
+        self.linear = int(np.count_nonzero(self.kind == 0))
         self.side_of_owner = np.array([-1, *(measure.outcome_side for measure in measures)])
 
     def sides(self, kinds: int, usable: Mask | None = None) -> Sides:

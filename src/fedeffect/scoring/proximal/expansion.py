@@ -21,7 +21,7 @@ _FEW_SHARE = 0.1
 """A site lacks a proxy that has under `_FEW_VALUES` values, unless they are this share of its rows."""
 _LEAST_CHANCE = 0.1  # of a value's being recorded, as a share of the usual chance
 _LINEAR_REACH = 10.0
-_CURVED_REACH = 3.5
+_CURVED_REACH = 2.5
 """Standard deviations at which a residual is clipped: in a linear term, and in a polynomial."""
 _INDEX_REACH = 3.0
 _LEAST_SPREAD = 0.03
@@ -38,6 +38,8 @@ class BridgeRows:
     outcome_recorded: Floats
     odds_share: Floats
     """The share of a row's weight with which it stands for patients of the other arm."""
+    even_share: Floats
+    """That with which it stands for itself."""
 
 
 class Expansion:
@@ -93,7 +95,7 @@ class Expansion:
         other_chance = np.where(treated, 1 - fitted.propensity, fitted.propensity)
         heaviest = HEAVIEST * in_own_arm(self.plan.usual_odds, treated)
         odds_share = np.minimum(other_chance, heaviest / np.maximum(fitted.weights, heaviest))
-        return BridgeRows(terms, recorded, outcome_recorded, odds_share)
+        return BridgeRows(terms, recorded, outcome_recorded, odds_share, 1 / np.maximum(fitted.weights, 1.0))
 
     def _together(self, block: Block, fitted: Fitted) -> Floats:
         """(2, owners, owners): by how much two measures' weights overstate their product, in each arm.

@@ -11,7 +11,7 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.stages.request import SITE_ROWS
 from fedeffect.messages.proximal.moments import HEAVIEST, Moments
-from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME
+from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.scoring.proximal.expansion import Expansion, in_own_arm
 from fedeffect.scoring.totals.weighted import Named, added
@@ -30,6 +30,7 @@ class MomentSums:
     """The first two axes of each are the fold and the arm."""
 
     gram: Floats
+    even: Floats
     gap: Floats
     squared_weights: Floats
     patients: Floats
@@ -46,19 +47,23 @@ class MomentSums:
         whole = {name: each / (_UNIT * _UNIT) for name, each in sums.items()}
         terms = expansion.plan.terms
         together = expansion.together[:, terms.owner[:, None], terms.owner]
-        return cls(whole["gram"] / together, whole["gap"], whole["squared weights"], floats(sums["patients"]))
+        even = whole["even"] / together[:, : terms.linear, : terms.linear]
+        return cls(
+            whole["gram"] / together, even, whole["gap"], whole["squared weights"], floats(sums["patients"])
+        )
 
     def parts(self, expansion: Expansion) -> dict[str, Floats]:
         first, second = np.triu_indices(expansion.plan.terms.size)
         usable = expansion.usable
         return {
             "proxy gram": total(self.gram, 0)[:, first, second],
+            "proxy even": total(total(self.even, 0), 0)[np.triu_indices(expansion.plan.terms.linear)],
             "proxy gap": total(self.gap, 0),
             "proxy squared weights": total(self.squared_weights, 0),
             "proxy absent": total(self.patients.ravel()) * ~(usable[:, None] & usable),
         }
 
-    def moments(self, *, held_out: bool) -> Moments:
+    def moments(self, terms: Terms, *, held_out: bool) -> Moments:
         """Those of all the rows, or for each fold those of the other folds."""
 
         def summed(by_fold: Floats) -> Floats:
@@ -68,7 +73,10 @@ class MomentSums:
         weights = np.maximum(gram[..., CONSTANT, CONSTANT], 1 / _UNIT)
         rows = weights * weights / np.maximum(summed(self.squared_weights), 1 / _UNIT)
         rows = np.maximum(np.minimum(rows, summed(self.patients)), 1 / _UNIT)
-        return Moments(gram / weights[..., None, None], summed(self.gap) / weights[..., None], rows)
+        sums = total(total(self.even, 0), 0)
+        count = min(float(sums[CONSTANT, CONSTANT]), float(total(self.patients.ravel())))
+        even = None if held_out else Moments.of_even_sums(sums, count, terms)
+        return Moments(gram / weights[..., None, None], summed(self.gap) / weights[..., None], rows, even)
 
 
 def _spans(cohort: Cohort) -> list[blocks.Span]:
@@ -96,6 +104,11 @@ def _block_sums(expansion: Expansion, block: Block, fitted: Fitted, room: float)
     factors = np.rint(terms * np.sqrt(weights) * _UNIT)
     limited = np.rint(weights * _kept(block, weights, room * HEAVIEST) * _UNIT)
 
+    linear = terms[: plan.terms.linear]
+    even = standing * rows.even_share
+    even = even * _kept(block, even * total(linear * linear, 0) / plan.even_noise, room * FURTHEST)
+    even_factors = np.rint(linear * np.sqrt(even) * _UNIT)
+
     gaps = rows.terms * ((1 - arms * standing) / plan.usual_odds[:, None])[:, None]
     gaps[:, OUTCOME] = 0.0
     sizes = np.sqrt(total(total(gaps * gaps, 1) / np.square(plan.gap_noise)[:, None], 0))
@@ -103,12 +116,13 @@ def _block_sums(expansion: Expansion, block: Block, fitted: Fitted, room: float)
 
     size = plan.terms.size
     shapes = {"gram": (size, size), "gap": (size,), "squared weights": (), "patients": ()}
+    shapes["even"] = (plan.terms.linear, plan.terms.linear)
     sums = {name: np.zeros((FOLDS, 2, *shape), np.int64) for name, shape in shapes.items()}
     for fold, arm in np.ndindex(FOLDS, 2):
         in_fold = folds_of(block) == fold
         chosen = in_fold & arms[arm]
-        of_arm = factors[:, chosen]
-        sums["gram"][fold, arm] = of_arm @ of_arm.T
+        for name, whole in (("gram", factors[:, chosen]), ("even", even_factors[:, chosen])):
+            sums[name][fold, arm] = whole @ whole.T
         sums["gap"][fold, arm] = gaps[arm][:, in_fold].sum(axis=1)
         sums["squared weights"][fold, arm] = limited[chosen] @ limited[chosen]
         sums["patients"][fold, arm] = np.count_nonzero(chosen & block.first)

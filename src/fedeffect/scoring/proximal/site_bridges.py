@@ -47,6 +47,8 @@ class SiteBridges:
     expansion: Expansion
     shared: Bridges
     by_fold: Bridges
+    faint: Floats
+    """`bridges.two_stage_influence`."""
     borrowed: float
     """The share of the way to its own bridges that the site's step did not go."""
     further: float
@@ -59,15 +61,18 @@ class SiteBridges:
         terms = expansion.plan.terms
         linear = terms.sides(1, expansion.usable)
         sums = MomentSums.of(expansion, cohort, models, _OWN_ROOM)
-        own = sums.moments(held_out=False)
+        own = sums.moments(terms, held_out=False)
         moments = _starting_moments(expansion.plan, Moments.of(request), own, linear)
         start = bridges.solve(moments, terms, expansion.usable)
         strength = float(bridges.strengths(own, linear).min())
         sides = terms.afforded(strength, expansion.usable)
-        by_fold = start.stepped(sums.moments(held_out=True), sides, bridges.ridge(sides.least_strength))
+        by_fold = start.stepped(
+            sums.moments(terms, held_out=True), sides, bridges.ridge(sides.least_strength)
+        )
         borrowed = linear.least_strength / (linear.least_strength + strength)
         further = Findings.of(moments, expansion.plan).further * float(expansion.scales[0])
-        return cls(expansion, start, by_fold, borrowed, further)
+        faint = bridges.two_stage_influence(start, moments, linear, expansion.plan)
+        return cls(expansion, start, by_fold, faint, borrowed, further)
 
     def scores(
         self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled
@@ -94,7 +99,9 @@ class SiteBridges:
         """The usual form of score, with h for the outcome's model, and Y - h times q over the weight."""
         treated = block.treated
         shifts = self.expansion.scales[0] * self._by_owner(rows, block, chosen.outcome)
-        tilts = in_own_arm(self._by_owner(rows, block, chosen.treatment), treated)
+        tilts = in_own_arm(self._by_owner(rows, block, chosen.treatment), treated) * rows.odds_share
+        signed_share = np.where(treated, rows.even_share, -rows.even_share)
+        tilts += in_own_arm(self._by_owner(rows, block, self.faint), treated) * signed_share
 
         unbounded = plain.means + total(shifts, 1)
         reach = max(outcome.reach, LEAST_NOISE)
@@ -107,7 +114,7 @@ class SiteBridges:
             tilted = total(tilts, 0) * total(errors, 0)
         else:
             tilted = total(tilts * in_own_arm(matmul(1 / together, errors), treated), 0)
-        residual = total(errors, 0) + rows.odds_share * tilted
+        residual = total(errors, 0) + tilted
         return Modelled(means, residual * block.known, plain.recorded)
 
     def _by_owner(self, rows: BridgeRows, block: Block, coefficients: Floats) -> Floats:
