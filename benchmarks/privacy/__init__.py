@@ -1,1 +1,1 @@
-"""What one patient shows through: the shared models, and campaigns of studies."""
+"""What the noise hides of one patient, what it costs, and what the budget holds."""

@@ -1,6 +1,6 @@
 """What sealed sums cost: milliseconds of one core for each step, then bytes. Shares are the slowest holder's.
 
-python -m benchmarks.sealing
+python -m benchmarks.privacy.sealing
 """
 
 import time
