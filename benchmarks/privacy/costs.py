@@ -29,7 +29,9 @@ def _count_errors(sites: int, seed: int) -> list[float]:
     event = np.zeros(6000)
     for arm in (0, 1):
         event[random.choice(np.flatnonzero((treated == arm) & (age > 10)), 35, replace=False)] = 1
-    for columns, ages, events in zip(hospitals.values(), np.split(age, sites), np.split(event, sites), strict=True):
+    for columns, ages, events in zip(
+        hospitals.values(), np.split(age, sites), np.split(event, sites), strict=True
+    ):
         columns |= {"age": ages, "event": events}
     found = run(BINARY | {"cohort": "age >= 18"}, hospitals).estimate
     counts = found.arms.treated.events, found.arms.control.events, found.attrition[0].lost

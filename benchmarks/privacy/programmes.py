@@ -44,6 +44,8 @@ def _weeks_at(site: str) -> tuple[int, int, float]:
 
 if __name__ == "__main__":
     with pool() as workers:
-        found = sorted(workers.map(_weeks_at, [site.name for site in synth.make_world("meridian", SCALE).sites]))
+        found = sorted(
+            workers.map(_weeks_at, [site.name for site in synth.make_world("meridian", SCALE).sites])
+        )
     print(f"held: {sum(held for _, held, _ in found)}, in three weeks at {len(found)} sites")
     print("CPU seconds a study:", ", ".join(f"{s:.3f} at {rows:,} rows" for rows, _, s in found[::13]))

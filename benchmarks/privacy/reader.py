@@ -16,7 +16,17 @@ import click
 import numpy as np
 from scipy.special import ndtr
 
-from benchmarks.privacy.wards import BINARY, DETAILED, HORIZON, SURVIVAL, Columns, network, pool, run, table_of
+from benchmarks.privacy.wards import (
+    BINARY,
+    DETAILED,
+    HORIZON,
+    SURVIVAL,
+    Columns,
+    network,
+    pool,
+    run,
+    table_of,
+)
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.maths import Floats

@@ -42,6 +42,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     side: float = 0.0
     """That she is in a subgroup."""
     covariate: float = 0.0
+    modifier: float = 0.0
+    """Beyond what it costs as a covariate."""
     criterion: float = 0.0
     """That one of the cohort's criteria excludes her."""
 
@@ -141,7 +143,8 @@ class _Reading:
             other_outcome=max(map(self._outcome, others), default=0.0),
             member=member + traits,
             side=max((2 * self._count(each) + self._member(each) for each in subgroups), default=0.0),
-            covariate=term * (1 + _HALF * _HALF) + traits,
+            covariate=term * (1 + _HALF * _HALF),
+            modifier=traits,
             criterion=self._told("excluded", rows) + self._told("lost", rows),
         )
 

@@ -144,7 +144,7 @@ def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(kind):
     facts = [
         (cost.outcome + cost.subgroup - PLANNING.outcome, lambda at: changed(at, "died")),
         (cost.other_outcome - PLANNING.other_outcome, lambda at: changed(at, "sprain")),
-        (cost.covariate - PLANNING.covariate, lambda at: changed(at, "diabetes")),
+        (cost.covariate + cost.modifier - PLANNING.covariate, lambda at: changed(at, "diabetes")),
         (cost.member - PLANNING.member, lambda at: rows_of(patients(600), np.arange(600) != at)),
     ]
     shares = [np.median([told(kind, change(at)) for at in range(15)]) / charged for charged, change in facts]

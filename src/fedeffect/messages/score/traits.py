@@ -45,7 +45,11 @@ def traits_layout(rows: int) -> Layout:
         "expected outcomes": [noise],
         "fingerprint": np.full(BUCKETS, _LEADING_NOISE),
     }
-    return Layout(tuple(part(name, each, needs=(0,)) for name, each in noises.items()), counts=1)
+    return Layout(
+        tuple(part(name, each, needs=(0,)) for name, each in noises.items()),
+        counts=1,
+        count_noise=_LEADING_NOISE,
+    )
 
 
 def cost_of_traits(rows: int) -> float:

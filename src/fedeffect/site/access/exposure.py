@@ -23,6 +23,7 @@ Nothing here reaches a summary, so it may use floating-point BLAS.
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -94,7 +95,7 @@ def exposure(
     tests = _tests(column, spent)
     for kind in (_Block.foregone_by_tests, _Block.foregone_by_columns):
         without = partial(kind, tests=tests)
-        if any(without(each).any() for each in blocks()):
+        if any(without(each).any() for each in islice(blocks(), 1)):  # each is a sample of the patients
             found = max(found, look(spent, partial(_Block.by_any_change, without=without)))
     if not any(group.is_uneven(column) for group in spent):
         return found

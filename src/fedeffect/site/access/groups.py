@@ -104,7 +104,8 @@ class Sums(Asked, frozen=True):
                 yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
             yield from (_Sum(other, arm, cost.other_outcome, is_refitted=True) for other in others)
             for name in question.described:
-                yield _Sum(ColumnReference(name), arm, cost.covariate, is_refitted=True)
+                in_all = cost.covariate + cost.modifier * (name in question.modifiers)
+                yield _Sum(ColumnReference(name), arm, in_all, is_refitted=True)
         yield from (_Sum(each, (), cost.member, is_refitted=True) for each in cohort)
         yield _Sum(treated, cohort, cost.member, is_refitted=True)
         yield from (_Sum(each, cohort, cost.side) for each in subgroups)

@@ -164,6 +164,7 @@ def _renamed(asked: Asked, names: Mapping[str, str], others: set[str], kept: Seq
         outcome=names[earlier.outcome],
         outcome_type=earlier.outcome_type,
         covariates=each(earlier.covariates),
+        modifiers=each(earlier.modifiers),
         cohort=renamed(earlier.cohort, names),
         negative_controls=each(other.text for other in kept),
         subgroups={name: renamed(text, names) for name, text in earlier.subgroups.items()},
