@@ -120,9 +120,10 @@ def test_few_treated_at_each_site(study):
         assert {site.status for site in estimate.sites} == {"included"}
         gaps.append(estimate.effect.estimate - world.truth(study["outcome"]))
         widths.append(width(estimate.effect))
+        towards_truth = estimate.effect.high if gaps[-1] < 0 else estimate.effect.low
+        assert abs(gaps[-1]) < 3 * abs(towards_truth - estimate.effect.estimate) / 1.96
     assert abs(np.sum(gaps)) < 3 * np.linalg.norm(widths) / 3.92
-    assert abs(gaps[0]) < 3 * widths[0] / 3.92
-    assert max(widths) < 0.15
+    assert np.mean(widths) < 0.135
 
 
 def test_a_site_that_does_not_seal_takes_part_with_its_own_floor_and_noise():

@@ -59,5 +59,6 @@ def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, s
     lines = [f'columns.to_{name}.at.site_{at} = "checked"' for name in ("stroke", "bleed") for at in (0, 1)]
     estimate = sites.run(STUDY, **declaring("\n".join(lines))).estimate
     assert errors(estimate.face_value, sites.pooled("_effect").mean()) < 3
-    assert estimate.arms.treated.outcome.estimate == pytest.approx(sites.pooled("_risk").mean(), abs=0.015)
+    risk = estimate.arms.treated.outcome
+    assert errors(risk, sites.pooled("_risk").mean()) < 3 and width(risk) < 0.03
     assert width(estimate.face_value) < 0.04

@@ -101,6 +101,21 @@ def test_without_noise_the_hazard_ratio_is_within_half_a_percent_of_cox(estimand
         assert found.standard_error == pytest.approx(error, rel=0.005)
 
 
+@pytest.mark.parametrize("shape", [0.7, 1.0, 1.5])
+def test_without_noise_the_rate_ratio_is_that_of_weighted_events_over_weighted_time(shape, monkeypatch):
+    scores = Censoring.scores
+    monkeypatch.setattr(Censoring, "scores", lambda *given: (scores(*given)[0], None))
+    rows, _ = survival(np.random.default_rng(1), 20_000, rate=0.5, shape=shape)
+    weights = np.array([~rows.treated, rows.treated]) * rows.weights
+    events, time = weights * (rows.ending == Ending.EVENT), weights * rows.outcome
+    rates = events.sum(1) / time.sum(1)
+    error = np.linalg.norm((events - rates[:, None] * time) / events.sum(1)[:, None])
+    totals = pooled(rows, sites=4, limits=EXACT)
+    found = totals.course(totals.plan.headline).rate_ratio()
+    assert found.estimate == pytest.approx(np.log(rates[1] / rates[0]), abs=0.002)
+    assert found.standard_error == pytest.approx(error, rel=0.005)
+
+
 @pytest.mark.parametrize("world", [binary, survival])
 @pytest.mark.parametrize("clustered", [False, True])
 def test_blocks_and_threads_change_no_bit(world, clustered):

@@ -122,7 +122,9 @@ def _published(result: Shown, truths: Truths | None) -> Iterator[RenderableType]
     if estimate.criteria:
         yield from _laid_out(tables.attrition(estimate.attrition, estimate.criteria))
     for made in (
+        tables.trimming,
         tables.table_one,
+        tables.at_risk,
         tables.rates,
         tables.subgroups,
         tables.secondary_outcomes,

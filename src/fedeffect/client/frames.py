@@ -108,12 +108,19 @@ class Frames:
         return pd.DataFrame(rows, columns=["modifier", "value", *_ENDS])
 
     def survival(self) -> pd.DataFrame:
-        """The adjusted risk by each time, in each arm and as a difference. Empty without follow-up."""
+        """The adjusted risk by each time, with the numbers at risk. Empty without follow-up."""
         curve = survival.curve if (survival := self._result.estimate.survival) else ()
         frame = _frame(curve, ["time"])
         for name in ("treated", "control", "difference"):
             frame[_ends(name)] = _intervals(getattr(point, name) for point in curve)
+        for arm in _ARMS:
+            frame[f"{arm}_at_risk"] = _counts(getattr(point.at_risk, arm, None) for point in curve)
         return frame.set_index("time")
+
+    def trimming(self) -> pd.DataFrame:
+        """The rows that `trim` removed at each end of the propensity. Empty if the study has none."""
+        ends = self._result.estimate.trimming or ()
+        return _frame(ends, ["side", "propensity", *_ARMS, "sentence"]).set_index("side")
 
     def transfer(self) -> pd.DataFrame:
         """Each row says how much that site borrows from each site."""

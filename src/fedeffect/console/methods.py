@@ -45,6 +45,8 @@ def _question(study: Study, estimate: "Estimate") -> Iterator[str]:
     )
     if study.estimand:
         yield f"The estimand was the effect {POPULATIONS[study.estimand]} ({study.estimand.upper()})."
+    if study.trim:
+        yield f"We left out patients whose propensity was outside {study.trim[0]:g} to {study.trim[1]:g}."
     if study.is_omop:
         yield from design_in_words(study)
     if study.sites is not UNSET:

@@ -203,6 +203,34 @@ def _ratios(
     return TextTable(title, [kind, *map(label, shown)], lines, [note])
 
 
+def at_risk(estimate: "t.Estimate") -> TextTable | None:
+    curve = estimate.survival.curve if estimate.survival else ()
+    places = decimals(estimate.arms.treated.outcome, estimate.arms.control.outcome)
+    lines = []
+    for point in curve:
+        if point.at_risk:
+            counts = [count(point.at_risk.treated), count(point.at_risk.control)]
+            risks = [interval(point.treated, places), interval(point.control, places)]
+            lines.append(Line(f"{point.time:g}", [*counts, *risks]))
+    if not lines:
+        return None
+    start = Line("Start", [count(estimate.arms.treated.rows), count(estimate.arms.control.rows), "", ""])
+    headings = ["Time", "Treated at risk", "Control at risk", "Treated risk", "Control risk"]
+    note = "Counts are crude, and a dash is too few to show. Risks are adjusted, with 95% intervals."
+    return TextTable("Numbers at risk", headings, [start, *lines], [note])
+
+
+def trimming(estimate: "t.Estimate") -> TextTable | None:
+    if not (ends := estimate.trimming):
+        return None
+    lines = [
+        Line(f"{label(end.side)} {end.propensity:g}", [count(end.treated), count(end.control)])
+        for end in ends
+    ]
+    notes = [*(end.sentence for end in ends), "A dash is too few to show."]
+    return TextTable("Rows removed by trimming", ["Propensity", "Treated", "Control"], lines, notes)
+
+
 def rates(estimate: "t.Estimate") -> TextTable | None:
     """The crude rates, per 1,000 units of time, or a higher power of ten if the larger would be under 1."""
     if not (found := estimate.rates):

@@ -18,7 +18,7 @@ from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType
-from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.study.other_outcomes import other_outcomes, untimed
 
 _SURE = 3.0
 """A count that could as well be zero is taken as zero, unless it passes so many deviations of its noise."""
@@ -73,6 +73,8 @@ def score_plan(
         rows_each=rows_each,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
+        trim=question.trim or None,
+        untimed=len(untimed(question)),
         evidence=len(EVIDENCE),
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),

@@ -11,6 +11,7 @@ from fedeffect.cohort.flat.exclusions import excluded_rows
 from fedeffect.cohort.flat.extremes import beyond_counts, cut_counts
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
+from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
@@ -38,6 +39,7 @@ from fedeffect.scoring.totals.course import course_parts
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
+from fedeffect.scoring.totals.tails import left_after
 from fedeffect.scoring.totals.traits import traits_vector
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -126,6 +128,10 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     census = encoded.census
     if encoded.question.cohort != question.cohort:  # rows and attrition are those of the main outcome
         census = CohortMembership(question, cohort.table).census()
+    models = _site_models(request, cohort)
+    if question.trim:
+        rows, patients = map(tuple, left_after(question.trim, cohort, models).tolist())
+        census = replace(census, rows=rows, patients=patients, about=f"{census.about} {question.trim}")
     arrays = layout.zeros(pooled.open_shapes(request, site))
     arrays["rows"][:], arrays["arms"][:] = stated_rows(census.rows, census.patients, census.about, limits)
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
@@ -133,7 +139,6 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["lacks"][:] = _lacks(question, cohort)
     own_plan = asked.own_plan(Message({}, arrays))
 
-    models = _site_models(request, cohort)
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
     losses = Losses(
@@ -141,6 +146,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         excluded_rows(question, cohort.table, limits, for_total=True),
         cut,
         np.flatnonzero(arrays["odd"]).tolist(),
+        concurrent=concurrent_events(question, cohort.table, cohort.workspace),
         unknown_traits=_unknown_traits(asked, cohort),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]

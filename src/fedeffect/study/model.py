@@ -108,6 +108,8 @@ class Question(_Section, frozen=True, kw_only=True):
     cluster: str | UnsetType = UNSET
     """A column. The rows of a site that share its value are not independent."""
     estimand: Estimand | UnsetType = UNSET
+    trim: tuple[float, float] | UnsetType = UNSET
+    """Patients whose propensity is outside these count in no figure."""
     secondary_outcomes: tuple[str, ...] | UnsetType = UNSET
     concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
     lookbacks: dict[str, Lookback] | UnsetType = UNSET

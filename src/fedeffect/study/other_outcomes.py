@@ -37,6 +37,15 @@ def other_outcomes(question: Question) -> list[Other]:
     return others
 
 
+def untimed(question: Question) -> list[str]:
+    """A survival study's secondary outcomes that name no time, and so take the main outcome's."""
+    if question.follow_up is None:
+        return []
+    return [
+        text for text in question.secondary_outcomes or () if text not in (question.follow_up.times or ())
+    ]
+
+
 def columns_of(other: Other) -> tuple[str, ...]:
     own = (other.text,) if other.kind == "continuous" else parse_condition(other.text).columns()
     return (*own, other.time) if other.time else own

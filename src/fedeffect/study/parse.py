@@ -88,6 +88,7 @@ def parse_member(document: object) -> Study:
     _check_sizes(study)
     _check_follow_up(study)
     _check_bounds(study)
+    _check_trim(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
     study = without_unused(study)
@@ -234,6 +235,15 @@ def _check_bounds(study: Study) -> None:
         raise StudyError(
             f"`outcome_bounds` must be [lowest, highest], and within {LARGEST_OUTCOME:g} of zero."
         )
+
+
+def _check_trim(study: Study) -> None:
+    if study.trim is UNSET:
+        return
+    if not 0 <= study.trim[0] < study.trim[1] <= 1:
+        raise StudyError("`trim` must be the lowest and the highest propensity to keep, as in [0.05, 0.95].")
+    if study.proxies:
+        raise StudyError("`trim` cannot be used with [proxies], whose effect is for all patients.")
 
 
 def _check_roles(study: Study) -> None:

@@ -37,14 +37,17 @@ def test_controls_from_a_few_of_the_patients_calibrate_nobody_and_name_who_is_mi
 
 
 def test_a_contrast_compares_the_same_hospitals_on_both_sides():
-    """The last site has a far larger effect, and too few frail patients to release them."""
+    """The last site has a far larger effect, and no column for one subgroup."""
     sites = [studies.patients(seed, 3000) for seed in range(2)] + [studies.patients(2, 3000, shift=5.0)]
-    sites[2]["frail"] = 1.0 * (np.arange(3000) < 5)
-    subgroups = {"frail": "frail = 1", "over_40": "age > 40 OR age <= 40"}
+    for site in sites[:2]:
+        site["assessed_as_frail"] = site["frail"]
+    subgroups = {"frail": "assessed_as_frail = 1", "over_55": "age > 55"}
     estimate = studies.run(sites, subgroups=subgroups).estimate
-    (contrast,) = (each for each in estimate.contrasts if each.against == "over_40")
-    assert contrast.omitted == left_out(estimate)["subgroups.frail"] == ("site_02",)
-    assert abs(contrast.difference.estimate) < 0.3
+    contrasts = [each for each in estimate.contrasts if each.subgroup == "frail"]
+    assert [each.against for each in contrasts] == [None, "over_55"]
+    for contrast in contrasts:
+        assert contrast.omitted == left_out(estimate)["subgroups.frail"] == ("site_02",)
+        assert abs(contrast.difference.estimate) < 0.3
 
 
 def test_a_site_too_small_to_describe_a_modifier_or_a_subgroup_is_not_left_out():

@@ -11,6 +11,7 @@ from tests.estimation.pipeline.wards import (
     check,
     covers,
     entry,
+    redrawn,
     rows_of,
     run,
     true_effect,
@@ -96,7 +97,7 @@ def test_patients_whom_nobody_treats_are_counted_and_another_estimand_is_offered
     overlap = check(estimate, "overlap")
     assert overlap.verdict == "fail"
     assert overlap.value * estimate.rows == pytest.approx(off_support, rel=0.2)
-    assert all(word in overlap.sentence for word in ("'age'", "clipped", "overlap population"))
+    assert all(word in overlap.sentence for word in ("'age'", "any effect in them", 'estimand = "overlap"'))
     assert overlap.sentence in estimate.warnings
     assert estimate.estimands.overlap.low < estimate.estimands.overlap.high
 
@@ -149,14 +150,16 @@ def test_attrition_accounts_for_every_row():
 )
 def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
     sites = wards(3000, 1000, 1000, 1000)
-    sound = run(sites).estimate
+    before = [run(sites, redrawn(draw)).estimate for draw in range(6)]
     sites["site_0"]["lab"] = recode(sites["site_0"]["lab"])
-    estimate = run(sites).estimate
+    after = [run(sites, redrawn(draw)).estimate for draw in range(6)]
+    sound, estimate = before[0], after[0]
     assert check(sound, "coding").verdict == "pass"
     assert "column 'lab' at 'site_0'" in check(estimate, "coding").sentence
     assert check(estimate, "coding").value == 1
     assert estimate.effect.estimate == pytest.approx(sound.effect.estimate, abs=sound.standard_error)
-    assert estimate.standard_error == pytest.approx(sound.standard_error, rel=0.1)
+    errors = [np.mean([each.standard_error for each in draws]) for draws in (before, after)]
+    assert errors[1] == pytest.approx(errors[0], rel=0.1)
 
 
 def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():

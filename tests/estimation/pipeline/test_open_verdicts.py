@@ -8,7 +8,6 @@ from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.wards import BINARY, covers, entry, known, run, wards
 
 
-@known("a small site cannot show that it lacks the bias that a flag of zeros would bring")
 def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
     for seed in range(20):
         random, rows, sites = np.random.default_rng(seed), 2000, {}

@@ -191,6 +191,28 @@ class TableOne(msgspec.Struct, frozen=True):
     lines: tuple[Characteristic, ...]
 
 
+class Distinction(msgspec.Struct, frozen=True):
+    """A line of Table 1 in which some patients differ from the others. `difference` is standardised."""
+
+    covariate: str
+    statistic: Literal["mean", "share", "blank"]
+    level: str | None
+    theirs: ArmFigure
+    others: ArmFigure
+    difference: float
+
+
+class Trimmed(msgspec.Struct, frozen=True):
+    """The rows that `trim` removed at one end. A count is `None` if it is too small to show."""
+
+    side: Literal["below", "above"]
+    propensity: float
+    treated: int | None
+    control: int | None
+    differences: tuple[Distinction, ...]
+    sentence: str
+
+
 class Diagnostic(msgspec.Struct, frozen=True):
     name: str
     value: float | None
@@ -358,6 +380,13 @@ class Sensitivity(msgspec.Struct, frozen=True):
     calibrated_hazard_ratio: Interval | UnsetType | None = UNSET
 
 
+class AtRisk(msgspec.Struct, frozen=True):
+    """Rows that are still followed, unweighted. A count is `None` if it is too small to show."""
+
+    treated: int | None
+    control: int | None
+
+
 class SurvivalPoint(msgspec.Struct, frozen=True):
     """The adjusted risk of the event by `time`, in each arm."""
 
@@ -365,6 +394,7 @@ class SurvivalPoint(msgspec.Struct, frozen=True):
     treated: Interval | None
     control: Interval | None
     difference: Interval | None
+    at_risk: AtRisk | UnsetType = UNSET
 
 
 class ArmRate(msgspec.Struct, frozen=True):
@@ -428,6 +458,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     criteria: tuple[Criterion, ...] | UnsetType = UNSET
     rates: Rates | UnsetType | None = UNSET
     estimand: Estimand | UnsetType = UNSET
+    trimming: tuple[Trimmed, ...] | UnsetType = UNSET
     secondary_outcomes: dict[str, SecondaryOutcome] | UnsetType = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary

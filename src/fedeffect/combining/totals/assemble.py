@@ -8,10 +8,13 @@ from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import Estimate, Heterogeneity, Omission
 from fedeffect.combining.totals import diagnostics, history, outcomes, sites, survival, table
 from fedeffect.combining.totals.coding import coding_check, odd_covariates
+from fedeffect.combining.totals.contrasts import contrasts
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.totals.proxies import proxy_diagnostics
+from fedeffect.combining.totals.tails import trimming
+from fedeffect.combining.totals.untimed import timing_warnings
 from fedeffect.combining.totals.warnings import lacking_check, warnings
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
@@ -29,11 +32,12 @@ def combine(
     non_contributors: Sequence[NonContributor],
 ) -> Estimate:
     """A site whose batch stayed closed is listed as not estimable, though it sent a summary."""
-    if not summaries:
-        reasons = some_of((f"{each.site}: {each.reason}" for each in non_contributors), 2)
-        raise StudyError(f"No site can contribute. {reasons}")
     asked = PooledScore.read(request)
     question = asked.question
+    if not summaries:
+        reasons = some_of((f"{each.site}: {each.reason}" for each in non_contributors), 2)
+        within = " patients within `trim`" * bool(question.trim)
+        raise StudyError(f"No site can contribute{within}. {reasons}")
     network = Network.of(asked, summaries, totals)
     everyone = network.everyone
     main = network.plan.headline
@@ -44,7 +48,7 @@ def combine(
     table_one = table.table_one(everyone, odd)
 
     controls = Controls.of(network)
-    checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone, table_one)]
+    checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
     flags = history.balance(everyone, asked.sparse) if asked.sparse else None
     checks += [history.diagnostic(flags)] if flags else []
     checks += proxy_diagnostics(request) if question.proxies else []
@@ -72,6 +76,8 @@ def combine(
     borrowing = network.agreement.borrowing
     statistic, degrees, p_value = profiles.variation() if profiles else (None, 0, None)
     cut = everyone.cut(0)
+    trimmed = trimming(everyone)
+    secondary = outcomes.secondary_outcomes(network)
     return Estimate(
         method=METHOD,
         round=sha256(request.encode()),
@@ -87,7 +93,13 @@ def combine(
         whole_network=whole_network,
         whole_network_assumes=assumption,
         arms=arms,
-        warnings=(*warnings(network, entries, checks, omissions, spanned), *controls.warnings()),
+        warnings=(
+            *warnings(network, entries, checks, omissions, spanned),
+            *controls.warnings(),
+            *timing_warnings(network),
+            *(each.sentence for each in trimmed),
+        ),
+        trimming=trimmed or UNSET,
         diagnostics=tuple(checks),
         attrition=table.attrition(everyone),
         criteria=table.criteria(question, everyone),
@@ -96,10 +108,11 @@ def combine(
         overlap=table.overlap(everyone),
         table_one=table_one,
         subgroups=outcomes.subgroups(network),
-        contrasts=outcomes.contrasts(network),
+        contrasts=contrasts(network),
         modifiers={name: profiles.curve(name) for name in question.modifiers} if profiles else {},
         negative_controls=controls.effects(),
-        secondary_outcomes=outcomes.secondary_outcomes(network) or UNSET,
+        secondary_outcomes={name: controls.with_calibrated(each) for name, each in secondary.items()}
+        or UNSET,
         estimands=estimands,
         heterogeneity=Heterogeneity(
             statistic, degrees, p_value, borrowing.spread * scale if borrowing else None

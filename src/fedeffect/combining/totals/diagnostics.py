@@ -16,6 +16,7 @@ from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.reading import MOST_WITHOUT_CHOICE, Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.table import name_of
+from fedeffect.combining.totals.tails import distinctions, in_words
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.score import sealed
 
@@ -25,14 +26,14 @@ _LEAST_CHANGE = 0.3  # in the log hazard ratio, that is worth a warning
 _PLAINLY = 3.0  # standard errors, beyond which a hazard ratio is said to change
 
 
-def diagnostics(reading: Reading, table: TableOne | None = None) -> Iterator[Diagnostic]:
+def diagnostics(reading: Reading) -> Iterator[Diagnostic]:
     headline = reading.headline
     equipoise, tails, errors, followed = map(
         reading.totals.part, ("equipoise", "tails", "errors", "followed")
     )
     assert headline and equipoise and tails and errors and followed  # they open together
     yield _equipoise(reading, equipoise)
-    yield _overlap(reading, tails, table)
+    yield _overlap(reading, tails)
     yield _effective_size(reading)
     yield _model_fit(reading, headline, errors)
     yield _model_bias(reading, headline)
@@ -74,10 +75,14 @@ def balance(reading: Reading, table: TableOne | None) -> Diagnostic:
     return Diagnostic("balance", float(sizes[worst]), "pass" if passes else "fail", finding)
 
 
-def _remedy(reading: Reading) -> str:
-    if reading.totals.plan.headline.whom.estimand == "overlap":
+def _remedy(reading: Reading, *, treated_have_controls: bool = False) -> str:
+    estimand = reading.totals.plan.headline.whom.estimand
+    if estimand == "overlap":
         return "The estimate is for the few who could have had either."
-    return 'Narrow the cohort, or set `estimand = "overlap"` for those who could have had either.'
+    either = 'set `estimand = "overlap"` or `trim` for those who could have had either.'
+    if treated_have_controls:
+        return f'The effect on the treated can be known: set `estimand = "att"`. Or {either}'
+    return f"Narrow the cohort, or {either}"
 
 
 def _equipoise(reading: Reading, counted: Noisy) -> Diagnostic:
@@ -92,7 +97,7 @@ def _equipoise(reading: Reading, counted: Noisy) -> Diagnostic:
     )
 
 
-def _overlap(reading: Reading, tails: Noisy, table: TableOne | None) -> Diagnostic:
+def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
     counts = np.maximum(tails.values[sealed.UNLIKELY, 0], reading.off_support)
     is_sure = counts > _SURE * np.sqrt(tails.variances[sealed.UNLIKELY, 0])
     always, never = (round(each) for each in np.where(is_sure, counts, 0.0).tolist())
@@ -104,9 +109,10 @@ def _overlap(reading: Reading, tails: Noisy, table: TableOne | None) -> Diagnost
         consequence = (
             "One arm has nobody like them, so overlap fails, and the interval allows for any effect in them."
         )
-    if table and table.lines:
-        widest = max(table.lines, key=lambda line: abs(line.before.difference or 0.0))
-        consequence += f" Before weighting, the arms differ most in {widest.covariate!r}."
+    for arm, (count, how_often) in enumerate([(always, "always"), (never, "never")]):
+        if count and (found := distinctions(reading, arm)):
+            consequence += f" Those almost {how_often} treated differ most in {in_words(found)}."
+    have_controls = always <= MOST_WITHOUT_CHOICE * reading.rows[1] and not reading.off_support[0]
     share = min((always + never) / rows, 1.0)
     return verdict(
         "overlap",
@@ -114,7 +120,7 @@ def _overlap(reading: Reading, tails: Noisy, table: TableOne | None) -> Diagnost
         extrapolated <= (0 if reading.off_support.any() else MOST_WITHOUT_CHOICE * rows),
         f"About {never:,} patients are of a kind that is almost never treated, and {always:,} almost always "
         f"({share:.1%} in all).",
-        f"{consequence} {_remedy(reading)}",
+        f"{consequence} {_remedy(reading, treated_have_controls=have_controls)}",
     )
 
 

@@ -14,6 +14,7 @@ from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
 from fedeffect.messages.score.sealed import COMPETING, DENOMINATORS, EVENTS, NUMERATORS
 from fedeffect.messages.sums import Total
 
+_EVENTS_OF_PRIOR = 50.0  # the plan draws a hazard towards constant about as firmly as so many events would
 _MOST_SPENT = 0.9  # of the rows' degrees of freedom
 
 
@@ -39,9 +40,10 @@ class Pooled:
         if part is None:
             return None
         known = self._expectations(measure)
-        if measure.outcome == 0:
-            known = replace(known, inflation=self.repeats * self._inflation())
-        return two_arms(part, known)
+        if measure.outcome:
+            return two_arms(part, known)
+        arms = two_arms(part, replace(known, inflation=self.repeats * self._inflation()))
+        return arms and self._with_borrowed_course(arms)
 
     def course(self, measure: Measure) -> Course | None:
         parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")
@@ -63,6 +65,18 @@ class Pooled:
             return part
         kept = (np.arange(len(part.values)) != COMPETING)[:, None, None]
         return replace(part, values=part.values * kept, variances=part.variances * kept)
+
+    def _with_borrowed_course(self, risks: TwoArms) -> TwoArms:
+        """Where follow-up stops short, the later risk rests on the ratio of late events to early ones among
+        the patients who were followed for longer. This adds that ratio's sampling error."""
+        parts = added(self.batches, "unseen events", "events 0.0", "followed")
+        if parts is None:
+            return risks
+        unseen, seen, followed = (np.maximum(each.values, 0.0) for each in parts)
+        reached = total(followed[sealed.REACHED]) / (total(followed.ravel()) + 1)
+        borrowed = np.clip(risks.values, 0.0, 1.0) * unseen / (unseen + seen + 1)
+        relative_variance = 4 / (reached * total(seen) + _EVENTS_OF_PRIOR)
+        return replace(risks, sampling=risks.sampling + borrowed[:, None] * borrowed * relative_variance)
 
     def _expectations(self, measure: Measure) -> Expectations:
         return Expectations(

@@ -136,9 +136,14 @@ class Course:
         is_known = (self._is_followed | (self._event_free()[0] < _NONE_LEFT)).all(axis=0)
         return int(np.argmin(np.append(is_known, False))) - 1
 
-    def unseen(self) -> Floats:
-        """The share of each arm that had no event by the time when its follow-up ran out."""
-        return np.where(self._is_followed, self._event_free()[1], 1.0).min(axis=1)
+    def unseen(self, doubt: float = 0.0) -> Floats:
+        """The share of each arm that had no event by the time when its follow-up ran out.
+
+        It takes so many standard deviations of the noise off those who were exposed.
+        """
+        exposed = np.where(self._is_followed, self.exposed - doubt * np.sqrt(self.exposed_noise), np.inf)
+        staying = np.maximum(1 - (self.events + self.competing) / exposed, 0.0)
+        return np.multiply.accumulate(staying, axis=1)[:, -1]
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""

@@ -63,6 +63,7 @@ class Network:
         if headline is None:
             column = request.question.cluster
             few = f"patients, or too few clusters of {column!r}," if column else "patients"
+            few += " within `trim`" * bool(request.question.trim)
             raise StudyError(f"The sites that answered have too few {few} in an arm, even together.")
         if is_impossible(headline):
             raise StudyError(

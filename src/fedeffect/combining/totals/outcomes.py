@@ -1,19 +1,15 @@
 """The figures of one measure: its arms, its ratios, and the subgroups and outcomes that are made of them."""
 
-import math
 from collections.abc import Callable
 from functools import partial
-from itertools import combinations
 
-import numpy as np
 from msgspec import UNSET, structs
 
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED, number_needed, shown_events
-from fedeffect.combining.estimate.intervals import UPPER_95, around, spanning
+from fedeffect.combining.estimate.intervals import UPPER_95, spanning
 from fedeffect.combining.estimate.types import (
     Arm,
     Arms,
-    Contrast,
     Estimands,
     Interval,
     Range,
@@ -25,7 +21,8 @@ from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.exact.maths import t_quantile, total
+from fedeffect.combining.totals.untimed import mistimed
+from fedeffect.exact.maths import total
 from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.score.sealed import outcome_counts
 from fedeffect.study.model import Estimand
@@ -128,8 +125,7 @@ def _for_every_outcome(network: Network) -> float:
 
 
 def subgroup_measures(network: Network) -> dict[str, Measure]:
-    measures = [each for each in network.plan.measures() if each.whom.subgroup is not None]
-    return dict(zip(sorted(network.request.question.subgroups), measures, strict=True))
+    return dict(zip(sorted(network.request.question.subgroups), network.plan.subgroups(), strict=True))
 
 
 def other_measures(network: Network) -> dict[str, Measure]:
@@ -180,8 +176,8 @@ def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
     names = network.request.question.secondary_outcomes or ()
     measures = other_measures(network)
     together = _for_every_outcome(network)
-    found = {}
-    for name in names:
+    found = dict.fromkeys(names, SecondaryOutcome(None, None, None, None, None, None))
+    for name in found.keys() - mistimed(network):
         measure = measures[name]
         cut = network.everyone.cut(measure.outcome)
         found[name] = SecondaryOutcome(
@@ -200,43 +196,3 @@ def secondary_outcomes(network: Network) -> dict[str, SecondaryOutcome]:
 
 def _range(found: Interval | None) -> Range | None:
     return None if found is None else Range(found.low, found.high)
-
-
-def contrasts(network: Network) -> tuple[Contrast, ...]:
-    """Each subgroup against everyone else, and against each other subgroup."""
-    measures = subgroup_measures(network)
-    pairs: list[tuple[str, str | None]] = [(name, None) for name in measures]
-    pairs += combinations(measures, 2)
-    found = []
-    for name, against in pairs:
-        other = None if against is None else measures[against]
-        difference = network.state(partial(_between, first=measures[name], second=other))
-        left_out = {*omitted(network, measures[name]), *(omitted(network, other) if other else ())}
-        if difference is not None:
-            found.append(Contrast(name, against, difference, tuple(sorted(left_out))))
-    return tuple(found)
-
-
-def _between(reading: Reading, first: Measure, second: Measure | None) -> Interval | None:
-    """Two subgroups are taken to share no patients, which gives the wider interval."""
-    inside = reading.contrast(first)
-    other = reading.contrast(second or first.plan.headline)
-    if inside is None or other is None:
-        return None
-    gap = inside.estimate - other.estimate
-    variance = _square(inside.standard_error) + _square(other.standard_error)
-    if second is None:
-        share = float(inside.arms.denominators[0] / other.arms.denominators[0])
-        if share >= 1:
-            return None
-        sampling = _square(inside.standard_error) - float(total(inside.arms.noise))
-        noise = float(total(inside.arms.noise + other.arms.noise))
-        variance = max(variance - 2 * share * sampling, noise) / ((1 - share) * (1 - share))
-        gap /= 1 - share
-    critical = float(t_quantile(UPPER_95, np.minimum(inside.arms.degrees, other.arms.degrees)))
-    reach = critical * math.sqrt(variance) + inside.allowance
-    return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
-
-
-def _square(value: float) -> float:
-    return value * value

@@ -89,9 +89,10 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
     values = known.centre + gaps
     squares, doubts = _squares(part, gaps, values, known)
 
-    # However few the events, one more would have added a usual weight.
+    # However few the events, the variance is at least that of one with a usual weight.
     one_patient = np.square(known.usual_weight * (known.spread or 1.0))
-    noise = np.maximum(part.variances[sealed.NUMERATORS] + gaps * gaps * denominator_noise, one_patient)
+    least = one_patient * one_patient / (one_patient + np.diag(squares))
+    noise = np.maximum(part.variances[sealed.NUMERATORS] + gaps * gaps * denominator_noise, least)
     sampling = squares * known.inflation
     free = math.inf
     if known.clusters is not None:

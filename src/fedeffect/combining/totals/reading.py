@@ -116,7 +116,6 @@ class Reading:
         # Noise can give a few patients any shape, so theirs must be beyond it.
         doubt = np.where(is_many, 0.0, _MANY_NOISES * np.sqrt(tails.variances[sealed.UNLIKELY]))
         is_barred = (unlikely - doubt)[:-1] > _APART * np.maximum(unlikely[1:], nobody[1:])
-        is_barred[0] |= is_many[0]
         return np.where(is_empty[:-1] & is_barred, unlikely[:-1], 0.0).max(axis=0)
 
     @cached_property
@@ -154,7 +153,7 @@ class Reading:
         )
         is_short = is_many & (followed.values[sealed.REACHED] <= noise + 0.5)
         if is_short.any() and (course := self.course(self.totals.plan.headline)):
-            is_short &= course.unseen() > FEW_EVENT_FREE
+            is_short &= course.unseen(doubt=1.0) > FEW_EVENT_FREE
         return bool(is_short.any())
 
     @cached_property

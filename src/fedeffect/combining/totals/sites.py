@@ -15,7 +15,7 @@ from fedeffect.combining.estimate.weights import published
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
 from fedeffect.combining.totals.network import Network, mixed, widened
-from fedeffect.combining.totals.outcomes import hazard_ratio_in
+from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
 from fedeffect.combining.totals.table import attrition, unassigned
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.maths import Z_95, floats, t_quantile, total
@@ -98,6 +98,9 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
         attrition=attrition(reading),
         diagnostics=(*diagnostics(reading), coding_check(network, [entry.site])),
         hazard_ratio=hazard_ratio_in(reading, reading.totals.plan.headline)
+        if network.plan.is_survival
+        else UNSET,
+        rate_ratio=rate_ratio_in(reading, reading.totals.plan.headline)
         if network.plan.is_survival
         else UNSET,
     )

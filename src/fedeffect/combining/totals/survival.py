@@ -8,17 +8,16 @@ from functools import partial
 import numpy as np
 from msgspec.structs import astuple
 
-from fedeffect.combining.estimate.estimands import CONTROL, TREATED
+from fedeffect.combining.estimate.estimands import CONTROL, TREATED, least_shown
 from fedeffect.combining.estimate.intervals import spanning
-from fedeffect.combining.estimate.types import ArmRate, Arms, Interval, Rates, Survival, SurvivalPoint
+from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
 from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
-from fedeffect.exact.maths import floats, log
-from fedeffect.messages.request import CURVE_POINTS
-from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.exact.maths import floats, log, total
+from fedeffect.messages.score.plan import CURVE_POINTS, FINE_EDGES
 
 Figure = Callable[[Reading], Contrast | None]
 Show = Callable[[Contrast], Interval]
@@ -44,13 +43,29 @@ def survival(network: Network, headline: Interval) -> Survival | None:
 
     times = [*(origin + period * point / CURVE_POINTS for point in range(1, CURVE_POINTS)), follow_up.horizon]
     differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
-    curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences)
+    curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences, _at_risk(network.everyone))
     gone = state(partial(_time_lost, to_either=True), Contrast.difference)
     # A lacking covariate may confound the competing event alone.
     if gone and (soundest := _time_lost(network.soundest, to_either=True)):
         gone = spanning(gone, soundest.difference())
     lost = state(partial(_time_lost, to_either=False), Contrast.difference)
     return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
+
+
+def _at_risk(reading: Reading) -> list[AtRisk]:
+    """At each of the curve's times. The counts are made to add up to the arms' rows, which have less
+    noise."""
+    last_seen = reading.totals.part("last seen")
+    assert last_seen is not None
+    counts = last_seen.values + (reading.rows - total(last_seen.values, 0)) / len(last_seen.values)
+    left = reading.rows - np.maximum.accumulate(np.add.accumulate(counts[:-1]).clip(0.0))
+    passed = np.arange(1, len(counts))
+    noise = last_seen.variances.max() * passed * (len(counts) - passed) / len(counts)
+    found = []
+    for by_arm, variance in zip(left.tolist(), noise.tolist(), strict=True):
+        control, treated = (round(each) if each >= least_shown(variance) else None for each in by_arm)
+        found.append(AtRisk(treated, control))
+    return found
 
 
 def _rising(risks: list[Interval | None]) -> list[Interval | None]:

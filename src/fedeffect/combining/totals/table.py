@@ -51,8 +51,17 @@ def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
     part = reading.totals.part("table")
     if part is None:
         return None
-    values = np.add.accumulate(part.values)
-    noise = np.add.accumulate(part.variances)
+    lines = characteristics(reading, np.add.accumulate(part.values), np.add.accumulate(part.variances), odd)
+    control, treated = (round(each) for each in reading.rows.tolist())
+    whom = "the cohort that trimming left" if reading.totals.plan.trim else "the whole cohort"
+    sentence = f"The table describes {whom} at the contributing sites, {control + treated:,} rows."
+    return TableOne(treated, control, control + treated, sentence, tuple(lines))
+
+
+def characteristics(
+    reading: Reading, values: Floats, noise: Floats, odd: Container[str] = ()
+) -> list[Characteristic]:
+    """From the terms' sums and their noise, (before and after weighting, the two groups compared, terms)."""
     terms = [_Sum(values[..., at], noise[..., at]) for at in range(values.shape[-1])]
     reach = sealed.table_reach(reading.totals.plan)
     lines: list[Characteristic] = []
@@ -60,9 +69,7 @@ def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
         *filled, blank = terms[each.terms]
         has_blanks = each.column.blanks or each.column.name in odd
         lines += _lines(each, filled, blank if has_blanks else None, terms[-1], reach)
-    control, treated = (round(each) for each in reading.rows.tolist())
-    sentence = f"The table describes the whole cohort at the contributing sites, {control + treated:,} rows."
-    return TableOne(treated, control, control + treated, sentence, tuple(lines))
+    return lines
 
 
 def _lines(
@@ -165,7 +172,12 @@ def attrition(reading: Reading) -> tuple[Attrition, ...]:
     noise = np.append(lost.variances, total(followed.variances[sealed.UNKNOWN]))
     rows = sum(round(each) for each in reading.rows.tolist())
     *dropped, unknown = shown(counts, noise).tolist()
-    return steps(rows, [[*dropped, min(unknown, rows)]])
+    *before, last = steps(rows, [[*dropped, min(unknown, rows)]])
+    if trimmed := reading.totals.part("trimmed rows"):
+        removed = int(shown(total(trimmed.values.ravel()), total(trimmed.variances.ravel())))
+        *before, _ = steps(rows + removed, [[*dropped, 0]])
+        before.append(Attrition("trimmed by propensity", removed, rows))
+    return (*before, last)
 
 
 def unassigned(reading: Reading) -> float:

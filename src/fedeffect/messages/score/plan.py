@@ -27,6 +27,7 @@ lowering the weights that would do so biases an arm by at most half of a standar
 _HEADROOM = 1.2
 _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
+CURVE_POINTS = 10
 FINE_EDGES = (0.0, 0.02, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0)
 COARSE_EDGES = (0.0, 0.05, 0.2, 0.4, 0.7, 1.0)
 """Shares of the horizon that cut follow-up into intervals: for the headline, and for every other figure."""
@@ -79,6 +80,9 @@ class ScorePlan(Struct, frozen=True):
     features: tuple[int, int, int] = (0, 0, 0)
     """How many of the traits' features are plain, how many there are in all, and how many bins are
     counted."""
+    trim: tuple[float, float] | None = None
+    untimed: int = 0
+    """How many secondary outcomes take the main outcome's time."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
@@ -96,6 +100,10 @@ class ScorePlan(Struct, frozen=True):
     @property
     def is_survival(self) -> bool:
         return bool(self.time_scale)
+
+    def subgroups(self) -> list["Measure"]:
+        places = [at for at, whom in enumerate(self.populations) if whom.subgroup is not None]
+        return [Measure(self, at, 0) for at in places]
 
     def measures(self) -> list["Measure"]:
         """The main outcome in every population, and then each other outcome in the first."""

@@ -10,7 +10,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import lru_cache
-from itertools import combinations_with_replacement
+from itertools import combinations, combinations_with_replacement
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -19,7 +19,7 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.distances import CUT_COUNTS
 from fedeffect.messages.score.balance_terms import BINS
-from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, Measure, ScorePlan
+from fedeffect.messages.score.plan import CURVE_POINTS, FURTHEST, LEAST_NOISE, Measure, ScorePlan
 from fedeffect.messages.score.table_terms import SQUARE_UNIT
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, Layout, Part
 
@@ -84,9 +84,14 @@ def outcome_counts(plan: ScorePlan, outcome: int) -> tuple[int, ...]:
     return (start, start + 1)
 
 
+def tail_counts(plan: ScorePlan) -> range:
+    """The places of the patients who are unlikely to be controls, unlikely to be treated, and neither."""
+    start = outcome_counts(plan, len(plan.outcomes))[0]
+    return range(start, start + 3 * bool(plan.shares))
+
+
 def count_total(plan: ScorePlan) -> int:
-    subgroups = sum(population.subgroup is not None for population in plan.populations)
-    return len(ARMS) + 4 * subgroups + 2 * (len(plan.outcomes) - 1)
+    return tail_counts(plan).stop
 
 
 @lru_cache(maxsize=8)
@@ -100,6 +105,8 @@ def score_layout(plan: ScorePlan) -> Layout:
     if continuous and not plan.is_own:
         parts.append(part("cut", np.full((continuous, CUT_COUNTS), _CHECK_NOISE)))
     parts += _checks(plan)
+    parts += _tails(plan)
+    parts += _shared(plan)
     parts += _profiles(plan)
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
@@ -113,7 +120,7 @@ def _count_noise(plan: ScorePlan) -> tuple[Floats, Floats]:
     noise = np.full(count_total(plan), _OWN_COUNT_NOISE if plan.is_own else COUNT_NOISE)
     noise[len(ARMS) : end] *= math.sqrt(max(subgroups / 2, 1.0))
     common = np.zeros(len(noise))
-    common[end:] = _COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
+    common[end : tail_counts(plan).start] = _COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
     return noise, common
 
 
@@ -158,6 +165,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"events {measure.name}", count, needs)
     if measure.is_headline and plan.is_survival:
         yield part("time at risk", count, needs)
+        yield part("unseen events", DETAIL * count, needs)
+        yield part("last seen", np.tile(count, (CURVE_POINTS + 1, 1)), needs)
 
 
 def tail_chances(plan: ScorePlan) -> Floats:
@@ -182,6 +191,26 @@ def _checks(plan: ScorePlan) -> Iterator[Part]:
         yield part("expected", [float(plan.headline.noise.max()) * _EXPECTED_NOISE])
     else:
         yield part("propensities", np.full((2, BINS), count))
+    if plan.untimed and not plan.is_own:
+        yield part("concurrent", np.full(1 + 2 * plan.untimed, _CHECK_NOISE))
+
+
+def _tails(plan: ScorePlan) -> Iterator[Part]:
+    """Of those who are trimmed or, with no trimming, are unlikely to be in an arm: the terms of Table 1."""
+    if plan.trim:
+        yield part("trimmed rows", np.full((2, 2), _TAIL_NOISE * plan.rows_each))
+    if plan.shares:
+        *tails, neither = tail_counts(plan)
+        for arm, tail in enumerate(tails):
+            yield part(f"tail {arm}", DETAIL * table_noise(plan)[0].max(axis=0), (*ARMS, tail, neither))
+
+
+def _shared(plan: ScorePlan) -> Iterator[Part]:
+    """For each two subgroups, the products of a patient's errors in both."""
+    for first, second in combinations(plan.subgroups(), 2):
+        needs = (*subgroup_counts(first.whom.subgroup or 0), *subgroup_counts(second.whom.subgroup or 0))
+        noise = first.furthest.max() * second.noise.max()
+        yield part(f"shared {first.name} {second.name}", [noise], needs)
 
 
 def _profiles(plan: ScorePlan) -> Iterator[Part]:

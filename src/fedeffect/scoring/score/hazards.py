@@ -16,17 +16,14 @@ from fedeffect.cohort.rows import Ending
 from fedeffect.exact import linalg, tracing
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.tracing import exp, log
-from fedeffect.messages.request import CURVE_POINTS
+from fedeffect.messages.score.plan import COARSE_EDGES
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
 # The constants are judgements, and were not tuned. journal/censoring.md checks the estimates that they give.
 CELLS = 1000
 """Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
-EDGES = np.arange(CURVE_POINTS + 1) * (CELLS // CURVE_POINTS)
-"""The last cell before the curve's first interval, and of each interval."""
-
-_PIECE_ENDS = EDGES[::2]
+_PIECE_ENDS = np.rint(np.multiply(COARSE_EDGES, CELLS)).astype(np.intp)
 """The last cell of each piece of follow-up, within which hazards are proportional."""
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12
@@ -53,19 +50,21 @@ def implied_log_hazards(chances: Floats, lived: Floats) -> Floats:
 
 @dataclass(frozen=True)
 class Hazard:
-    """In a cell of piece p, the hazard is the baseline's step x exp(slopes[p] . (indices - centre))."""
+    """In a cell of piece p, the hazard is the baseline's step x exp(slopes[p] . terms)."""
 
     centre: Floats
-    slopes: Floats  # (pieces, indices)
+    slopes: Floats  # (pieces, terms)
     baseline: Floats  # cumulative, to the end of each cell
 
-    def ratios(self, indices: Floats) -> Floats:
-        """For cell 0, and then for each of the curve's intervals."""
-        return self.ratios_at(indices, EDGES)
-
     def ratios_at(self, indices: Floats, cells: Cells) -> Floats:
-        centred = indices - self.centre[:, None]
+        centred = _terms(indices, self.centre)
         return np.stack([_ratio(slopes, centred) for slopes in self.slopes])[_PIECE_ENDS.searchsorted(cells)]
+
+
+def _terms(indices: Floats, centre: Floats) -> Floats:
+    """The centred indices, and the square of the second, which is the event's."""
+    centred = indices - centre[:, None]
+    return np.vstack([centred, np.square(centred[1])])
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
@@ -80,8 +79,8 @@ def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:
     there by this cause.
     """
     centre = total(indices) / max(len(last), 1)
-    centred = indices - centre[:, None]
-    overall = _RiskSets(centred, last, struck).fit(np.eye(len(indices))[own])
+    centred = _terms(indices, centre)
+    overall = _RiskSets(centred, last, struck).fit(np.eye(len(centred))[own])
     slopes, jumps = [], np.zeros(CELLS + 1)
     for before, end in pairwise([-1, *_PIECE_ENDS]):
         entered = last > before

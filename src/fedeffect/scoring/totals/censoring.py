@@ -53,9 +53,9 @@ class _Prospects:
     scale: Floats
 
     @classmethod
-    def of(cls, log_hazards: Floats, scale: Floats) -> "_Prospects":
+    def of(cls, log_hazards: Floats, scale: Floats, level: Floats | float) -> "_Prospects":
         plain = exp(log_hazards[:-1])
-        by_cause = plain / _stretch(total(plain, 0), scale)
+        by_cause = plain * level / _stretch(total(plain, 0), scale)
         return cls(by_cause[_EVENT], total(by_cause[_EVENT:], 0), scale)
 
     def in_own_arm(self, treated: Mask) -> "_Prospects":
@@ -88,6 +88,8 @@ class Censoring:
 
     arms: tuple[Hazard, ...]
     patient_scale: Floats
+    levels: Floats
+    """In each arm, the factor with which hazards on that scale give as many events as the models' do."""
     unseen: Floats
     """In each arm, the events in time that next to nobody is followed for, over those that are seen."""
     evening: Floats
@@ -113,15 +115,17 @@ class Censoring:
                 break
         scale = floats(plan.patient_scale)
         arms = []
+        levels = []
         unseen = []
         for sample in samples:
             columns = np.hstack(sample)[:, :_FIT_ROWS]
             hazard = hazards.fit_hazard(columns[2:], columns[0].astype(np.intp), columns[1] > 0, _CENSORED)
             arms.append(hazard)
-            unseen.append(_unseen(hazard, columns[2:], scale))
+            levels.append(_level(columns[2:], columns[0] / CELLS, scale))
+            unseen.append(_unseen(hazard, columns[2:], _Prospects.of(columns[2:], scale, levels[-1])))
         followed = floats([_uncensored(hazard) for hazard in arms]) / floats(plan.uncensored)
         evening = np.minimum(_MOST_RAISED * followed.min(axis=0), 1.0) / followed
-        return cls(tuple(arms), scale, floats(unseen), evening)
+        return cls(tuple(arms), scale, floats(levels), floats(unseen), evening)
 
     def scores(self, block: Block, means: Mapping[str, Floats]) -> tuple[Modelled, Floats]:
         """The main outcome, and each row's `WeightedRows.retention` within the site."""
@@ -132,7 +136,7 @@ class Censoring:
         # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
         standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGE_CELLS[:, None] < cells))
 
-        in_both = _Prospects.of(indices, self.patient_scale)
+        in_both = _Prospects.of(indices, self.patient_scale, self.levels[:, None])
         own = in_both.in_own_arm(block.treated)
         had_event = block.ending == Ending.EVENT
         imputed = total(own.ahead() * (standing[:-1] - standing[1:]), 0)
@@ -175,8 +179,13 @@ def _uncensored(hazard: Hazard) -> Floats:
     return floats([total(cells) / len(cells) for cells in np.split(by_cell, _EDGE_CELLS[1:-1])])
 
 
-def _unseen(hazard: Hazard, indices: Floats, scale: Floats) -> float:
-    prospects = _Prospects.of(indices, scale)
+def _level(indices: Floats, lived: Floats, scale: Floats) -> float:
+    in_plain_time = total(exp(indices[_EVENT]) * lived)
+    on_scale = total(total(_Prospects.of(indices, scale, 1.0).accruing() * shares_lived(lived)))
+    return float((in_plain_time + 1e-9) / (on_scale + 1e-9))
+
+
+def _unseen(hazard: Hazard, indices: Floats, prospects: _Prospects) -> float:
     steps = (
         hazard.ratios_at(indices, _EDGE_CELLS) * np.diff(hazard.baseline[_EDGE_CELLS], prepend=0.0)[:, None]
     )

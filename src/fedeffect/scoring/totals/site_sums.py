@@ -11,10 +11,11 @@ from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.stages.problem import is_kept
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import Trait
-from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
+from fedeffect.messages.score.plan import CURVE_POINTS, FURTHEST, Measure, ScorePlan
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.scoring.totals import table
@@ -24,8 +25,12 @@ from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, 
 from fedeffect.scoring.totals.other_outcomes import other_sums
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
+from fedeffect.scoring.totals.subgroups import shared_sums
+from fedeffect.scoring.totals.tails import tail_sums
 from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole, added, rounded, summed, tilt
+from fedeffect.study.conditions import Mask
 
+_ON_TIME = 1e-5  # a time has seven digits, so one that is on a point of the curve may seem just short of it
 _LEAST_RECORDED = 0.05
 """The floor on a row's chance of having its outcome recorded, as a share of the network's."""
 
@@ -39,6 +44,7 @@ class Losses:
     cut: Floats | float = 0.0  # for each continuous outcome, as `distances.cut_counts` gives them
     odd_columns: Sequence[int] = ()  # in other units or codes than the network's
     unknown_traits: Sequence[Trait] = ()
+    concurrent: Floats | float = 0.0  # as `untimed.concurrent_events` gives them
 
 
 @dataclass(frozen=True)
@@ -51,6 +57,8 @@ class _Scored:
     retention: Floats | None
     proximal: Modelled | None = None
     """With proxies, it gives the effects, and `outcome` only the checks."""
+    unseen: Floats | float = 0.0
+    """Each row's `Censoring.unseen`."""
 
 
 def score_vectors(
@@ -77,7 +85,11 @@ def score_vectors(
             scored = replace(scored, fitted=refined, proximal=proximal)
         pooled = scored
         if censoring and scored.retention is not None:
-            pooled = replace(scored, retention=censoring.across_sites(block, scored.retention))
+            pooled = replace(
+                scored,
+                retention=censoring.across_sites(block, scored.retention),
+                unseen=censoring.unseen[block.treated.astype(np.intp)],
+            )
         return [
             added(_block_sums(plan, encoding, features, losses, scored if plan.is_own else pooled))
             for plan in plans
@@ -95,6 +107,7 @@ def score_vectors(
             "lost": losses.by_step,
             "excluded": losses.by_criterion,
             "cut": floats(losses.cut),
+            "concurrent": floats(losses.concurrent),
         }
         vectors.append(sealed.score_layout(plan).pack(_patients(plan, summed_up), parts))
     return vectors
@@ -119,11 +132,13 @@ def _block_sums(
     outcome = scored.proximal or scored.outcome
     measures = plan.measures()
     populations = len(plan.populations)
+    kept = is_kept(plan.trim, scored.fitted.propensity)
+    counted = kept if block.excluded is None else kept & ~block.excluded
     for measure in measures[:populations]:
-        whole = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
-        whole = replace(whole, retention=scored.retention)
+        untrimmed = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
+        whole = replace(untrimmed.only(kept) if plan.trim else untrimmed, retention=scored.retention)
         rows = whole if block.excluded is None else whole.only(~block.excluded)
-        yield _named(measure, _main_sums(measure, block, rows, outcome))
+        yield _named(measure, _main_sums(measure, block, rows, outcome, counted))
         if measure.is_restated:
             yield _named(measure, {"evidence": _restated_evidence(measure, rows, scored.fitted)})
         if measure.whom.subgroup is not None:
@@ -131,6 +146,8 @@ def _block_sums(
         if not measure.is_headline:
             continue
         yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
+        yield tail_sums(plan, encoding, block, untrimmed, scored.fitted.propensity)
+        yield shared_sums(plan.subgroups(), block, rows, outcome)
         yield {"evidence": _evidence(measure, rows, scored.fitted.evidence[: plan.evidence])}
         yield {"unrecorded": unrecorded_sums(plan, block, rows, scored.fitted.means.get("observed"))}
         if plan.is_own:
@@ -138,6 +155,8 @@ def _block_sums(
             yield {"expected": summed(rounded(members * scored.fitted.expected)[None])}
         if plan.is_survival:
             yield {"time at risk": crude_sum(measure, rows, block.outcome)}
+            yield {"unseen events": crude_sum(measure, rows, scored.unseen * (block.ending == Ending.EVENT))}
+            yield {"last seen": _last_seen(measure, rows, block.outcome)}
         if features:
             bins = bins_of(features, block, losses.unknown_traits)
             yield from profile_sums(plan, features, bins, rows, scored.fitted, outcome)
@@ -151,13 +170,12 @@ def _named(measure: Measure, by_kind: Named) -> Named:
     return {f"{kind} {measure.name}": sums for kind, sums in by_kind.items()}
 
 
-def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Modelled) -> Named:
+def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Modelled, counted: Mask) -> Named:
     sums = {"means": modelled_means(measure, rows, outcome)}
     if measure.is_restated:
         return sums
     sums["patients"] = rows.patients(rows.inside & block.known)
-    is_counted = block.known if block.excluded is None else block.known & ~block.excluded
-    sums["outside"] = rows.patients(~rows.inside & is_counted)
+    sums["outside"] = rows.patients(~rows.inside & counted & block.known)
     sums["rows"] = crude_sum(measure, rows, rows.inside)
     if measure.has_hazards:
         follow_up = FollowUp(block.outcome, block.ending)
@@ -166,6 +184,13 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
     elif measure.is_risk:
         sums["events"] = crude_sum(measure, rows, block.outcome)
     return sums
+
+
+def _last_seen(measure: Measure, rows: WeightedRows, lived: Floats) -> Whole:
+    """Each arm's rows, by how many of the curve's times they were still at risk at."""
+    times = (lived * CURVE_POINTS + _ON_TIME).astype(np.intp)
+    plain = table.table_weights(measure.plan, rows)[0]
+    return np.bincount(2 * times + rows.treated, rounded(plain), 2 * (CURVE_POINTS + 1)).astype(np.int64)
 
 
 def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
@@ -197,6 +222,8 @@ def _parts(plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int])
                 parts[name] = ratio_part(sums[name], centre, is_clustered=is_clustered)
     if plan.shares:
         parts["table"] = table.term_sums(encoding, sums["table"], sealed.table_reach(plan), odd)
+        tails = table.term_sums(encoding, sums["tail terms"], sealed.table_reach(plan), odd)
+        parts |= {f"tail {arm}": control + treated for arm, (control, treated) in enumerate(tails)}
     for part in sealed.score_layout(plan).parts:
         if part.name in sums and part.name not in parts:
             parts[part.name] = (sums[part.name] / ONE).reshape(part.shape)
@@ -214,4 +241,6 @@ def _patients(plan: ScorePlan, sums: Named) -> Floats:
         else:
             places = list(sealed.subgroup_counts(measure.whom.subgroup))
             patients[places] = np.concatenate([inside, sums[f"outside {measure.name}"]])
+    if plan.shares:
+        patients[sealed.tail_counts(plan)] = sums["patients by tail"]
     return patients / ONE

@@ -10,7 +10,7 @@ from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, mea
 from fedeffect.learner.site.stages.passes import Sample, in_arm
 from fedeffect.messages.learner.stages import fourier
 from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT, is_kept
 from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 
@@ -80,27 +80,36 @@ class Predictions:
         return np.array([(1 - self.propensity) / (1 - held), self.propensity / held])
 
     @cached_property
+    def kept(self) -> Floats:
+        """1 for a row that the study does not trim."""
+        return is_kept(self.models.problem.trim, self.propensity).astype(np.float64)
+
+    @cached_property
     def weights(self) -> Floats:
         """The tilt over the chance of the row's own arm."""
         held = self.held_propensity
-        return tilt(held, self.models.problem.estimand) / self.observed(np.array([1 - held, held]))
+        return (
+            self.kept * tilt(held, self.models.problem.estimand) / self.observed(np.array([1 - held, held]))
+        )
 
     @cached_property
     def population(self) -> Floats:
         """How far each row counts in the estimand's population: h(e) + h'(e) (treated - e)."""
         match self.models.problem.estimand:
             case "ate":
-                return np.ones_like(self.treated)
+                return self.kept
             case "att":
-                return self.treated
+                return self.kept * self.treated
             case "overlap":
-                return np.square(self.treated - self.propensity)
+                return self.kept * np.square(self.treated - self.propensity)
 
     @cached_property
     def leeway(self) -> Floats:
         """How freely balancing may move each row's weight. The treated define the ATT, so theirs stay 1."""
         estimand = self.models.problem.estimand
-        leeway = tilt(self.propensity, estimand) / tilt(np.array(self.models.treated_share), estimand)
+        leeway = (
+            self.kept * tilt(self.propensity, estimand) / tilt(np.array(self.models.treated_share), estimand)
+        )
         return leeway * (1 - self.treated) if estimand == "att" else leeway
 
     @cached_property

@@ -1,8 +1,10 @@
 """What the learner is told about a study."""
 
+from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner import regressions
 from fedeffect.messages.learner.problem import Model, NuisanceProblem
+from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand, Question
 
 TREATMENT, OUTCOME = 0, 1
@@ -15,6 +17,12 @@ EVENT = "event"
 
 class Problem(NuisanceProblem, frozen=True):
     estimand: Estimand
+    trim: tuple[float, float] | None = None
+
+
+def is_kept(trim: tuple[float, float] | None, propensity: Floats) -> Mask:
+    low, high = trim or (0.0, 1.0)
+    return (propensity >= low) & (propensity <= high)
 
 
 def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Problem:
@@ -25,4 +33,4 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
         Model(hazards[model.name], "log", by_arm=True) if model.name in hazards else model
         for model in listed.models
     )
-    return Problem(listed.covariates, models, listed.features, listed.seed, estimand)
+    return Problem(listed.covariates, models, listed.features, listed.seed, estimand, question.trim or None)

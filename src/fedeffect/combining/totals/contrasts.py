@@ -1,0 +1,68 @@
+"""Each subgroup's effect against everyone else's, and against each other subgroup's."""
+
+import math
+from dataclasses import replace
+from functools import partial
+from itertools import combinations
+
+from fedeffect.combining.estimate.intervals import UPPER_95, around, with_bias
+from fedeffect.combining.estimate.types import Contrast, Interval
+from fedeffect.combining.totals import stating
+from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.outcomes import omitted, subgroup_measures
+from fedeffect.combining.totals.reading import Reading
+from fedeffect.exact.maths import t_quantile, total
+from fedeffect.messages.score.plan import Measure
+
+
+def contrasts(network: Network) -> tuple[Contrast, ...]:
+    measures = subgroup_measures(network)
+    pairs: list[tuple[str, str | None]] = [(name, None) for name in measures]
+    pairs += combinations(measures, 2)
+    found = []
+    for name, against in pairs:
+        other = None if against is None else measures[against]
+        left_out = {*omitted(network, measures[name]), *(omitted(network, other) if other else ())}
+        difference = network.state(partial(_between, first=measures[name], second=other, left_out=left_out))
+        if difference is not None:
+            found.append(Contrast(name, against, difference, tuple(sorted(left_out))))
+    return tuple(found)
+
+
+def _between(reading: Reading, first: Measure, second: Measure | None, left_out: set[str]) -> Interval | None:
+    """Both sides are for the same batches of sites."""
+    batches = [batch for batch in reading.totals.batches if not left_out.issuperset(batch.sites)]
+    if len(batches) < len(reading.totals.batches):
+        reading = replace(reading, totals=replace(reading.totals, batches=batches))
+    inside = reading.contrast(first)
+    other = reading.contrast(second or first.plan.headline)
+    if inside is None or other is None:
+        return None
+    share = 0.0  # of the other side, that is the subgroup itself
+    if second is None:
+        share = float(inside.arms.denominators[0] / other.arms.denominators[0])
+        covariance = share * _sampling(inside)
+    else:
+        covariance = _shared(reading, first, second) / (
+            inside.arms.denominators[0] * other.arms.denominators[0]
+        )
+        covariance = min(covariance, math.sqrt(_sampling(inside) * _sampling(other)))
+    if share >= 1:
+        return None
+    sampling = max(_sampling(inside) + _sampling(other) - 2 * covariance, 0.0)
+    error = math.sqrt(sampling + total(inside.arms.noise + other.arms.noise)) / (1 - share)
+    critical = t_quantile(UPPER_95, min(inside.arms.degrees, other.arms.degrees))
+    reach = with_bias(critical, error, max(inside.allowance, other.allowance))
+    gap = (inside.estimate - other.estimate) / (1 - share)
+    return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
+
+
+def _sampling(effect: stating.Contrast) -> float:
+    """Its variance without the noise."""
+    return max(effect.standard_error * effect.standard_error - float(total(effect.arms.noise)), 0.0)
+
+
+def _shared(reading: Reading, first: Measure, second: Measure) -> float:
+    """The squared errors of the patients who are in both subgroups. It errs low, which widens an interval."""
+    part = reading.totals.part(f"shared {first.name} {second.name}")
+    return 0.0 if part is None else max(float(part.values[0]) - math.sqrt(part.variances[0]), 0.0)

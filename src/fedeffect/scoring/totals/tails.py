@@ -1,0 +1,55 @@
+"""The patients at either end of the propensity: those whom a study trims, or who are unlikely to be in an
+arm."""
+
+from itertools import chain
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.rows import Block, Cohort
+from fedeffect.exact.maths import Floats
+from fedeffect.learner.interface import SiteFit
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.stages.problem import is_kept
+from fedeffect.messages.score import sealed
+from fedeffect.messages.score.plan import PopulationPlan, ScorePlan
+from fedeffect.scoring.totals import table
+from fedeffect.scoring.totals.measures import crude_sum
+from fedeffect.scoring.totals.weighted import ONE, Named, WeightedRows, Whole
+
+_EVERYONE = PopulationPlan((1.0, 1.0), "ate")
+
+
+def left_after(trim: tuple[float, float], cohort: Cohort, models: SiteFit) -> Whole:
+    """(2, arms): the rows that trimming leaves, and the patients among them who have a recorded outcome."""
+
+    def of_block(start: int, stop: int) -> Whole:
+        block = cohort.block(start, stop, ())
+        fitted = models.predict(cohort.read(start, stop))
+        kept = is_kept(trim, fitted.propensity)
+        if block.excluded is not None:
+            kept &= ~block.excluded
+        rows = WeightedRows.of(block, fitted, "ate", _EVERYONE)
+        return np.stack(
+            [np.count_nonzero(rows.arms & kept, axis=1), rows.patients(kept & block.known) // int(ONE)]
+        )
+
+    return np.sum(list(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace)), axis=0)
+
+
+def tail_sums(
+    plan: ScorePlan, encoding: Encoding, block: Block, rows: WeightedRows, propensity: Floats
+) -> Named:
+    """`rows` are not yet trimmed. The tails are of those unlikely to be controls, and then to be treated."""
+    if block.excluded is not None:
+        rows = rows.only(~block.excluded)
+    sums = {}
+    tails = np.stack([1 - propensity, propensity]) < sealed.tail_chances(plan)[1, :, None]
+    if plan.trim:
+        tails = np.stack([propensity > plan.trim[1], propensity < plan.trim[0]])
+        sums["trimmed rows"] = np.concatenate([crude_sum(plan.headline, rows, tail) for tail in tails])
+    if plan.shares:
+        groups = (*tails, ~tails.any(axis=0))
+        sums["patients by tail"] = np.array([rows.patients(group & rows.inside).sum() for group in groups])
+        sums["tail terms"] = table.histograms(encoding, block, tails * table.table_weights(plan, rows)[0])
+    return sums
