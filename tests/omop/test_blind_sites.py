@@ -76,8 +76,9 @@ def test_a_site_that_cannot_see_a_confounder_is_named_and_allowed_for(estimated,
     estimate = estimated(**changes)
     assert any(f"others adjust for: 'blind' ({unseen})" in each for each in estimate.warnings)
     seeing = run_study(parse_study(STUDY), others).estimate.effect
-    slack = 0.1 * (seeing.high - seeing.low)  # for the noise, and for models that the third site shaped
-    assert estimate.effect.low < seeing.low + slack and estimate.effect.high > seeing.high - slack
+    (check,) = (each for each in estimate.diagnostics if each.name == "lacking_columns")
+    assert 0 < check.value <= estimate.bias_allowance
+    assert estimate.effect.low < seeing.estimate < estimate.effect.high
 
 
 def test_what_no_other_site_adjusts_for_sets_no_site_apart(estimated):

@@ -3,9 +3,6 @@
 Constants that name no source are judgements, with no recorded tuning.
 """
 
-from collections import Counter
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -13,7 +10,6 @@ from fedeffect.exact.maths import Floats, floats
 
 Gap = tuple[int, ...]
 
-MOST_GAPS = 64  # the most gaps that sites are asked to measure, since each costs them time and summary space
 _NONE = 255
 _SCARCE = 16
 """A column is as good as absent where it is filled this many times less often than at the best site."""
@@ -23,14 +19,6 @@ def gaps_of(filled: Floats) -> list[Gap]:
     """Each site's gap. `filled` is (site, covariate): the share of the site's patients who have a value."""
     lacking = _SCARCE * filled <= np.max(filled, axis=0, initial=0.0)
     return [tuple(np.flatnonzero(row).tolist()) for row in lacking]
-
-
-def gaps_to_measure(shares: Floats, sizes: Sequence[int]) -> tuple[Gap, ...]:
-    """The distinct gaps, with those that affect the most patients first. `shares` is as for `gaps_of`."""
-    patients = Counter[Gap]()
-    for gap, rows in zip(gaps_of(shares_of(halvings(shares))), sizes, strict=True):
-        patients[gap] += rows
-    return tuple(sorted(filter(None, patients), key=lambda gap: (-patients[gap], gap))[:MOST_GAPS])
 
 
 def halvings(shares: ArrayLike) -> NDArray[np.uint8]:

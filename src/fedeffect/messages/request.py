@@ -12,7 +12,6 @@ from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
-from fedeffect.messages.gaps import Gap
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import modelled
@@ -38,12 +37,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     encoding: Encoding | None = None
     source_columns: tuple[SourceColumn, ...] = ()
     """For judging profiles."""
-    unplanned: tuple[str, ...] = ()
-    """The `site_mark` of each site that Profile lacked or a later round asked in vain, so that the models may
-    know nothing of what confounds there."""
     features: int = 0
-    gaps: tuple[Gap, ...] = ()
-    """Sets of covariates that some sites lack, for the others to measure what leaving them out does."""
     usual_outcomes: dict[str, UsualOutcome] = {}
     """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
     groups: tuple[tuple[str, ...], ...] = ()
@@ -96,13 +90,11 @@ def core_of(request: Message) -> Message:
         replace(
             header,
             question=question,
-            gaps=(),
             groups=(),
             totals=None,
             conventions=(),
             usual_outcomes={},
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),
-            unplanned=(),
         ),
     )

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.exact.message import Message
-from fedeffect.messages.cohort.conventions import Convention, site_mark
+from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Number, SourceColumn
 from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.cohort.provenance import usual_outcomes
@@ -33,7 +33,6 @@ class _Standing(msgspec.Struct, frozen=True):
     unheard: tuple[Unheard, ...]
     conversions: tuple[Conversion, ...]
     source_columns: tuple[SourceColumn, ...] = ()
-    sites: tuple[str, ...] = ()
     dated: tuple[int, ...] = ()
     outcome_in_tables: Number | None = None
 
@@ -58,7 +57,7 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
     sources = map(chosen.source, profile_sources(question))
     standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
-    standing = replace(standing, sites=tuple(sorted(chosen.sites)), dated=dated)
+    standing = replace(standing, dated=dated)
     if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
         assert isinstance(whole.column, Number)
         standing = replace(standing, outcome_in_tables=whole.column)
@@ -86,19 +85,12 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     unheard = sum(site.rows for site in standing.unheard) * rows / (rows + outside)
     if header.question.is_omop:  # its table is only those who have a day 0
         unheard = len(standing.unheard) * rows / max(len(sizes), 1)
-    return pooled.begin(replace(header, gaps=(), unplanned=()), sizes, unheard, (treated + 1) / (rows + 2))
-
-
-def _with_unplanned(step: Step, summaries: Mapping[str, Message]) -> Header:
-    """The closed round's header. A site is unplanned once any round has asked it in vain."""
-    header = header_of(step.request)
-    silent = {site_mark(site) for site in step.asked or () if site not in summaries}
-    return replace(header, unplanned=tuple(sorted({*header.unplanned, *silent})))
+    return pooled.begin(header, sizes, unheard, (treated + 1) / (rows + 2))
 
 
 def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:
     """The header once the Profile round has closed, and the cohort's size at each site that answered."""
-    header = _with_unplanned(step, summaries)
+    header = header_of(step.request)
     standing, question = msgspec.convert(step.memo.meta, _Standing), header.question
     read = {site: read_profile(summaries[site]) for site in sorted(summaries)}
     for conversion in standing.conversions:
@@ -115,12 +107,6 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
     encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
     encoding = replace(encoding, others=agree_secondary(header, profiles))
-    header = replace(
-        header, conventions=standing.conventions, counts_only=False, encoding=encoding, gaps=columns.gaps
-    )
-    # A site that cannot serve this study may yet serve a variant that takes its models.
-    unplanned = {*header.unplanned, *(site_mark(site) for site in standing.sites if site not in summaries)}
-    unplanned |= {site_mark(each.site) for each in standing.unheard}
-    header = replace(header, unplanned=tuple(sorted(unplanned)))
+    header = replace(header, conventions=standing.conventions, counts_only=False, encoding=encoding)
     header = replace(header, source_columns=standing.source_columns)
     return header, sizes

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, network
-from tests.estimation.pipeline.wards import BINARY, known, redrawn, run
+from tests.estimation.pipeline.wards import BINARY, covers, known, redrawn, run, ward
 
 TRAITS = {
     "beds": lambda random, rows, at: np.full(rows, [900.0, 300.0, 150.0, 1200.0][at]),
@@ -47,3 +48,14 @@ def test_noise_in_small_unlike_sites_variances_does_not_feed_on_itself(seed):
 @known("15 of 100 draws of the noise are over the limit, and 14 were in 0.4.0")
 def test_no_draw_of_the_noise_widens_a_curve_at_small_unlike_sites():
     assert all(width_at_unlike_sites(43, draw) < 0.35 for draw in range(40))
+
+
+def test_families_whose_effects_have_opposite_slopes_each_get_their_own():
+    sites = {f"site_{at}": ward(1500, [8, at]) for at in range(9)}
+    for name in ("site_1", "site_4", "site_7"):
+        sites[name]["days"] -= 0.08 * (sites[name]["age"] - 65) * sites[name]["treated"]
+    finished = run(sites, modifiers=["age"])
+    assert [site.family for site in finished.estimate.sites] == [1, 2, 1] * 3
+    for name, truth in (("site_0", 2.6), ("site_1", 1.4)):
+        (found,) = finished.predict(MemoryTable.of({"age": np.array([80.0])}), name)
+        assert covers(found, truth) and not covers(found, 4 - truth)

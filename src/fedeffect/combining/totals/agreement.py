@@ -12,7 +12,9 @@ import numpy as np
 
 from fedeffect.combining.estimate.apart import are_opposite, lying_apart, on_the_others_side
 from fedeffect.combining.estimate.discordance import MARGIN, judge
+from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.copies import same_patients
+from fedeffect.combining.totals.effect_function import symmetric
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.gaps import Gaps, off_scale
 from fedeffect.combining.totals.mirrors import Mirrors
@@ -59,6 +61,8 @@ class Agreement:
     """Of every site."""
     refused: dict[str, str]
     """With the reasons."""
+    intercept: float
+    """The value of the first feature of the modifiers."""
     has_majority: bool = True
     borrowing: Borrowing | None = None
     """Of the levels. It is None if no site has one."""
@@ -83,7 +87,8 @@ class Agreement:
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         gaps = Gaps.of(request, summaries, rows)
         mirrors = Mirrors.of(request.header, traits, len(summaries))
-        unjudged = cls(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {})
+        intercept = float(request.features.scales[0]) if request.features else 1.0
+        unjudged = cls(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
         arms = request.plan.headline.whom.rows
         kept = unjudged.without(mirrors.refused | impossible)
         return kept._judged(mirrors.doubted, off_scale(request, summaries), min(arms) / sum(arms))
@@ -155,8 +160,10 @@ class Agreement:
         """Discordant sites lend nothing, or they would bias their own replacement."""
         if not self.names:
             return None
-        rows = floats([total(reading.rows) for reading in self.own])
-        return borrow(_evidence(self.levels, rows), off_support=self._among(self.sites("discordant")))
+        return borrow(
+            _evidence(self.levels, self.own, self.intercept),
+            off_support=self._among(self.sites("discordant")),
+        )
 
     def _judged(
         self, doubted: Collection[str], modifies: Mapping[str, float], smaller_arm: float
@@ -227,10 +234,20 @@ def _level(reading: Reading, expected: float) -> Level:
     return Level(effect.estimate - expected, effect.standard_error, effect.arms.degrees, effect.allowance)
 
 
-def _evidence(levels: list[Level], rows: Floats) -> EvidenceSums:
-    """For a basis that has only the intercept."""
+def _evidence(levels: Sequence[Level], readings: Sequence[Reading], intercept: float) -> EvidenceSums:
+    rows = floats([total(reading.rows) for reading in readings])
     own = floats([level.estimate for level in levels])
-    errors = floats([level.standard_error for level in levels])
-    return EvidenceSums(
-        rows, own, errors * errors, rows[:, None, None], (rows * own)[:, None], 0 * rows, 0 * rows
-    )
+    variance = np.square([level.standard_error for level in levels])
+    shapes = zip(*(_shape(reading, intercept) for reading in readings), strict=True)
+    return EvidenceSums(rows, own, variance, *map(floats, shapes))
+
+
+def _shape(reading: Reading, intercept: float) -> tuple[Floats, Floats, float, float]:
+    """The regression of a site's departures on the modifiers: its Gram matrix and pull, and their noise."""
+    parts = added(reading.totals.batches, "gram", "pull")
+    if parts is None:
+        return np.ones((1, 1)), np.zeros(1), 0.0, 0.0
+    gram, pull = parts
+    square = intercept * intercept
+    noises = float(gram.variances[0]) / (square * square), float(pull.variances[0]) / square
+    return symmetric(gram.values) / square, pull.values / intercept, *noises

@@ -12,6 +12,7 @@ from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profile_fit import ProfileFit, ProfileSums
 from fedeffect.combining.totals.profiles import Profiles
+from fedeffect.combining.transfer.shapes import departure
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Z_95, Floats, floats, total
 from fedeffect.messages.score.effect_traits import Bins, Trait
@@ -19,10 +20,7 @@ from fedeffect.messages.sums import COUNT_NOISE
 
 
 def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[Interval]:
-    """The site's effect, moved as the network's is from the site's own mix of patients.
-
-    The way that its effect varies may be as unlike the network's as the sites' levels are.
-    """
+    """The site's effect, moved from its own mix of patients by the network's shape and its own departure."""
     network = profiles.network
     agreement = network.agreement
     fit = ProfileFit(_within_sites(network, profiles.sums[0]), bins)
@@ -39,19 +37,35 @@ def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[
         shift, _ = _by_own_subgroups(fit, [each for each in left_open if not lacks[each.source]], own, mix)
         untied, doubt = _by_own_subgroups(fit, left_open, own, mix)
     gaps = fit.values - mix[fit.places]
-    spread = agreement.borrowing.spread if agreement.borrowing else 0.0
+    own_shape, own_doubt = _by_own_shape(profiles, site.site, fit.places, gaps)
     scale = fit.sums.headline.scaling.scale
-    squares = np.square(Z_95 * scale) * (fit.variance(gaps) + doubt + spread * spread)
+    squares = np.square(Z_95 * scale) * (fit.variance(gaps) + doubt + own_doubt)
     further = scale * np.maximum(fit.beyond_usual_allowance(), 0.0)
 
     effect = site.effect or site.borrowed
     assert effect is not None
-    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + shift)
-    cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + np.stack([shift, untied]))
+    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + own_shape + shift)
+    cautious = effect.estimate + scale * (
+        fit.function.cautious.at(gaps) + own_shape + np.stack([shift, untied])
+    )
     low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
     high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
     ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
     return list(map(network.possible, map(Interval, *ends.tolist())))
+
+
+def _by_own_shape(profiles: Profiles, site: str, places: list[int], gaps: Floats) -> tuple[Floats, Floats]:
+    """What the site's own slopes, and its family's, add to each profile's effect; and the variance of
+    that."""
+    agreement = profiles.network.agreement
+    if agreement.borrowing is None:
+        return np.zeros(len(gaps)), np.zeros(len(gaps))
+    place = agreement.names.index(site) if site in agreement.names else None
+    mean, covariance = departure(agreement.borrowing, place)
+    terms = np.zeros((len(gaps), profiles.features.size))
+    terms[:, places] = gaps / agreement.intercept
+    plain = terms[:, 1 : 1 + len(mean)]
+    return linalg.matvec(plain, mean), np.maximum(total(linalg.matmul(plain, covariance) * plain), 0.0)
 
 
 def _within_sites(network: Network, sums: ProfileSums) -> ProfileSums:

@@ -10,18 +10,25 @@ from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, log, total
 
 
-def departure(borrowing: Borrowing, site: int) -> tuple[Floats, Floats]:
-    """The mean and covariance of the site's slopes on the terms of psi, less the mean slopes of all
-    patients."""
+def departure(borrowing: Borrowing, site: int | None) -> tuple[Floats, Floats]:
+    """The mean and covariance of a site's slopes on the terms of psi, less the mean slopes of all patients.
+
+    With no `site`, they are for one that shows nothing of its own, and may be like any of the others.
+    """
     evidence = borrowing.evidence
     rotation = evidence.scaling.unit * evidence.scaling.rotation
     if not rotation.size:
         return np.zeros(len(rotation)), np.zeros((len(rotation), len(rotation)))
     slopes, covariances = _slopes(borrowing)
     rows = evidence.rows if evidence.off_support is None else evidence.rows * ~evidence.off_support
-    weights = (np.arange(evidence.sites) == site) - rows / total(rows)
-    covariance = total((weights * weights)[:, None, None] * covariances, 0)
-    mean = linalg.matvec(rotation, linalg.matvec(slopes.T, weights))
+    if site is None:
+        gaps = slopes - linalg.matvec(slopes.T, rows / total(rows))
+        covariance = total(covariances + gaps[..., None] * gaps[:, None], 0) / evidence.sites
+        mean = np.zeros(len(rotation))
+    else:
+        weights = (np.arange(evidence.sites) == site) - rows / total(rows)
+        covariance = total((weights * weights)[:, None, None] * covariances, 0)
+        mean = linalg.matvec(rotation, linalg.matvec(slopes.T, weights))
     return mean, linalg.matmul(linalg.matmul(rotation, covariance), rotation.T)
 
 

@@ -215,17 +215,7 @@ class Positive(Struct, frozen=True, tag=True):
     column: str
 
 
-class Prescribing(Struct, frozen=True, tag=True):
-    """Asks each site to check that its propensity model does not run opposite to the network's.
-
-    Swapped arms look like that, but so does a contrary policy. So the check is made only in a network too
-    small for such a site to be found discordant. It needs the shared models, so `scoring.direction` makes it.
-    """
-
-    column: str
-
-
-Convention = Units | Clock | Codes | Majority | Prescribing | Recorded | Positive
+Convention = Units | Clock | Codes | Majority | Recorded | Positive
 
 
 def site_mark(site: str) -> str:

@@ -24,7 +24,6 @@ from fedeffect.messages.cohort.conventions import (
     Convention,
     Majority,
     Positive,
-    Prescribing,
     Recorded,
     Threshold,
     Units,
@@ -38,7 +37,6 @@ from fedeffect.planning.cohort.numeral_text import as_numbers
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Test
-from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import Role, condition_of, every_test, measures, operands, uses
 from fedeffect.study.spelling import some_of
@@ -48,9 +46,6 @@ Sites = Mapping[str, Description]
 
 _MOST_SITES = 101  # only the largest count, which bounds the time in a large network
 _MOST_NAMED = 4  # sites in one message
-_TOO_FEW_FOR_DISCORD = (3, 4)
-"""Numbers of sites at which one can stand alone, but cannot be found discordant, since that needs 80% to
-agree."""
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS = {"outcome", "follow_up", "negative_control"}
 _SELECTING = {"cohort", "subgroup"}
@@ -97,8 +92,6 @@ def agree_conventions(question: Question, registered: RegisteredSites) -> tuple[
         found += _numbered(use, numbers)
         found += _majority(use, numbers)
         found += _positive(use, numbers)
-    if len(registered.sites) in _TOO_FEW_FOR_DISCORD:
-        found.append(Prescribing(parse_condition(question.treatment).columns()[0]))
     return tuple(found)
 
 

@@ -33,7 +33,6 @@ from fedeffect.messages.cohort.encoding import (
     Typical,
 )
 from fedeffect.messages.cohort.profile_summary import Profile
-from fedeffect.messages.gaps import Gap, gaps_to_measure
 from fedeffect.messages.learner.problem import CODE_UNIT, ROWS_TO_SEND_TAILS
 from fedeffect.messages.request import Header
 from fedeffect.planning.cohort.outcome_bounds import agree_outcome
@@ -65,11 +64,10 @@ _REACH = 3.9
 
 @dataclass(frozen=True)
 class AgreedColumn:
-    """One column's encoding, and each site's share of patients who have a value in it."""
+    """One column's encoding."""
 
     column: Number | Category
     is_crowded: bool
-    filled: list[float]
 
     @classmethod
     def of(
@@ -87,15 +85,13 @@ class AgreedColumn:
         # If a measurement varies at some sites, one with a single value has filled in its blanks.
         if any(site.width for site in sites):
             sites = [Description(Kind.BLANK, s.patients, s.patients) if s.is_constant else s for s in sites]
-        column, filled = (
-            _column(name, sites, measured, heard),
-            [1 - site.blanks / max(site.patients, 1) for site in sites],
-        )
-        if (recorded := Recorded.of(name, sites)) and any(map(recorded.says_no, sites)):
-            filled = [share * (not recorded.says_no(site)) for share, site in zip(filled, sites, strict=True)]
-            if isinstance(column, Category):  # a site that does not record it codes it as blank
-                column = replace(column, blanks=True)
-        return cls(column, isinstance(column, Category) and _is_crowded(column, sites), filled)
+        column = _column(name, sites, measured, heard)
+        if not isinstance(column, Category):
+            return cls(column, False)
+        recorded = Recorded.of(name, sites)
+        if recorded and any(map(recorded.says_no, sites)):  # a site that does not record it codes it as blank
+            column = replace(column, blanks=True)
+        return cls(column, _is_crowded(column, sites))
 
 
 class AgreedColumns(Struct, frozen=True):
@@ -104,11 +100,10 @@ class AgreedColumns(Struct, frozen=True):
     described: tuple[Number | Category, ...]
     outcome: Number | None  # if it is continuous
     crowded: tuple[int, ...]
-    gaps: tuple[Gap, ...]
     outcome_in_tables: Number | None = None
 
     @classmethod
-    def of(cls, question: Question, agreed: Sequence[AgreedColumn], sizes: Sequence[int]) -> "AgreedColumns":
+    def of(cls, question: Question, agreed: Sequence[AgreedColumn]) -> "AgreedColumns":
         """`agreed` has the described columns, and then a continuous outcome."""
         covariates, outcome = agreed[: len(question.covariates)], None
         if question.outcome_type == "continuous" and isinstance(found := agreed[-1].column, Number):
@@ -117,9 +112,6 @@ class AgreedColumns(Struct, frozen=True):
             tuple(each.column for each in agreed[: len(question.described)]),
             outcome,
             tuple(at for at, each in enumerate(covariates) if each.is_crowded),
-            gaps_to_measure(
-                np.reshape([each.filled for each in covariates], (len(covariates), len(sizes))).T, sizes
-            ),
         )
 
     @classmethod
@@ -145,9 +137,7 @@ class AgreedColumns(Struct, frozen=True):
             if not question.cohort:  # a whole table's description is then the cohort's
                 heard, others = heard + others, []
             agreed.append(AgreedColumn.of(question.outcome, heard, measured=True, unheard=others))
-        return cls.of(
-            question, agreed, [*(profile.rows for profile in profiles), *(rows for rows, _ in unheard)]
-        )
+        return cls.of(question, agreed)
 
     def encoding(
         self, header: Header, profiles: Sequence[Profile], unknown: bool, dated: Sequence[int]

@@ -100,8 +100,7 @@ class RegisteredSites:
         if formulas(question).keys() & {name for name, _ in names}:  # no site has registered those
             return None
         agreed = [found for name in names if (found := self.agreed(*name))]
-        sizes = [site.rows for site in self.sites.values()]
-        return consensus.AgreedColumns.of(question, agreed, sizes) if len(agreed) == len(names) else None
+        return consensus.AgreedColumns.of(question, agreed) if len(agreed) == len(names) else None
 
     def agreed(self, column: str, measured: bool = False) -> consensus.AgreedColumn | None:
         if (column, measured) not in self._agreed:

@@ -31,6 +31,7 @@ def check_sums(
     errors = np.stack([np.rint(np.square(block.treated - propensity) * counted), rounded(squares)])
 
     unlikely = np.stack([1 - propensity, propensity]) < sealed.tail_chances(plan)[..., None]
+    unlikely &= block.matched
     cells = np.minimum((propensity * BINS).astype(np.intp), BINS - 1) + BINS * block.treated
     return {
         "followed": summed((followed[:, None] & rows.arms) * counted).ravel(),

@@ -47,7 +47,9 @@ def profile_sums(
         its_bins = {trait: each[chunk] for trait, each in bins.items()}
         modelled = Modelled(outcome.means[:, chunk], outcome.residual[chunk], outcome.recorded[chunk])
         its_rows = rows.take(np.arange(start, stop))
-        sums = _chunk_sums(plan, features, its_bins, its_rows, modelled, unlikely[:, chunk])
+        sums = _chunk_sums(
+            plan, features, its_bins, its_rows, modelled, unlikely[:, chunk], fitted.expected[chunk]
+        )
         yield {name: each.astype(np.int64).ravel() for name, each in sums.items()}
 
 
@@ -83,6 +85,7 @@ def _chunk_sums(
     rows: WeightedRows,
     outcome: Modelled,
     unlikely: Mask,
+    expected: Floats,
 ) -> dict[str, Floats]:
     """Every product of matrices here is of whole numbers, and small enough to be exact in any order."""
     values = features.units(bins)
@@ -91,8 +94,6 @@ def _chunk_sums(
     kept = np.square(np.minimum(_LONGEST / lengths, 1.0))
     kept *= rows.share_within(FURTHEST * LEAST_NOISE * plan.rows_each)
     members = np.rint(rows.members * kept * _WEIGHT_UNIT)
-    if plan.is_own:
-        return {"mix": values @ members, "gram": _upper((plain * members) @ plain.T)}
 
     furthest = FURTHEST * sealed.profile_noise(plan)
     weights = rows.weights * outcome.recorded * kept
@@ -100,6 +101,13 @@ def _chunk_sums(
     weights *= np.minimum(rows.room(sizes, np.full(2, furthest)), 1.0)
     errors = np.where(rows.treated, weights, -weights) * outcome.residual
     scores = errors + members / _WEIGHT_UNIT * (outcome.means[1] - outcome.means[0])
+    if plan.is_own:
+        departures = scores - members / _WEIGHT_UNIT * expected
+        return {
+            "mix": values @ members,
+            "gram": _upper((plain * members) @ plain.T),
+            "pull": plain @ rounded(departures / furthest),
+        }
     leverages = rows.by_patient(np.rint(plain * (errors / furthest * _WEIGHT_UNIT)))
     return {
         "gram": _upper((values * members) @ values.T),
