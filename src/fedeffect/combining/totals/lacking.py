@@ -25,10 +25,11 @@ _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and
 _IN_FULL = 0.3
 """An interval allows in full for a kind of bias that has this probability, and in part for a less likely
 one."""
-_SHOWN = 0.95
-_OFF_CENTRE, _LITTLE = 1.5, 0.02
-"""Sites are set aside if they are biased with the first probability, move the headline by so many standard
-errors, and are themselves out by so many standard deviations of the outcome."""
+_SURE, _LIKELY = 0.95, 0.8
+_OFF_CENTRE, _FAR_OFF_CENTRE = 1.5, 6.0
+"""Sites are set aside if they are surely biased and move the headline by the first of these many standard
+errors, or if they are likely to be and move it by the second."""
+_LITTLE = 0.02  # of the outcome's standard deviation. No site is set aside over a smaller bias
 
 
 @dataclass(frozen=True)
@@ -78,16 +79,18 @@ class Lacking:
 
     @cached_property
     def is_shown(self) -> bool:
-        """Whether the exposed sites are surely biased, by what they lack, and by enough to matter."""
+        """Whether the exposed sites are biased by what they lack, and by enough to matter."""
         main = self.both.totals.plan.headline
-        if self.both.headline is None or self._weighed(main).probability < _SHOWN:
+        if self.both.headline is None:
             return False
-        gap, _, _, share = self._gap(main)
-        bias = min(abs(gap), MOST_TIMES * self.agreement.gaps.over(_sites(self.exposed)).most)
-        return (
-            bias > _LITTLE * main.what.spread
-            and share * bias > _OFF_CENTRE * self.both.headline.standard_error
-        )
+        gap, by_mix, _, share = self._gap(main)
+        if not share:
+            return False
+        bias = min(abs(gap + by_mix), MOST_TIMES * self.agreement.gaps.over(_sites(self.exposed)).most)
+        errors = share * bias / self.both.headline.standard_error
+        if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
+            return False
+        return self._weighed(main).probability > (_LIKELY if errors > _FAR_OFF_CENTRE else _SURE)
 
     def at_site(self, site: str) -> Floats:
         """The allowances of a site's own effect. Its doctors may have known what those at other sites did

@@ -69,8 +69,7 @@ class Mirrors:
 
 @dataclass(frozen=True)
 class _Vote:
-    """One site's figure along the direction in which the others agree most, signed so that theirs is
-    positive."""
+    """One site's figure along a direction on which the others agree, signed so that theirs is positive."""
 
     own: float
     error: float
@@ -86,6 +85,10 @@ class _Vote:
         return bool(
             is_likely and -self.own > max(_OPPOSED * self.error, share * self.usual, _LEAST_CORRELATION)
         )
+
+    @property
+    def follows(self) -> bool:
+        return self.own > max(self.usual / 2, _CLEAR * self.error)
 
     @property
     def is_unrelated(self) -> bool:
@@ -114,15 +117,16 @@ def _findings(traits: list[Total], are_few: bool, is_risk: bool) -> Iterator[tup
         others = np.arange(len(traits)) != at
         comparable = others[:, None] & (np.abs(means - means[at]) < reach)
         for label in (TREATMENT, OUTCOME):
-            overall = _vote(at, correlations[:, label], errors[:, label], comparable | others[:, None])
-            if overall and overall.own > max(overall.usual / 2, _OPPOSED * overall.error):
+            anywhere = _votes(at, correlations[:, label], errors[:, label], comparable | others[:, None])
+            if any(each.follows for each in anywhere):  # a mirror reverses every direction
                 continue
-            vote = _vote(at, correlations[:, label], errors[:, label], comparable)
-            if vote is None and label == OUTCOME and is_risk:
+            votes = _votes(at, correlations[:, label], errors[:, label], comparable)
+            if not votes and label == OUTCOME and is_risk:
                 # Where nothing predicts an outcome, a reversal shows only in its rate.
-                by_rate = _vote(at, rates - 0.5, rate_errors, others[:, None])
-                if by_rate and by_rate.is_against(_MIRRORED_SHARE[TREATMENT]):
+                by_rate = _votes(at, rates - 0.5, rate_errors, others[:, None])
+                if any(each.is_against(_MIRRORED_SHARE[TREATMENT]) for each in by_rate):
                     yield at, label, None
+            vote = max(votes, key=lambda each: each.usual / each.error, default=None)
             if vote is None:
                 continue
             is_outvoted = (
@@ -148,18 +152,16 @@ def _correlations(traits: Total) -> list[Floats]:
     return [np.clip(traits.sums["products"] / np.sqrt(squares), -1.0, 1.0), errors, variances]
 
 
-def _vote(site: int, figures: Floats, errors: Floats, voters: Flags) -> _Vote | None:
-    """Each array is (sites, directions). It is None if the voters agree on no direction."""
+def _votes(site: int, figures: Floats, errors: Floats, voters: Flags) -> list[_Vote]:
+    """Each array is (sites, directions). There is a vote for each direction on which the voters agree."""
     counts = np.count_nonzero(voters, axis=0)
     agreement = total(np.clip(figures / errors, -_FULL_VOTE, _FULL_VOTE) * voters, 0)
     signed = figures * np.sign(agreement)
     ranked = np.sort(np.where(voters, signed, np.inf), axis=0)
     medians = ranked[counts // 2, np.arange(len(counts))]
     usual = np.where(np.abs(agreement) > _CLEAR * np.sqrt(counts), medians, 0.0)
-    best = int(np.argmax(usual / errors[site]))
-    if usual[best] < _LEAST_CORRELATION:
-        return None
-    along = signed[:, best]
-    error = errors[:, best]
-    witnesses = voters[:, best] & (along > error) & (along + error > _NEARLY * abs(along[site]))
-    return _Vote(float(along[site]), float(error[site]), float(usual[best]), witnesses)
+    witnesses = voters & (signed > errors) & (signed + errors > _NEARLY * np.abs(signed[site]))
+    return [
+        _Vote(float(signed[site, at]), float(errors[site, at]), float(usual[at]), witnesses[:, at])
+        for at in np.flatnonzero(usual >= _LEAST_CORRELATION)
+    ]
