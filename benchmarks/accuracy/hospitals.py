@@ -43,6 +43,7 @@ class World:
     knows_lab: bool = True
     fault: Callable[[Columns], Columns] = dict
     spread: float = 0.0  # of every site's log odds ratio
+    treating: float = -0.3  # the usual log odds of treatment
     confounding: float = 0.6  # by the lab
 
 
@@ -70,6 +71,8 @@ WORLDS = {
     "sound-3": World(sizes=(1200, 900, 600)),
     "swapped-3": World(sizes=(1200, 900, 600), odd=(0,), fault=_reversing("treated")),
     "swapped-2": World(sizes=(1500, 1500), odd=(0,), fault=_reversing("treated")),
+    "sound-tiny": World(sizes=(40,) * 50),
+    "swapped-rare": World(sizes=(500,) * 8, treating=-4.3, odd=(0,), fault=_reversing("treated")),
     "swapped-tiny": World(sizes=(40,) * 50, odd=(0, 1, 2, 3), fault=_reversing("treated")),
     "left-out": _LACKING,
     "left-out-weak": replace(_LACKING, confounding=0.3),
@@ -88,7 +91,7 @@ def _hospital(world: World, at: int, seed: int) -> tuple[Columns, list[float]]:
     age += random.normal(0, 0.4)
     frail = 1.0 * (random.random(rows) < 0.3)
     chance = expit(
-        0.4 * age + 0.6 * frail + world.confounding * law.knows_lab * lab + random.normal(-0.3, 0.3)
+        0.4 * age + 0.6 * frail + world.confounding * law.knows_lab * lab + random.normal(world.treating, 0.3)
     )
     treated = 1.0 * (random.random(rows) < chance)
     base = 0.6 * frail + world.confounding * lab - 0.8

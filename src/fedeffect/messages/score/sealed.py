@@ -226,6 +226,7 @@ def _profiles(plan: ScorePlan) -> Iterator[Part]:
     if plan.is_own:
         yield part("mix", np.full(every, count))
         yield part("gram", np.full(math.comb(plain + 1, 2), count / 2))
+        yield part("pull", np.full(plain, profile_noise(plan)))  # less what the shared models expect
         return
     noise = profile_noise(plan)
     yield part("gram", np.full(math.comb(every + 1, 2), _GRAM_NOISE * plan.rows_each))
