@@ -16,7 +16,7 @@ from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.copies import same_patients
 from fedeffect.combining.totals.effect_function import symmetric
 from fedeffect.combining.totals.figures import Pooled
-from fedeffect.combining.totals.gaps import Gaps, off_scale
+from fedeffect.combining.totals.gaps import Gaps
 from fedeffect.combining.totals.mirrors import Mirrors
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
@@ -91,7 +91,7 @@ class Agreement:
         unjudged = cls(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
         arms = request.plan.headline.whom.rows
         kept = unjudged.without(mirrors.refused | impossible)
-        return kept._judged(mirrors.doubted, off_scale(request, summaries), min(arms) / sum(arms))
+        return kept._judged(mirrors.doubted, min(arms) / sum(arms))
 
     def without(self, reasons: Mapping[str, str]) -> "Agreement":
         """With these sites refused. The others keep their standing, which may have fixed their batches."""
@@ -114,10 +114,14 @@ class Agreement:
 
     @cached_property
     def expected(self) -> Floats:
-        """The effect that the shared models give each site's patients."""
-        return floats(
+        """The effect that the shared models give each site's patients, or the usual one if they cannot."""
+        found = floats(
             [_expected(own) - self.gaps.over([site]).of_blanks for site, own in self.effects.items()]
         )
+        is_off_scale = self._among(self.gaps.off_scale)
+        if not is_off_scale.all():
+            found[is_off_scale] = np.median(found[~is_off_scale])
+        return found
 
     @cached_property
     def levels(self) -> list[Level]:
@@ -160,14 +164,11 @@ class Agreement:
         """Discordant sites lend nothing, or they would bias their own replacement."""
         if not self.names:
             return None
-        return borrow(
-            _evidence(self.levels, self.own, self.intercept),
-            off_support=self._among(self.sites("discordant")),
-        )
+        sums = _evidence(self.levels, self.own, self.intercept)
+        sums.gram[self._among(self.gaps.shapeless)] = 0.0
+        return borrow(sums, off_support=self._among(self.sites("discordant")))
 
-    def _judged(
-        self, doubted: Collection[str], modifies: Mapping[str, float], smaller_arm: float
-    ) -> "Agreement":
+    def _judged(self, doubted: Collection[str], smaller_arm: float) -> "Agreement":
         exposed = self.gaps.exposed(self.sites("agreeing"), smaller_arm)
         standing = dict(self.standing)
         standing.update((site, "exposed") for site in exposed)
@@ -175,8 +176,11 @@ class Agreement:
             return replace(self, standing=standing)
         levels = self._excusing_gaps(exposed)
         # A site with a modifier on a scale of its own may have patients unlike any others.
-        is_alike = (self.borrowing.effect + self.expected) * (self.borrowing.implied + self.expected) > 0
-        by_scale = floats([MOST_TIMES * modifies.get(site, 0.0) for site in self.names]) * floats(is_alike)
+        own = self.borrowing.effect + self.expected
+        implied = self.borrowing.implied + self.expected
+        is_mirrored = 2 * np.abs(own + implied) < np.abs(own - implied)
+        by_scale = floats([MOST_TIMES * self.gaps.off_scale.get(site, 0.0) for site in self.names])
+        by_scale[is_mirrored] = 0.0
         found = judge(self.borrowing, _excused(levels, by_scale))
         apart = self._apart(levels, ~found.discordant, doubted)
         for site, is_discordant, is_apart in zip(self.names, found.discordant, apart, strict=True):

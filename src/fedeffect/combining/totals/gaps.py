@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, field
 
 import numpy as np
 
@@ -40,6 +40,10 @@ class Gaps:
     foreseen: dict[str, Foreseen]
     """For each site that lacks either."""
     rows: Mapping[str, int]
+    off_scale: dict[str, float] = field(default_factory=dict)
+    """For each site with modifiers on a scale of its own, how much those modify the effect elsewhere."""
+    shapeless: frozenset[str] = frozenset()
+    """The sites that cannot place their patients in every modifier and subgroup as the others do."""
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message], rows: Mapping[str, int]) -> "Gaps":
@@ -61,7 +65,15 @@ class Gaps:
         by_gap = foreseen_biases(request, {gap: count / everyone for gap, count in with_gap.items()})
         if request.question.proxies:  # which a covariate may move, whatever it does to the outcome
             by_gap = dict.fromkeys(by_gap, unknown)
-        return cls(covariates, unmeasured, {}, {site: by_gap[gap] for site, gap in covariates.items()}, rows)
+        foreseen = {site: by_gap[gap] for site, gap in covariates.items()}
+        question = request.question
+        modifiers = [question.covariates.index(name) for name in question.modifiers]
+        off_scale = _off_scale(request, summaries, modifiers)
+        shapeless = set(off_scale)
+        for (site, summary), gap in zip(summaries.items(), gaps_of(filled), strict=True):
+            if {*gap} & {*modifiers} or summary.arrays["lacks"][: len(question.subgroups)].any():
+                shapeless.add(site)
+        return cls(covariates, unmeasured, {}, foreseen, rows, off_scale, frozenset(shapeless))
 
     def over(self, sites: Collection[str]) -> Foreseen:
         """The mean over these sites' rows."""
@@ -99,10 +111,9 @@ class Gaps:
         return ranked[: int(np.argmax(is_allowed * excess * excess / (above * below))) + 1]
 
 
-def off_scale(request: PooledScore, summaries: Mapping[str, Message]) -> dict[str, float]:
-    """For each site with modifiers on a scale of its own, how much those modify the effect elsewhere."""
-    question = request.question
-    modifiers = [question.covariates.index(name) for name in question.modifiers if not question.is_omop]
+def _off_scale(
+    request: PooledScore, summaries: Mapping[str, Message], modifiers: list[int]
+) -> dict[str, float]:
     odd = {site: tuple(at for at in modifiers if each.arrays["odd"][at]) for site, each in summaries.items()}
     foreseen = foreseen_biases(request, dict.fromkeys(filter(None, odd.values()), 0.0))
     return {site: foreseen[places].modifies for site, places in odd.items() if places}

@@ -22,7 +22,9 @@ from fedeffect.messages.score.plan import Measure
 from fedeffect.support.caching import cached_property
 
 _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
-_IN_FULL = 0.3
+_UNSHARED = 0.7
+"""Of the foreseen bias. It takes covariates to be independent, but the others usually stand in for a part."""
+_IN_FULL = 0.25
 """An interval allows in full for a kind of bias that has this probability, and in part for a less likely
 one."""
 _SURE, _LIKELY = 0.95, 0.8
@@ -46,6 +48,7 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
     The shared models have taken `by_mix` out of the gap. If there is a bias, they may have learned it as
     that.
     """
+    bias *= _UNSHARED
     centres = floats([0.0, bias, bias])
     doubts = floats(
         [0.0, bias * bias + most * most / 4, MOST_TIMES * MOST_TIMES * (most * most + error * error)]

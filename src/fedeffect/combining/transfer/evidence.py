@@ -31,7 +31,7 @@ class EvidenceSums:
     variance: Floats
     """The variance of `own`. It must be positive, and should be nearly independent of the error in `own`."""
     gram: Floats
-    """Sum of psi psi'."""
+    """Sum of psi psi', or zeros where psi is not known."""
     pull: Floats
     """Sum of psi times the score."""
     gram_noise: Floats
@@ -60,6 +60,8 @@ class Evidence:
     """The mean of each column over the site's patients, beginning with the intercept."""
     forms: Floats
     """(part, site): a matrix whose last row and column belong to the scores."""
+    degrees: Floats
+    """(part, site): the directions in which the site has evidence."""
     off_support: Flags | None = None
     """Sites that are forced into the tail, so that no other site borrows from them."""
 
@@ -70,11 +72,6 @@ class Evidence:
     @property
     def columns(self) -> int:
         return self.mix.shape[1]
-
-    @property
-    def degrees(self) -> Floats:
-        """(part, site): the directions in which the site has evidence."""
-        return np.repeat([[1.0], [self.columns - 1.0]], self.sites, axis=1)
 
     def weighted(self, part: int, weights: Floats) -> Floats:
         return total(weights[:, None, None] * self.forms[part], 0)
@@ -100,19 +97,21 @@ def weigh_evidence(sums: EvidenceSums) -> Evidence:
     unit = math.sqrt(median(sums.rows * sums.variance))
     own = sums.own / unit
     variance = sums.variance / (unit * unit)
+    is_known = sums.gram[:, 0, 0] > 0
     counts = np.maximum(sums.gram[:, 0, 0], 1.0)
     means = sums.gram[:, 0, 1:] / counts[:, None]
     within = sums.gram[:, 1:, 1:] - sums.gram[:, 1:, :1] * means[:, None]
     rotation = _rotation(total(within, 0), float(total(counts)), float(total(sums.gram_noise)))
     centre = matvec(means.T, counts) / total(counts)
-    mix = np.column_stack([np.ones(len(own)), matmul(means - centre, rotation)])
+    mix = np.column_stack([np.ones(len(own)), matmul(means - centre, rotation) * is_known[:, None]])
 
     level = np.column_stack([mix, own])
     forms = np.zeros((len(PARTS), len(own), level.shape[1], level.shape[1]))
     forms[LEVEL] = level[:, :, None] * level[:, None]
     pulls = matmul(sums.pull[:, 1:] - sums.pull[:, :1] * means, rotation) / unit
     lengths = np.diag(total(rotation * rotation, 0))
-    for site in range(len(own) if rotation.size else 0):
+    degrees = np.array([np.ones(len(own)), np.zeros(len(own))])
+    for site in np.flatnonzero(is_known & bool(rotation.size)):
         gram = matmul(matmul(rotation.T, within[site]), rotation)
         # In units of a row's variance. The ridge keeps the noisy Gram matrix positive.
         noise = sums.pull_noise[site] / (sums.variance[site] * counts[site])
@@ -120,7 +119,8 @@ def weigh_evidence(sums: EvidenceSums) -> Evidence:
         with suppress(NotPositiveDefinite):  # no patients could give it, so it is no evidence
             whitened = solve_lower(cholesky(gram + noise * lengths), np.column_stack([gram, pulls[site]]))
             forms[SHAPE, site, 1:, 1:] = matmul(whitened.T, whitened) / counts[site]
-    return Evidence(Scaling(rotation, unit), sums.rows, own, variance, mix, forms)
+            degrees[SHAPE, site] = len(gram)
+    return Evidence(Scaling(rotation, unit), sums.rows, own, variance, mix, forms, degrees)
 
 
 def _rotation(within: Floats, count: float, noise: float) -> Floats:

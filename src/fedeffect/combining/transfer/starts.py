@@ -44,16 +44,19 @@ def fixed_by_size(evidence: Evidence, single: HierarchicalModel) -> Iterator[Ite
 
 
 def splits(evidence: Evidence, model: HierarchicalModel) -> Iterator[Iterate]:
-    """One more family: the best cut of any family by level, by the way its sites pull, and by their size."""
+    """One more family: the best cut of any family by level, by shape, by both together, and by size."""
     member = exp(log_add(model.log_core, log_total(model.log_tail)))
     families = range(model.families.count)
     residuals = np.column_stack([_residuals(evidence, model, k) for k in families])
     pulls = [_pulls(evidence, model, k, member[:, k]) for k in families]
-    for cuts in (
+    ways = [
         [_by_level(residuals[:, k], member[:, k]) for k in families],
         [_by_direction(pull) for pull in pulls],
         [_along(evidence.rows, pull) for pull in pulls],
-    ):
+    ]
+    if evidence.columns > 1:
+        ways.append([_by_direction(pull[:, 1:]) for pull in pulls])
+    for cuts in ways:
         family = int(np.argmax([strength for strength, _ in cuts]))
         core = np.column_stack([member, member[:, family] * cuts[family][1]])
         core[:, family] -= core[:, -1]
@@ -78,7 +81,8 @@ def _robust_spread(evidence: Evidence, model: HierarchicalModel, residual: Float
 def _loose_ridge(evidence: Evidence, model: HierarchicalModel) -> Floats:
     """Prior variances wide enough that a new family's level can reach its sites in one sweep."""
     deviation = evidence.own - median(evidence.own)
-    loose = np.maximum(FIRST_RIDGE, [0.0, float(dot(deviation, deviation)) / evidence.sites, 0.0])
+    between = float(dot(deviation, deviation)) / evidence.sites
+    loose = np.maximum(FIRST_RIDGE, [0.0, between, model.next.spread[SHAPE]])
     return np.concatenate([model.next.ridge[:1], np.maximum(model.next.ridge, loose)[1:]])
 
 
@@ -101,7 +105,7 @@ def _by_level(residual: Floats, member: Floats) -> Cut:
 
 
 def _by_direction(pull: Floats) -> Cut:
-    """The two sides of the leading principal direction, found by power iteration from the level."""
+    """The two sides of the leading principal direction, found by power iteration from the first column."""
     along = pull[:, 0]
     for _ in range(20):
         direction = matvec(transpose(pull), along)
