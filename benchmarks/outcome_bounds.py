@@ -30,7 +30,7 @@ NETWORKS = {"20 x 200": [200] * 20, "10 x 1,000": [1000] * 10}
 TREATED_MEAN, CONTROL_MEAN = 1.2, 1.0
 
 
-def trial(law: str, network: str, is_formula: bool, seed: int) -> tuple[float, float, float]:
+def trial(law: str, network: str, seed: int) -> tuple[float, float, float]:
     """Whether the effect and the treated mean are covered, and the effect's width. NaN for a refusal."""
     random, tables = np.random.default_rng(seed), {}
     for at, rows in enumerate(NETWORKS[network]):
@@ -40,9 +40,8 @@ def trial(law: str, network: str, is_formula: bool, seed: int) -> tuple[float, f
         columns = {"severity": severity, "treated": 1.0 * treated, "y": expected * ERRORS[law](random, rows)}
         tables[f"site_{at}"] = MemoryTable.of(columns)
     study = {"treatment": "treated", "outcome": "y", "outcome_type": "continuous", "covariates": ["severity"]}
-    formula = {"outcome": "x", "derived": {"x": "GREATEST(y, -9)"}} if is_formula else {}
     try:
-        estimate = run_study(parse_study(study | formula | {"features": 4}), tables).estimate
+        estimate = run_study(parse_study(study | {"features": 4}), tables).estimate
     except StudyError:
         return np.nan, np.nan, np.nan
     effect, mean = estimate.effect, estimate.arms.treated.outcome
@@ -52,17 +51,15 @@ def trial(law: str, network: str, is_formula: bool, seed: int) -> tuple[float, f
 
 
 def main(draws: int) -> None:
-    print("outcome | sites | as | effect covered | mean covered | median width | 90th centile | refused")
+    print("outcome | sites | effect covered | mean covered | median width | 90th centile | refused")
     with ProcessPoolExecutor(4) as pool:
         for law in ERRORS:
             for network in NETWORKS:
-                for is_formula in (False, True):
-                    found = np.array([*pool.map(partial(trial, law, network, is_formula), range(draws))])
-                    effect, mean, _ = np.nanmean(found, 0)
-                    median, wide = np.nanpercentile(found[:, 2], [50, 90])
-                    figures = f"{effect:.0%} | {mean:.0%} | {median:.3f} | {wide:.3f}"
-                    kind = "formula" if is_formula else "column"
-                    print(law, network, kind, figures, np.isnan(found[:, 0]).sum(), sep=" | ", flush=True)
+                found = np.array([*pool.map(partial(trial, law, network), range(draws))])
+                effect, mean, _ = np.nanmean(found, 0)
+                median, wide = np.nanpercentile(found[:, 2], [50, 90])
+                figures = f"{effect:.0%} | {mean:.0%} | {median:.3f} | {wide:.3f}"
+                print(law, network, figures, np.isnan(found[:, 0]).sum(), sep=" | ", flush=True)
 
 
 if __name__ == "__main__":
