@@ -87,7 +87,7 @@ def _encoded(column: Number | Category, profiles: Table) -> Codes:
         positions = column.positions(values)
         named = len(column.levels)
         if (positions == named).any() and (column.levels == ("0", "1") or not (positions < named).any()):
-            known = ", ".join(map(repr, column.levels[:MOST_LEVELS]))
+            known = ", ".join(map(repr, column.levels[:MOST_LEVELS])) or "none that enough patients share"
             raise ValueError(f"Column {column.name!r} has values that the study lacks. It has {known}.")
         return column.encode(values)
     if isinstance(values, Labels):

@@ -25,6 +25,7 @@ FURTHEST = 2.5
 """No patient moves a sum by more than so many times its noise. Since the noise grows with the sampling error,
 lowering the weights that would do so biases an arm by at most half of a standard error."""
 _HEADROOM = 1.2
+_USUAL_REACH = 5.0  # of a normal outcome's default bounds
 _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
 CURVE_POINTS = 10
@@ -178,7 +179,15 @@ class Measure:
     @property
     def noise(self) -> Floats:
         """The standard deviation of the noise on each arm's weighted sum of the outcome."""
-        least = max(LEAST_NOISE, self.what.reach) * math.sqrt(self._alike)
+        return self._noise_for(self.what.reach)
+
+    @property
+    def rows_noise(self) -> Floats:
+        """That on a sum of rows, which far bounds give no reason to raise."""
+        return self._noise_for(min(self.what.reach, _USUAL_REACH))
+
+    def _noise_for(self, reach: float) -> Floats:
+        least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * self.what.spread * np.sqrt(self.patients)
         return self.usual_weight * np.maximum(least, sampling)
 
@@ -198,7 +207,7 @@ class Measure:
     @property
     def most_rows(self) -> float:
         """A patient with more rows than this counts for only so many."""
-        return float((self.furthest / self.usual_weight).min()) * self.plan.rows_each
+        return float((FURTHEST * self.rows_noise / self.usual_weight).min()) * self.plan.rows_each
 
     @property
     def heaviest(self) -> tuple[float, float]:

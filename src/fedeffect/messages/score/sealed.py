@@ -277,7 +277,7 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     denominators = DETAIL * measure.noise
     numerators = measure.noise
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
-        denominators = np.maximum(denominators, measure.most_rows / FURTHEST)
+        denominators = np.maximum(DETAIL * measure.rows_noise, measure.most_rows / FURTHEST)
         numerators = np.maximum(numerators, measure.most_rows / (2 * FURTHEST))
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations

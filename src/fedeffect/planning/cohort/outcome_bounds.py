@@ -32,6 +32,7 @@ _STEPS_TO_ANCHOR = 4  # so that chance fills one of all the bins in about one st
 _ROOMIEST_RANGE = 2.0
 """A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
 _UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
+_LEAST_SCALE = 5e-5  # of that width, so that sums can hold the squares of values at a bound
 
 
 @dataclass(frozen=True)
@@ -132,7 +133,9 @@ def agree_outcome(
     (low, high), source = chosen
     centre = min(max(column.mean, low), high)
     scale = min(scale, (high - low) / 2) or _UNSEEN_SCALE * (high - low)
-    return Outcome(centre, max(scale, 1e-12), bounds=(low, high), bounds_from=source)
+    return Outcome(
+        centre, max(scale, _LEAST_SCALE * (high - low), 1e-12), bounds=(low, high), bounds_from=source
+    )
 
 
 def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:
