@@ -1,6 +1,8 @@
 """A series' page stays true, and ratios keep their digits."""
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedeffect.combining.estimate import types as t
 from fedeffect.console import pages
@@ -30,6 +32,18 @@ def test_a_ratio_has_two_digits_at_least_and_reads_alike_on_both_pages(ends, tex
     ratio = study_api.Span(**dict(zip(("estimate", "low", "high"), ends, strict=True)))
     html = pages.series_page(series(member(figures=figures(risk_ratio=ratio))))
     assert text in html.replace("\N{NO-BREAK SPACE}", " ")
+
+
+def test_a_comparison_gives_each_hazard_ratio():
+    ratio = study_api.Span(estimate=0.81, low=0.62, high=0.97)
+    html = pages.series_page(series(member(state="failed"), member("b", figures=figures(hazard_ratio=ratio))))
+    assert "Hazard ratio" in html and "0.81 (0.62 to 0.97)" in html.replace("\N{NO-BREAK SPACE}", " ")
+
+
+@pytest.mark.parametrize(("estimand", "has_shared"), [(UNSET, True), ("ate", False)])
+def test_only_an_earlier_releases_estimate_is_said_to_have_shared_models(estimand, has_shared):
+    html = pages.report_page(Shown(shown(estimate(estimand=estimand))), replace(STUDY, fit_cohort=""))
+    assert ("those fitted on all patients" in html) == has_shared
 
 
 def test_the_page_refreshes_and_says_so_while_late_sites_may_add_a_version():

@@ -13,10 +13,10 @@ if TYPE_CHECKING:
 
 SUFFIXES = (".csv", ".parquet")
 
+_RATIOS = ("risk_ratio", "hazard_ratio", "calibrated_risk_ratio", "calibrated_hazard_ratio")
 _INTERVALS = {
     "effect": ("estimate", "low", "high"),
-    "risk_ratio": ("risk_ratio", "risk_ratio_low", "risk_ratio_high"),
-    "hazard_ratio": ("hazard_ratio", "hazard_ratio_low", "hazard_ratio_high"),
+    **{ratio: (ratio, f"{ratio}_low", f"{ratio}_high") for ratio in _RATIOS},
 }
 _TYPES = {
     **dict.fromkeys(("name", "target", "comparator", "outcome", "role"), "string"),

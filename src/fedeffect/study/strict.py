@@ -1,6 +1,8 @@
 """Reads TOML that people write into typed values, naming any key or choice that is not known."""
 
 import tomllib
+from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -10,6 +12,8 @@ from msgspec import inspect
 from fedeffect.study.spelling import unknown
 
 T = TypeVar("T")
+
+_type_info: Callable[[type], inspect.Type] = cache(inspect.type_info)  # a site reads its policy for each task
 
 
 def read_toml(path: Path, error: type[Exception]) -> dict[str, Any]:
@@ -26,7 +30,7 @@ def read_toml(path: Path, error: type[Exception]) -> dict[str, Any]:
 
 
 def convert(document: object, model: type[T], error: type[Exception]) -> T:
-    if problem := _misspelling(document, inspect.type_info(model), ""):
+    if problem := _misspelling(document, _type_info(model), ""):
         raise error(problem)
     try:
         return msgspec.convert(document, model)

@@ -100,6 +100,8 @@ class OutcomeFigures(Wire, frozen=True):
     effect: Span | None = None
     risk_ratio: Span | None = None
     hazard_ratio: Span | None = None
+    calibrated_risk_ratio: Span | None = None
+    calibrated_hazard_ratio: Span | None = None
     treated: ArmCounts | None = None
     control: ArmCounts | None = None
 

@@ -104,6 +104,22 @@ def test_a_series_that_was_cut_short_is_completed_by_its_key(simulated, monkeypa
         assert len((await listed(net.analyst)).studies) == 3
 
 
+def test_a_series_that_an_earlier_release_hashed_otherwise_keeps_its_key(simulated, monkeypatch):
+    def submit(net, seed):
+        submission = study_api.Submission(key="k", study=STUDY | {"variants": {"a": {"seed": seed}}})
+        return net.analyst.call(lambda c: c.series.submit("ann", submission), 5)
+
+    @simulated
+    async def _(net):
+        await net.start(TWO)
+        with monkeypatch.context() as earlier:
+            earlier.setattr("fedeffect.coordinator.services.series._digest", lambda studies: "another")
+            first = await submit(net, 1)
+        assert (await submit(net, 1)).series == first.series
+        with pytest.raises(Denied, match="another series"):
+            await submit(net, 2)
+
+
 def test_a_full_queue_refuses_new_studies_but_not_a_retry(simulated, monkeypatch):
     monkeypatch.setattr(api, "MAX_PENDING_STUDIES_EACH", 2)
     monkeypatch.setattr(api, "MAX_PENDING_STUDIES", 3)

@@ -4,6 +4,7 @@ It judges by the whole database, so a cohort that happens to have no event is ne
 """
 
 from collections.abc import Collection
+from functools import lru_cache
 from typing import Any, cast
 
 from fedeffect.disclosure.decisions import always_enough, are_enough
@@ -16,9 +17,15 @@ from fedeffect.study.omop.events import CohortTable, Events, Provenance
 def are_common(stated: Provenance, limits: Limits) -> dict[str, bool]:
     """For each outcome, whether enough people in the whole database have a record of it."""
     return {
-        name: bool(are_enough([patients], limits, "outcome", stated.set_hashes.get(name, 0))[0])
+        name: _is_common(patients, stated.set_hashes.get(name, 0), limits)
         for name, (patients, _) in stated.outcomes.items()
     }
+
+
+@lru_cache(maxsize=4096)
+def _is_common(patients: int, set_hash: int, limits: Limits) -> bool:
+    """Cached, since every round asks it of every outcome."""
+    return bool(are_enough([patients], limits, "outcome", set_hash)[0])
 
 
 def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> dict[str, str]:

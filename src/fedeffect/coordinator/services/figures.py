@@ -20,6 +20,11 @@ class _Estimands(msgspec.Struct):
     hazard_ratio: study_api.Span | None = None
 
 
+class _Sensitivity(msgspec.Struct):
+    calibrated_risk_ratio: study_api.Span | None = None
+    calibrated_hazard_ratio: study_api.Span | None = None
+
+
 class _Arms(msgspec.Struct):
     treated: study_api.ArmCounts
     control: study_api.ArmCounts
@@ -30,6 +35,8 @@ class _Outcome(msgspec.Struct):
     risk_ratio: study_api.Span | None
     hazard_ratio: study_api.Span | None
     arms: _Arms | None
+    calibrated_risk_ratio: study_api.Span | None = None
+    calibrated_hazard_ratio: study_api.Span | None = None
 
 
 class _Headline(msgspec.Struct):
@@ -40,6 +47,7 @@ class _Headline(msgspec.Struct):
     face_value: study_api.Span
     whole_network: study_api.Bounds
     estimands: _Estimands
+    sensitivity: _Sensitivity
     warnings: tuple[str, ...]
     sites: tuple[_Site, ...]
     outcome_type: str
@@ -83,7 +91,14 @@ def of_estimate(content: bytes, digest: str, outcome: str) -> study_api.Figures:
 
 def _outcomes(headline: _Headline, outcome: str) -> Iterator[study_api.OutcomeFigures]:
     ratios = headline.estimands
-    main = _Outcome(headline.effect, ratios.risk_ratio, ratios.hazard_ratio, headline.arms)
+    main = _Outcome(
+        headline.effect,
+        ratios.risk_ratio,
+        ratios.hazard_ratio,
+        headline.arms,
+        headline.sensitivity.calibrated_risk_ratio,
+        headline.sensitivity.calibrated_hazard_ratio,
+    )
     for name, each in {outcome: main, **headline.secondary_outcomes}.items():
         yield study_api.OutcomeFigures(
             outcome=name,
@@ -91,6 +106,8 @@ def _outcomes(headline: _Headline, outcome: str) -> Iterator[study_api.OutcomeFi
             effect=each.effect,
             risk_ratio=each.risk_ratio,
             hazard_ratio=each.hazard_ratio,
+            calibrated_risk_ratio=each.calibrated_risk_ratio,
+            calibrated_hazard_ratio=each.calibrated_hazard_ratio,
             treated=each.arms.treated if each.arms else None,
             control=each.arms.control if each.arms else None,
         )
