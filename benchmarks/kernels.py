@@ -11,7 +11,6 @@ from typing import Any
 
 import click
 import numpy as np
-from fedeffect.messages.learner.fourier_features import FourierFeatures, FrequencyLaw
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
@@ -20,6 +19,7 @@ from fedeffect.exact import linalg, lines, maths, native, whole
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.rows import look_up
 from fedeffect.messages.learner.problem import Covariate
+from fedeffect.messages.learner.stages.fourier import transform
 from fedeffect.messages.learner.terms import DesignColumns
 
 ROWS, FEATURES, MODELS = 2048, 4000, 3
@@ -40,8 +40,8 @@ def added(add: Callable[..., None], arguments: tuple[Any, ...], *shape: int) -> 
 
 def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     columns = DesignColumns([Covariate(levels=0 if j < 25 else 2, blanks=False) for j in range(50)])
-    law = FrequencyLaw(tuple(range(8)), tuple(map(tuple, np.eye(8))), FEATURES, FEATURES, 0)
-    fmap = columns.compile(FourierFeatures.of(law, np.zeros(FEATURES)).terms)
+    sines = transform(rng.normal(size=(FEATURES // 2, 8)))
+    fmap = sines.compile(columns, np.arange(8))
     codes = np.vstack([rng.normal(0, 400, (25, ROWS)), rng.integers(0, 2, (26, ROWS))]).astype(np.int16)
     block = fmap.features(codes)
     head, most, parents = block[:600], block[:1600], block[600:664]
