@@ -80,3 +80,24 @@ def test_a_dry_run_gives_the_smallest_detectable_effect_and_names_an_idle_set(pu
     share = arms.treated.rows / result.estimate.rows
     information = (arms.treated.events + arms.control.events) * share * (1 - share)
     assert norm.cdf(math.log(least) * math.sqrt(information) - 1.96) == pytest.approx(0.8, abs=0.03)
+
+
+def test_trimming_rate_ratios_and_numbers_at_risk_reach_every_reader(published, tmp_path):
+    network = published[0]
+    with Client(network.home) as client:
+        result = client.run(STUDY | {"trim": [0.4, 1]}, progress=False)
+    estimate = result.estimate
+    (trimmed,) = estimate.trimming
+    last = estimate.survival.curve[-1]
+    network.command("report", result.id, "--out", tmp_path / "report.html")
+    for text in (network.command("show", result.id).stdout, (tmp_path / "report.html").read_text()):
+        shown = " ".join(text.split())
+        assert "Rows removed by trimming" in shown and f"{trimmed.control:,}" in shown
+        assert "Numbers at risk" in shown and f"{last.at_risk.treated:,}" in shown
+        for part in (estimate.estimands, estimate.secondary_outcomes["nail"], estimate.sites[0]):
+            assert wording.ratio(part.rate_ratio) in shown and part.rate_ratio
+        assert wording.span(estimate.estimands.simultaneous_hazard_ratio) in shown
+    assert result.frame.trimming().loc["below", "control"] == trimmed.control
+    assert result.frame.survival().loc[last.time, "treated_at_risk"] == last.at_risk.treated
+    assert result.frame.sites().loc["county", "hazard_ratio"] == estimate.sites[0].hazard_ratio.estimate
+    assert f"{last.at_risk.treated:,}" in result.plot.survival().get_xticklabels()[-1].get_text()

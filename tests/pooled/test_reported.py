@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 from scipy.special import expit
+from scipy.stats import norm
 
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import check
+from tests.estimation.pipeline.wards import check, wards
+from tests.estimation.pipeline.wards import run as run_wards
 from tests.pooled.hospitals import BINARY, HORIZON, SURVIVAL, Hospitals, errors, hospitals, width
 from tests.pooled.test_studies import MANY
 from tests.pooled.test_unseen import cohort, run
@@ -167,3 +169,11 @@ def test_an_outcome_takes_the_main_ones_time_only_if_it_can_and_never_in_silence
     named = with_secondary(world, "bleed", "fatal", bleed="days_to_bleed", fatal="days_to_stroke")
     assert errors(named.secondary_outcomes["bleed"].hazard_ratio, 1.95) < 3
     assert not any("follow_up.times" in warning for warning in named.warnings)
+
+
+def test_a_warning_says_when_sites_vary_by_more_than_the_effect():
+    sites = wards(*[1500] * 12)
+    assert not any("more than the effect itself" in each for each in run_wards(sites).estimate.warnings)
+    for columns, shift in zip(sites.values(), norm.ppf(np.arange(1, 13) / 13, -2, 0.5), strict=True):
+        columns["days"] += shift * columns["treated"]
+    assert any("more than the effect itself" in each for each in run_wards(sites).estimate.warnings)

@@ -62,3 +62,11 @@ def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, s
     risk = estimate.arms.treated.outcome
     assert errors(risk, sites.pooled("_risk").mean()) < 3 and width(risk) < 0.03
     assert width(estimate.face_value) < 0.04
+
+    def risk_by(time):
+        return 1 - np.mean((1 - sites.pooled("_risk")) ** time**shape)
+
+    for point in estimate.survival.curve:
+        assert errors(point.treated, risk_by(point.time)) < 3
+        assert point.treated.estimate == pytest.approx(risk_by(point.time), abs=0.025)
+    assert errors(estimate.secondary_outcomes["bleed"].arms.treated.outcome, risk_by(1)) < 3

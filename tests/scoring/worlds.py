@@ -82,7 +82,7 @@ class Rows:
 
     def block(self, start, stop, only=None):
         part = self[start:stop]
-        unused = dict.fromkeys(("codes", "lots", "controls", "controls_known", "proxies", "plain", "matched"))
+        unused = dict.fromkeys(("codes", "lots", "controls", "controls_known", "proxies", "plain"))
         return Block(
             treated=part.treated,
             first=part.first,
@@ -93,6 +93,7 @@ class Rows:
             others=tuple(part._listed(*each) for each in part.others),
             at_risk=part.at_risk and FollowUp(*part.at_risk),
             clusters=part.clusters,
+            matched=np.ones(part.rows, bool),
             **unused,
         )
 

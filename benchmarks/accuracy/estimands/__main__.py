@@ -50,8 +50,9 @@ def _ends(interval):
     return np.array([(interval or {}).get(end) for end in _ENDS], float)
 
 
-def one_draw(world, seed):
-    rows = draw(world, seed)
+def one_draw(name, seed):
+    world = WORLDS[name]
+    rows = draw(world, [seed, *name.encode()])
     reference = pooled(world, rows)
     events = follow_up_of(world, rows, "stroke")[1].sum()
     lines = [[*key, *ends, *reference[key], events] for key, ends in intervals_of(run(world, rows).estimate)]
@@ -83,9 +84,7 @@ def main(names, draws, first_seed, workers, out):
     with ProcessPoolExecutor(workers) as pool:
         for name in names or WORLDS:
             known = pool.submit(truth, WORLDS[name])
-            lines = pd.concat(
-                pool.map(partial(one_draw, WORLDS[name]), range(first_seed, first_seed + draws))
-            )
+            lines = pd.concat(pool.map(partial(one_draw, name), range(first_seed, first_seed + draws)))
             lines["truth"] = [known.result()[key] for key in zip(lines.part, lines.measure, strict=True)]
             summary = lines.groupby(["part", "measure"], sort=False).apply(summary_of, include_groups=False)
             click.echo(f"\n{name}: {draws} draws, with {lines.events.mean():.0f} events")

@@ -1,7 +1,8 @@
 """python -m benchmarks.accuracy.estimands.cox: hazard ratios from totals, against lifelines on the pooled
 rows.
 
-There is no noise, and both take the same given weights. The gaps are in per cent.
+There is no noise, and both take the same weights: the true ones, with the few that are too heavy lowered.
+The gaps are in per cent. It needs `pip install lifelines`, which holds pandas back and so is in no extra.
 """
 
 from itertools import product
@@ -14,6 +15,7 @@ from lifelines import CoxPHFitter
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.scoring.totals.censoring import Censoring
+from fedeffect.scoring.totals.weighted import WeightedRows
 from tests.scoring.worlds import EXACT, pooled, survival
 
 WORLDS = {
@@ -28,6 +30,9 @@ def gaps(rows):
     scores = Censoring.scores
     with patch.object(Censoring, "scores", lambda *given: (scores(*given)[0], None)):  # no fitted weights
         totals = pooled(rows, sites=20, limits=EXACT)
+    given = WeightedRows.of(
+        rows.block(0, rows.rows), rows.predict(rows), rows.estimand, totals.plan.headline.whom
+    )
     (lived, ending), excluded = rows.others[0]
     parts = {
         "main": (rows.outcome, rows.ending, np.ones(rows.rows, bool)),
@@ -39,7 +44,7 @@ def gaps(rows):
             "time": time,
             "event": ended == Ending.EVENT,
             "treated": rows.treated,
-            "weight": rows.weights,
+            "weight": given.evened(measure.heaviest).limited(measure.furthest).weights,
         }
         fit = CoxPHFitter().fit(pd.DataFrame(table)[kept], "time", "event", weights_col="weight", robust=True)
         found = totals.course(measure).hazard_ratio()

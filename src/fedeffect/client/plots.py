@@ -9,7 +9,7 @@ from matplotlib.axes import Axes
 from matplotlib.colors import LinearSegmentedColormap
 
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Estimate
-from fedeffect.console import charts, screens, wording
+from fedeffect.console import charts, screens, tables, wording
 from fedeffect.console import series as compare
 from fedeffect.console.wording import Estimated
 from fedeffect.study.spelling import unknown
@@ -70,6 +70,10 @@ class Plots:
         _curve(ax, times, [point.treated for point in survival.curve], MAIN, "Treated")
         _curve(ax, times, [point.control for point in survival.curve], OTHER, "Control")
         ax.set(xlabel="Time", ylabel="Adjusted risk")
+        if counted := tables.at_risk(self._estimate):
+            labels = ["\n".join([line.name, *line.cells[:2]]) for line in counted.lines[1:]]
+            ax.set_xticks(times, labels, size="x-small")
+            ax.set(xlabel="Time, with the treated and the controls at risk")
         ax.legend(frameon=False)
         return ax
 

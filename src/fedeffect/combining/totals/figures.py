@@ -50,11 +50,11 @@ class Pooled:
         if parts is None:
             return None
         rates = two_arms(
-            parts[0], replace(self._expectations(measure), centre=measure.what.rate, is_rate=True)
+            parts[0], replace(self._expectations(measure), centre=measure.usual_rate, is_rate=True)
         )
         if rates is None:
             return None
-        rates = _with_counted_events(rates, measure.what.rate, *parts)
+        rates = _with_counted_events(rates, measure.usual_rate, *parts)
         edges = measure.edges
         scale = floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, edges)]
         return Course.of(edges, rates, self.of_endings(parts[1]), scale if measure.outcome == 0 else edges)

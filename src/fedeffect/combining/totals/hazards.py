@@ -145,6 +145,14 @@ class Course:
         staying = np.maximum(1 - (self.events + self.competing) / exposed, 0.0)
         return np.multiply.accumulate(staying, axis=1)[:, -1]
 
+    def accrued_unseen(self) -> Floats:
+        """(arms, edges): of the risk that comes after patients are censored, the share that is due by
+        each."""
+        before = self._event_free()[0]
+        censored = np.maximum(1 - self.exposed / (self.exposed[:, :1] * before), 0.0)
+        accrued = np.add.accumulate(censored * before * self.events / self.exposed + 1e-12, axis=1)
+        return np.hstack([np.zeros((2, 1)), accrued / accrued[:, -1:]])
+
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
         sampling, noise = self._covariance(slopes)

@@ -29,6 +29,7 @@ _APART = 0.6
 one, as a barred kind of patient does. A smooth tail holds about 0.4."""
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
+_UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows
 
 
 @dataclass(frozen=True)
@@ -40,11 +41,14 @@ class Reading:
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)
-        if found is None or not (self.stops_short and measure.what.kind == "survival"):
+        if found is None or measure.what.kind != "survival":
             return found
-        # Any of those who were last seen with no event could have had it by the horizon.
-        course = self.course(measure.plan.headline if measure.is_restated else measure)
-        unseen = 1.0 if course is None else float(course.unseen().max())
+        unseen = 0.0
+        if self.stops_short:  # any of those who were last seen with no event could have had it by the horizon
+            course = self.course(measure.plan.headline if measure.is_restated else measure)
+            unseen = 1.0 if course is None else float(course.unseen().max())
+        elif measure.outcome:  # its curve may miss as large a share as the main outcome's does
+            unseen = float(np.abs(self.curve_shortfall * found.arms.values).max())
         below, above = found.allowances
         return replace(found, allowances=(below + unseen, above + unseen))
 
@@ -155,6 +159,27 @@ class Reading:
         if is_short.any() and (course := self.course(self.totals.plan.headline)):
             is_short &= course.unseen(doubt=1.0) > FEW_EVENT_FREE
         return bool(is_short.any())
+
+    @cached_property
+    def curve_shortfall(self) -> Floats:
+        """How far each arm's doubly robust risk is above the end of its weighted curve, as a share of that.
+
+        No weight makes up for hospitals that stop short, so the curve's late part is of the others' patients.
+        It is 0 unless some do, and the gap is beyond chance.
+        """
+        unseen = self.totals.part("unseen events")
+        course = self.course(self.totals.plan.headline)
+        risks = self.totals.means(self.totals.plan.headline)
+        if (
+            not (unseen and course and risks)
+            or (unseen.values <= _MANY_NOISES * np.sqrt(unseen.variances)).all()
+        ):
+            return np.zeros(2)
+        end = course.risks(len(course.edges) - 1)
+        gap = risks.values - end.values
+        chance = risks.noise + end.noise + _UNSHARED * np.diag(risks.sampling + end.sampling)
+        is_sure = (gap * gap > _SURE * _SURE * chance).any()
+        return is_sure * gap / np.maximum(end.values, np.sqrt(chance))
 
     @cached_property
     def trimmed(self) -> float:

@@ -11,12 +11,12 @@ from msgspec.structs import astuple
 from fedeffect.combining.estimate.estimands import CONTROL, TREATED, least_shown
 from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
-from fedeffect.combining.totals.hazards import LogRatio
+from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
-from fedeffect.exact.maths import floats, log, total
+from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.score.plan import CURVE_POINTS, FINE_EDGES
 
 Figure = Callable[[Reading], Contrast | None]
@@ -90,10 +90,10 @@ def _risks(reading: Reading, by: int) -> Contrast | None:
     if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
         return None
     arms = course.risks(by)
-    at_the_end = np.maximum(
-        headline.arms.values, 0.0
-    )  # the doubly robust risks, which no earlier one may pass
-    return _with_allowances(reading, headline, replace(arms, values=np.minimum(arms.values, at_the_end)))
+    missed = _missed(reading, course)[:, by]
+    at_the_end = np.maximum(headline.arms.values, 0.0)  # doubly robust, and no earlier risk may pass it
+    arms = replace(arms, values=np.minimum(arms.values + missed, at_the_end))
+    return _with_allowances(reading, headline, arms, missed)
 
 
 def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
@@ -101,15 +101,24 @@ def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
     timing = reading.totals.part("timing 0.0")
     if course is None or timing is None or reading.headline is None or reading.stops_short:
         return None
-    arms = course.time_lost(reading.totals.of_endings(timing), reading.headline.arms, to_either=to_either)
-    return _with_allowances(reading, reading.headline, arms)
+    by_edge = _missed(reading, course)
+    by_horizon = replace(reading.headline.arms, values=reading.headline.arms.values - by_edge[:, -1])
+    arms = course.time_lost(reading.totals.of_endings(timing), by_horizon, to_either=to_either)
+    missed = total((by_edge[:, :-1] + by_edge[:, 1:]) / 2 * np.diff(course.edges))
+    return _with_allowances(reading, reading.headline, replace(arms, values=arms.values + missed), missed)
 
 
-def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms) -> Contrast:
+def _missed(reading: Reading, course: Course) -> Floats:
+    """(arms, edges): the risk that the weighted curves lack, since some hospitals stop short."""
+    in_all = reading.curve_shortfall * course.risks(len(course.edges) - 1).values * (not reading.stops_short)
+    return in_all[:, None] * course.accrued_unseen()
+
+
+def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms, missed: Floats) -> Contrast:
     """A figure of the weighted curves has the part of the headline's bias that has accrued by then."""
     accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
-    for_trimming = reading.trimmed * abs(float(arms.values[1] - arms.values[0]))
-    below, above = (each * accrued + for_trimming for each in headline.allowances)
+    either_way = reading.trimmed * abs(float(arms.values[1] - arms.values[0])) + float(np.abs(missed).max())
+    below, above = (each * accrued + either_way for each in headline.allowances)
     return Contrast(arms, (below, above))
 
 

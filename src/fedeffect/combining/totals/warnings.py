@@ -1,6 +1,7 @@
 """The sentences that a reader must see beside the headline."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from statistics import median_low
 
 from fedeffect.combining.estimate import warnings as shared
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site
@@ -71,6 +72,11 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
         yield shared.DISCORDANT.format(names_of(discordant))
     elif families > 1 and not network.agreement.has_majority:
         yield shared.FAMILIES.format(families)
+    elif spread := _wide_spread(network):
+        yield (
+            f"For like patients, the sites' effects differ with a standard deviation of about {spread:.2g}, "
+            "which is more than the effect itself. Read each site's own effect."
+        )
     if apart := network.standing("apart"):
         yield (
             f"{names_of(apart)} {'lies' if len(apart) == 1 else 'lie'} clearly apart from the rest of the "
@@ -82,6 +88,16 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
             f"{names_of(group)} seem to hold the same patients. Intervals count those patients once, but "
             "counts and means do not. Leave all but one of these sites out of the study."
         )
+
+
+def _wide_spread(network: Network) -> float | None:
+    """That between sites, if it is over both the effect and twice a usual site's standard error."""
+    borrowing = network.agreement.borrowing
+    if borrowing is None:
+        return None
+    error = median_low(level.standard_error for level in network.agreement.levels)
+    is_wide = borrowing.spread > max(abs(network.face_value.estimate), 2 * error)
+    return borrowing.spread * network.face_value.scaling.scale if is_wide else None
 
 
 def _lacking(network: Network) -> Iterator[str]:

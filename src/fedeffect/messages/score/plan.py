@@ -156,6 +156,11 @@ class Measure:
         return self.what.kind == "survival" and not self.is_restated
 
     @property
+    def usual_rate(self) -> float:
+        """That on which events are centred. A higher one would let a survivor move their sum too far."""
+        return min(max(self.what.rate, 0.0), 1.0)
+
+    @property
     def edges(self) -> Floats:
         return floats(FINE_EDGES if self.is_headline else COARSE_EDGES)
 

@@ -216,7 +216,7 @@ def _parts(plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int])
     is_clustered = bool(plan.rows_in_cluster)
     parts = profile_parts(plan, sums)
     for measure in plan.measures():
-        for kind, centre in (("means", measure.what.mean), ("rates", measure.what.rate)):
+        for kind, centre in (("means", measure.what.mean), ("rates", measure.usual_rate)):
             name = f"{kind} {measure.name}"
             if name in sums:
                 parts[name] = ratio_part(sums[name], centre, is_clustered=is_clustered)
