@@ -127,12 +127,15 @@ class _Reading:
         others = [each for each in measures if each.outcome]
 
         outcome = sum(map(self._outcome, whole))
+        outcome += 2 * self._told("last seen", rows)
         outcome += self._told("pull", self._step * self._plan.headline.usual_weight.max())
 
-        member = self._told("counts", 1.0, slice(2)) + sum(map(self._member, whole))
-        member += sum(self._count(each) + _HALF * self._member(each) for each in subgroups)
-        member += _with_common_noise(self._count(each) + self._member(each) for each in others)
-        member += self._told("table", rows, (..., -1)) + self._terms() + self._told("time at risk", rows)
+        counts = [self._told("counts", 1.0, slice(2)), self._told("table", rows, (..., -1))]
+        counts += [self._told(name, rows) for name in (f"rows {whole[0].name}", "time at risk")]
+        member = _with_common_noise([*counts, *map(self._count, others)])
+        member += sum(map(self._member, whole)) + _with_common_noise(map(self._member, others))
+        member += sum(self._count(each) + _HALF * self._inside(each) for each in subgroups)
+        member += self._terms() + self._told("last seen", rows)
         member += self._told("propensities", rows)
         traits = self._told("gram", _HALF * rows) + self._told("mix", rows) + self._told("bins", rows)
 
@@ -142,7 +145,7 @@ class _Reading:
             subgroup=max(map(self._outcome, subgroups), default=0.0),
             other_outcome=max(map(self._outcome, others), default=0.0),
             member=member + traits,
-            side=max((2 * self._count(each) + self._member(each) for each in subgroups), default=0.0),
+            side=max((2 * self._count(each) + self._inside(each) for each in subgroups), default=0.0),
             covariate=term * (1 + _HALF * _HALF),
             modifier=traits,
             criterion=self._told("excluded", rows) + self._told("lost", rows),
@@ -166,8 +169,10 @@ class _Reading:
             means
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
-            + self._told(f"rows {name}", self._plan.rows_each)
         )
+
+    def _inside(self, subgroup: Measure) -> float:
+        return self._member(subgroup) + self._told(f"rows {subgroup.name}", self._plan.rows_each)
 
     def _terms(self) -> float:
         """Table 1's terms together, for a reader who knows her covariates. A number has two."""

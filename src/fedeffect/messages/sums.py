@@ -49,6 +49,8 @@ class Part:
 
     It is for sums that a patient moves alike, whose mean would otherwise have next to no noise.
     """
+    arms: ArrayLike = 0
+    """Without a family, each entry has its arm's draw, as the counts do."""
 
     @property
     def size(self) -> int:
@@ -101,14 +103,16 @@ class Layout:
     def _common(self) -> tuple[Floats, NDArray[np.intp]]:
         """Each entry's correlation with a common draw, and that draw's number."""
         deviations = self._by_entry(self.count_common, {part.name: part.common for part in self.parts})
-        numbers: dict[str, ArrayLike] = {"": 0}
+        numbers: dict[str, ArrayLike] = {}
         drawn = len(ARMS)
         for part in self.parts:
-            if part.family not in numbers:
+            if part.family and part.family not in numbers:
                 numbers[part.family] = drawn + np.arange(part.size).reshape(part.shape)
                 drawn += part.size
         arms = np.arange(self.counts) % len(ARMS)
-        sources = self._by_entry(arms, {part.name: numbers[part.family] for part in self.parts})
+        sources = self._by_entry(
+            arms, {part.name: numbers.get(part.family, part.arms) for part in self.parts}
+        )
         return deviations / self.units / self.noise_steps, sources.astype(np.intp)
 
     def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike]) -> Vector:

@@ -111,7 +111,7 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 3
 
 
-def told(kind, columns):
+def told(kind, columns, only=None):
     """The squared distance, in deviations of the noise, between these rows' summary and the usual one.
 
     Other patients who cross the edge of a bin as the site refits its models are left out.
@@ -125,8 +125,9 @@ def told(kind, columns):
     )
     squares = 0.0
     for layout, moved in moves:
-        for name in layout.places.keys() & {"propensities", "equipoise"}:
-            moved[layout.places[name]] = 0
+        for name, place in layout.places.items():
+            if name in ("propensities", "equipoise", "tails") or (only and name not in only):
+                moved[place] = 0
         squares += np.square(moved / layout.noise_steps).sum()
     return squares
 
@@ -144,10 +145,12 @@ def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(kind):
     facts = [
         (cost.outcome + cost.subgroup - PLANNING.outcome, lambda at: changed(at, "died")),
         (cost.other_outcome - PLANNING.other_outcome, lambda at: changed(at, "sprain")),
-        (cost.covariate + cost.modifier - PLANNING.covariate, lambda at: changed(at, "diabetes")),
         (cost.member - PLANNING.member, lambda at: rows_of(patients(600), np.arange(600) != at)),
     ]
     shares = [np.median([told(kind, change(at)) for at in range(15)]) / charged for charged, change in facts]
+    of_covariates = ("table", "gram", "mix", "bins")  # what her weight tells of them is not charged
+    flagged = [told(kind, changed(at, "diabetes"), of_covariates) for at in range(15)]
+    shares.append(np.median(flagged) / (cost.covariate + cost.modifier - PLANNING.covariate))
     assert all(0.6 < share < 1.4 for share in shares), shares
 
 

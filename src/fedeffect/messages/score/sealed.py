@@ -58,7 +58,7 @@ _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 DETAIL = 1.5
 """A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
 _COMMON = math.sqrt(0.5)
-"""Of the least noise on a sum that the other outcomes have alike, this much is one draw for them all."""
+"""Of the least noise on a sum that a patient moves as she does many others, this much is one draw for all."""
 _STEPS_IN_NOISE = 10  # bits
 
 
@@ -110,6 +110,8 @@ def score_layout(plan: ScorePlan) -> Layout:
     parts += _profiles(plan)
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
+    if not plan.is_own:
+        parts = [_with_arms_noise(each, plan) for each in parts]
     return Layout(tuple(parts), count_total(plan), *_count_noise(plan))
 
 
@@ -121,7 +123,20 @@ def _count_noise(plan: ScorePlan) -> tuple[Floats, Floats]:
     noise[len(ARMS) : end] *= math.sqrt(max(subgroups / 2, 1.0))
     common = np.zeros(len(noise))
     common[end : tail_counts(plan).start] = _COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
+    common[list(ARMS)] = _COMMON * COUNT_NOISE * (not plan.is_own)
     return noise, common
+
+
+def _with_arms_noise(plain: Part, plan: ScorePlan) -> Part:
+    """Several sums count an arm's patients again, and their mean must not count them more exactly."""
+    common = _COMMON * COUNT_NOISE * plan.rows_each
+    if plain.name in (f"rows {plan.headline.name}", "time at risk"):
+        return replace(plain, common=common, arms=ARMS)
+    if plain.name != "table":
+        return plain
+    of_everyone = np.zeros(plain.shape)
+    of_everyone[0, :, -1] = common
+    return replace(plain, common=of_everyone, arms=np.array(ARMS)[:, None])
 
 
 def _with_common_noise(plain: Part, measure: Measure) -> Part:
