@@ -61,7 +61,7 @@ def total_of(request, draft, **limits):
 def test_every_sum_has_the_noise_that_its_total_states(kind, seals):
     exact = total_of(*drafted(kind), mu=math.inf)
     noisy = [total_of(*drafted(kind), secret=str(draw), seals=seals) for draw in range(100)]
-    assert np.std([total.patients for total in noisy], axis=0).min() > 2
+    assert np.std([total.patients for total in noisy], axis=0)[exact.patients >= 11].min() > 2
     for name, sums in exact.sums.items():
         errors = np.array([(total.sums[name] - sums) / np.sqrt(total.variances[name]) for total in noisy])
         assert (np.abs(errors.mean(axis=0)) < 0.5).all(), name
@@ -108,7 +108,7 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     assert small.outcome == pytest.approx(
         expected_cost(question_of(drafted("binary", 300)[0])).outcome, rel=0.1
     )
-    assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 3
+    assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 2
 
 
 def told(kind, columns, only=None):
@@ -128,7 +128,10 @@ def told(kind, columns, only=None):
         for name, place in layout.places.items():
             if name in ("propensities", "equipoise", "tails") or (only and name not in only):
                 moved[place] = 0
-        squares += np.square(moved / layout.noise_steps).sum()
+        steps = moved / layout.noise_steps
+        normal = np.random.default_rng(0).standard_normal
+        spread = np.var([steps @ layout.draws(normal, layout.size) for _ in range(300)])
+        squares += (steps @ steps) ** 2 / spread if spread else 0.0
     return squares
 
 

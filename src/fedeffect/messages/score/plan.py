@@ -189,7 +189,7 @@ class Measure:
     @property
     def rows_noise(self) -> Floats:
         """That on a sum of rows, which far bounds give no reason to raise."""
-        return self._noise_for(min(self.what.reach, _USUAL_REACH))
+        return self._noise_for(1.0)
 
     def _noise_for(self, reach: float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
@@ -212,7 +212,8 @@ class Measure:
     @property
     def most_rows(self) -> float:
         """A patient with more rows than this counts for only so many."""
-        return float((FURTHEST * self.rows_noise / self.usual_weight).min()) * self.plan.rows_each
+        noise = self._noise_for(min(self.what.reach, _USUAL_REACH))
+        return float((FURTHEST * noise / self.usual_weight).min()) * self.plan.rows_each
 
     @property
     def heaviest(self) -> tuple[float, float]:

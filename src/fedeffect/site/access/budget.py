@@ -31,9 +31,9 @@ Aside = Callable[[], AbstractContextManager[None]]
 
 WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
 
-_LARGE_STUDY = 0.075
-"""An answer whose outcome costs less than this share of the budget is that of a large cohort with many
-events. Its table would take long to read, so only its sums that could be aimed at a patient are recorded."""
+_LARGE_COHORT = 250_000
+"""Rows. Such a table takes long to read, so if the study's sampling noise also halves its cost, only its sums
+that could be aimed at a patient are recorded."""
 
 _POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
 """Judgements: the budgets that all analysts have together, the other analysts' latest entries that count,
@@ -78,11 +78,14 @@ class Budget:
         finally:
             self._reserved.remove(entry)
 
-    def charge(self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy) -> None:
-        """Records an answer, once for each `key`. Dry runs are quick to repeat, so all of them count in
-        full."""
-        large = _LARGE_STUDY * policy.approval.budget / max(policy.release.mu**2, 1.0)
-        is_large = cost != DRY_RUN and cost.outcome < large
+    def charge(
+        self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy, rows: int = 0
+    ) -> None:
+        """Records an answer about a cohort of so many rows, once for each `key`. Dry runs are quick to
+        repeat, so they always count in full."""
+        is_large = (
+            rows >= _LARGE_COHORT and DRY_RUN.outcome < cost.outcome < expected_cost(question).outcome / 2
+        )
         self._enter(key, analyst, Sums(question, cost * _squared_mu(question, policy), is_large))
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
