@@ -110,7 +110,9 @@ def test_a_lab_may_be_blank_in_some_rows_at_a_whole_site_and_in_a_profile():
     blank = run(sites, modifiers=["age", "lab"])
     del sites["site_1"]["lab"]
     assert run(sites, modifiers=["age", "lab"]).estimate.digest() == blank.estimate.digest()
-    assert [site.status for site in blank.estimate.sites] == ["included", "not_estimable", "included"]
+    assert "'lab'" in (blank.estimate.sites[1].reason or check(blank.estimate, "lacking_columns").sentence)
+    ages = {name: {"age": each["age"]} for name, each in sites.items()}
+    assert covers(blank.estimate.whole_network, true_effect(ages))
     (effect,) = blank.predict(MemoryTable.of({"age": [65.0], "lab": [np.nan]}))
     assert effect.low < effect.estimate < effect.high
     assert "lab is blank" in [each.covariate for each in blank.estimate.balance]

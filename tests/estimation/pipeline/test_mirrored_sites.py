@@ -103,12 +103,12 @@ def test_a_site_whose_rate_mirrors_the_others_widens_a_subgroup_only_if_it_is_re
     assert covers(women, 0.1) if is_reversed else women.high - women.low < 0.07
 
 
-@pytest.mark.parametrize("count", [2, 3, 6])
-def test_swapped_arms_in_a_trial_are_allowed_for(count):
-    sites, random = wards(*[2000] * count), np.random.default_rng(2)
-    for own in sites.values():
-        own["treated"] = 1.0 * (random.random(2000) < 0.5)
-        own["died"] = 1.0 * (random.random(2000) < expit(own["risk"] - 0.8 * own["treated"]))
+@pytest.mark.parametrize("sizes", [[2000] * 2, [2000] * 3, [2000] * 6, [1500, 12_000, 1500, 1500]], ids=str)
+def test_swapped_arms_in_a_trial_are_allowed_for(sizes):
+    sites, random = wards(*sizes), np.random.default_rng(2)
+    for own, rows in zip(sites.values(), sizes, strict=True):
+        own["treated"] = 1.0 * (random.random(rows) < 0.5)
+        own["died"] = 1.0 * (random.random(rows) < expit(own["risk"] - 0.8 * own["treated"]))
     check_harmless(sites, "treated", lambda own: 1 - own["treated"], **BINARY)
 
 

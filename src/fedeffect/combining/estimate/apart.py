@@ -1,4 +1,4 @@
-"""Finds the one site that lies clearly apart from others that agree, where they are too few to overrule it.
+"""Finds the sites that lie clearly apart from others that are too few to overrule them.
 
 It needs no verdict on who is right: intervals span the estimates with the site and without it.
 journal/a-site-apart.md has the trials behind the rule, and the cost in sound networks.
@@ -9,10 +9,10 @@ import numpy as np
 from fedeffect.combining.estimate.discordance import FALSE_ALARM
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import Floats, normal_quantile, t_quantile, total
+from fedeffect.exact.maths import Floats, floats, log, t_quantile, total
 
 FEWEST_SITES = 3  # so that two others can agree
-_SURE = 3.0  # the log likelihood ratio at which an effect is on the others' side
+_SURE = 3.0  # the log likelihood ratio at which an effect is on the others' side, or against it
 
 
 def lying_apart(level: Floats, variance: Floats, degrees: Floats, immaterial: Floats) -> Flags:
@@ -38,19 +38,32 @@ def lying_apart(level: Floats, variance: Floats, degrees: Floats, immaterial: Fl
     return found
 
 
-def are_opposite(effect: Floats, level: Floats, variance: Floats, immaterial: Floats) -> bool:
-    """Whether there are just two sites, whose effects have opposite signs and surely differ."""
-    if len(level) != 2 or effect[0] * effect[1] > 0:
-        return False
-    by_chance = normal_quantile(1 - FALSE_ALARM / 2) * np.sqrt(total(variance))
-    return bool(abs(level[0] - level[1]) > max(by_chance, immaterial.max()))
+def seem_mirrored(
+    effect: Floats, level: Floats, variance: Floats, immaterial: Floats, doubted: Flags
+) -> Flags:
+    """The sites whose effect is far likelier to be the opposite of the others' than to be the same.
+
+    A site that is already `doubted` counts unless it is far likelier to be the same.
+    """
+    sites = len(effect)
+    if sites < 2:
+        return doubted
+    precision = 1 / variance
+    usual = _median_of_others(effect)  # a mean would be a large mirrored site's
+    gap = np.abs(level - _median_of_others(level))
+    noise = variance + _median_of_others(variance) / (sites - 1)
+    against = -2 * effect * usual  # over the noise, this is the log likelihood ratio
+    needed = _SURE + log(sites / 2)
+    is_unexplained = gap > np.maximum(immaterial, np.abs(effect - usual) / 2)
+    found = is_unexplained & (against > needed * noise)
+    for site in np.flatnonzero(found & (sites >= FEWEST_SITES)):
+        between = between_sites(np.delete(level, site), np.delete(precision, site))
+        found[site] = against[site] > needed * (noise[site] + between)
+    return np.asarray(found | (doubted & (against > -_SURE * noise)))
 
 
-def on_the_others_side(effect: Floats, variance: Floats) -> Flags:
-    """The sites whose effect is far likelier to be the others' than to be its opposite."""
-    precision = np.maximum(_of_others(1 / variance), 1e-100)
-    usual = _of_others(effect / variance) / precision
-    return np.asarray(2 * effect * usual / (variance + 1 / precision) > _SURE)
+def _median_of_others(values: Floats) -> Floats:
+    return floats([np.median(np.delete(values, site)) for site in range(len(values))])
 
 
 def _of_others(values: Floats) -> Floats:

@@ -10,7 +10,7 @@ from typing import Literal
 
 import numpy as np
 
-from fedeffect.combining.estimate.apart import are_opposite, lying_apart, on_the_others_side
+from fedeffect.combining.estimate.apart import lying_apart, seem_mirrored
 from fedeffect.combining.estimate.discordance import MARGIN, judge
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.copies import same_patients
@@ -207,11 +207,10 @@ class Agreement:
         effects = estimates + self.expected[among]
         has_kin = self.borrowing.family.any() & (total(self.borrowing.shrinkages[0].in_core) > 0.5)
         found = np.zeros(len(levels), bool)
-        found[among] = (
-            (lying_apart(estimates, variances, degrees, immaterial) & ~has_kin[among])
-            | are_opposite(effects, estimates, variances, immaterial)
-            | (self._among(doubted)[among] & ~on_the_others_side(effects, variances))
-        )
+        is_doubted = self._among(doubted)
+        found[among] = lying_apart(estimates, variances, degrees, immaterial)
+        found[among] |= seem_mirrored(effects, estimates, variances, immaterial, is_doubted[among])
+        found &= is_doubted | ~has_kin
         return found
 
 
