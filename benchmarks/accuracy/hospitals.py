@@ -77,6 +77,7 @@ WORLDS = {
     "left-out": _LACKING,
     "left-out-weak": replace(_LACKING, confounding=0.3),
     "left-out-proxy": replace(_LACKING, fault=_without("lab")),
+    "left-out-mostly": World(odd=(0, 1, 3, 4, 6, 7, 8, 10, 11), fault=_without("lab")),
     "never-ordered": replace(_LACKING, knows_lab=False),
     "never-ordered-weak": replace(_LACKING, knows_lab=False, confounding=0.3),
 }

@@ -26,10 +26,9 @@ def altered(finished, risks):
     """The estimate if the total had given these risks."""
     asked = PooledScore.read(finished.request)
     (total,) = totals_of(finished.request, finished.summaries, finished.opening)
-    vector = with_risks(
-        asked.layout, asked.layout.pack(total.patients, total.sums), risks, asked.plan.outcomes[0].mean
-    )
-    return combine(finished.request, finished.summaries, [asked.layout.read(vector, total.sites, 0, 1.0)], [])
+    means = total.sums["means 0.0"]
+    means[NUMERATORS] = (np.array(risks) - asked.plan.outcomes[0].mean) * means[DENOMINATORS]
+    return combine(finished.request, finished.summaries, [total], [])
 
 
 @pytest.mark.parametrize("risks", [(0.2, 102.0), (0.2, 1.4), (-0.24, 0.3)])

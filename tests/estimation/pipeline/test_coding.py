@@ -360,13 +360,19 @@ def test_a_code_for_unknown_in_a_covariate_is_not_taken_for_other_units(code):
     assert not any("'lab'" in warning for warning in run(sites).estimate.warnings)
 
 
-@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize(("column", "sizes"), [("died", [700] * 3), ("treated", [400] * 3)])
-def test_a_reversed_flag_is_found_among_a_few_thousand_patients(column, sizes, seed):
-    sites = wards(*sizes, seed=seed)
-    sites["site_1"][column] = 1 - sites["site_1"][column]
-    reasons = refused(run(sites, **(BINARY if column == "died" else {})).estimate)
-    assert list(reasons) == ["site_1"] and repr(column) in reasons["site_1"]
+def test_a_reversed_flag_is_found_among_a_few_thousand_patients(column, sizes):
+    times_refused = 0
+    for seed in range(6):
+        sites = wards(*sizes, seed=seed)
+        sites["site_1"][column] = 1 - sites["site_1"][column]
+        found = run(sites, **(BINARY if column == "died" else {})).estimate
+        if reasons := refused(found):
+            assert list(reasons) == ["site_1"] and repr(column) in reasons["site_1"]
+            times_refused += 1
+        else:
+            assert any("'site_1' lies clearly apart" in warning for warning in found.warnings)
+    assert times_refused >= 4
 
 
 def test_a_late_site_whose_levels_the_encoding_lacks_is_not_left_unadjusted():

@@ -14,9 +14,9 @@ from tests.estimation.pipeline.wards import BINARY, covers, run, ward, wards
 ROWS, LATE = 6000, {"late": ["site_2"]}
 
 
-def treating(policies, effect=-0.8):
+def treating(policies, effect=-0.8, seed=0):
     """The sites, and each one's true effect."""
-    sites, random, truths = wards(*[ROWS] * len(policies)), np.random.default_rng(0), []
+    sites, random, truths = wards(*[ROWS] * len(policies), seed=seed), np.random.default_rng(seed), []
     for own, policy in zip(sites.values(), policies, strict=True):
         own["treated"] = 1.0 * (random.random(ROWS) < expit(policy * own["risk"] - 0.3))
         own["died"] = 1.0 * (random.random(ROWS) < expit(own["risk"] + 0.2 + effect * own["treated"]))
@@ -98,7 +98,6 @@ def test_a_reversed_site_that_planned_with_one_other_is_refused(wrong, effect, t
     assert covers(found.effect, np.delete(truths, wrong).mean()) and covers(
         found.whole_network, truths.mean()
     )
-    assert found.effect.high - found.effect.low < 0.06
     del sites[f"site_{wrong}"]
     for arm in ("treated", "control"):
         right = getattr(run(sites, **BINARY).estimate.arms, arm).outcome.estimate
@@ -121,7 +120,7 @@ def test_a_reversed_outcome_is_refused_among_three_sites_and_allowed_for_among_t
     sites, truths = treating(policies)
     found = run(with_reversed(sites), LATE, **BINARY).estimate
     assert list(refused(found)) == ["site_1"] * (len(policies) > 2)
-    assert (is_warned(found) or refused(found)) and covers(found.effect, truths.mean())
+    assert (is_warned(found) or refused(found)) and covers(found.whole_network, truths.mean())
 
 
 @pytest.mark.parametrize("lost", [(0.1, 0.4), (0.5, 0.5), "the sick who are treated"])
@@ -158,3 +157,14 @@ def test_the_planning_sites_missing_outcomes_do_not_get_a_sound_site_refused():
         chance = 0.85 * own["treated"] * (own["risk"] > 0)
         own["died"] = np.where(random.random(ROWS) < chance, np.nan, own["died"])
     assert "site_0" not in refused(run(sites, LATE, **BINARY).estimate)
+
+
+@pytest.mark.parametrize(("wrong", "effect"), [(0, -0.8), (1, -0.8), (1, 0.0)])
+def test_a_reversed_site_that_planned_with_one_other_leaves_the_interval_narrow(wrong, effect):
+    widths = []
+    for seed in range(3):
+        sites, truths = treating([0.8] * 3, effect, seed)
+        found = run(with_reversed(sites, f"site_{wrong}"), LATE, **BINARY).estimate
+        assert abs(found.effect.estimate - np.delete(truths, wrong).mean()) < 3 * found.standard_error
+        widths.append(found.effect.high - found.effect.low)
+    assert np.mean(widths) < 0.05

@@ -19,7 +19,7 @@ from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.cohort.conventions import REVERSED, site_mark
 from fedeffect.messages.learner.stages.problem import OUTCOME, TREATMENT
 from fedeffect.messages.request import Header
-from fedeffect.messages.score.traits import patients_read
+from fedeffect.messages.score.traits import PREDICTORS, patients_read
 from fedeffect.messages.sums import Total
 from fedeffect.study.roles import uses
 
@@ -116,19 +116,19 @@ def _findings(traits: list[Total], are_few: bool, is_risk: bool) -> Iterator[tup
     for at in range(len(traits)):
         others = np.arange(len(traits)) != at
         comparable = others[:, None] & (np.abs(means - means[at]) < reach)
+        comparable[:, :PREDICTORS] &= comparable[:, PREDICTORS:].all(axis=1, keepdims=True)
         for label in (TREATMENT, OUTCOME):
             anywhere = _votes(at, correlations[:, label], errors[:, label], comparable | others[:, None])
-            if any(each.follows for each in anywhere):  # a mirror reverses every direction
-                continue
-            votes = _votes(at, correlations[:, label], errors[:, label], comparable)
-            if not votes and label == OUTCOME and is_risk:
-                # Where nothing predicts an outcome, a reversal shows only in its rate.
+            followed = max((each.usual for each in anywhere if each.follows), default=0.0)
+            if label == OUTCOME and is_risk and followed < _STRONG_CORRELATION:
+                # A weak predictor may only fit the sites' own noise, and a reversal then shows in the rate.
                 by_rate = _votes(at, rates - 0.5, rate_errors, others[:, None])
                 if any(each.is_against(_MIRRORED_SHARE[TREATMENT]) for each in by_rate):
                     yield at, label, None
-            vote = max(votes, key=lambda each: each.usual / each.error, default=None)
-            if vote is None:
+            votes = _votes(at, correlations[:, label], errors[:, label], comparable)
+            if followed or not votes:  # a mirror reverses every direction
                 continue
+            vote = max(votes, key=lambda each: each.usual / each.error)
             is_outvoted = (
                 np.count_nonzero(vote.witnesses) >= 2 and 10 * total(patients[others]) > patients[at]
             )
