@@ -120,7 +120,8 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int) -> tu
     means = (weights / information[:, None]).clip(-4, 4) * models.shared
     means[:, INTERCEPT] = 1.0
     # With next to no events, the level is mostly noise, and so counts for less.
-    shifts = groups.sum("level") * information / (information * information + groups.noise("level"))
+    doubt = groups.noise("level") / np.maximum(models.own_variances[:, INTERCEPT], 1.0)
+    shifts = groups.sum("level") * information / (information * information + doubt)
     moved = linalg.dot(models.coefficients, means) + shifts
     centres = np.where(models.linear, moved, moved.clip(-12, 12))
 

@@ -21,6 +21,7 @@ from fedeffect.support.caching import cached_property
 _PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
 _MOST_LOG_HAZARD = 8.0  # for each whole follow-up
 _MOST_STEPS = 50
+_REWEIGHING = 0.2  # the deviation between sites of a learned term's coefficient, as a share of it
 
 
 @dataclass(frozen=True)
@@ -53,10 +54,12 @@ class OwnDesign:
 
     models: SharedModels
     found: Sequence[Term] = ()
+    reweighed: Sequence[int] = ()
+    """The places of the learned terms that the site may weigh in its own way."""
 
     @cached_property
     def basis(self) -> Basis:
-        if not self.found:
+        if not (self.found or self.reweighed):
             return self.models.own_basis
         return Basis.of(self.models.columns, self._terms)
 
@@ -66,12 +69,14 @@ class OwnDesign:
         models = self.models
         variances = models.own_variances
         found = np.ones((len(variances), len(self.found)))
-        chosen = np.hstack([variances[:, models.varied], found]) * models.allowed(self._terms)
+        reweighed = np.square(_REWEIGHING * models.coefficients[:, list(self.reweighed)])
+        chosen = np.hstack([variances[:, models.varied], reweighed, found]) * models.allowed(self._terms)
         return 1 / np.maximum(np.hstack([chosen, variances[:, -1:]]), 1e-12)
 
     @property
     def _terms(self) -> list[Term]:
-        return [*(self.models.terms[place] for place in self.models.varied), *self.found]
+        places = [*self.models.varied, *self.reweighed]
+        return [*(self.models.terms[place] for place in places), *self.found]
 
 
 @dataclass(frozen=True)

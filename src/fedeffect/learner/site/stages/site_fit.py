@@ -18,7 +18,7 @@ from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
-from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.stages.models import LEADING, SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
 from fedeffect.messages.learner.stages.request import SITE_ROWS
 from fedeffect.messages.learner.terms import Term
@@ -63,10 +63,11 @@ def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:
 
 def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> SiteModels:
     sample = Sample.of(cohort, models.problem, SITE_ROWS)
-    design = OwnDesign(models, found)
+    reweighed = _evident(models, sample.rows)
+    design = OwnDesign(models, found, reweighed)
     fits = fit_own(sample, design, models.coefficients)
     effects = np.array([fit.effects for fit in fits])
-    coarse_design = OwnDesign(models, _strong(found, fits[GUIDES], sample.rows))
+    coarse_design = OwnDesign(models, _strong(found, fits[GUIDES], sample.rows), reweighed)
     coarse_effects = np.array([fit.effects for fit in fit_own(sample, coarse_design, models.coarse)])
     guides = Predictions.of(sample, design, models.coefficients[GUIDES], effects)
     own_balance = Balancing(sample, design, guides).own_coefficients(_shared_correction(sample, guides))
@@ -83,6 +84,14 @@ def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
     except NotConverged:
         return ()
     return tuple(term for term in found if term not in models.terms)
+
+
+def _evident(models: SharedModels, rows: int) -> list[int]:
+    """The places of the leading learned terms that would be strong even on so few rows."""
+    strengths = models.strengths * models.coarse.any(axis=0) * min(rows / models.rows, 1.0)
+    strengths[: len(models.fixed)] = 0.0
+    ranked = np.argsort(-strengths, kind="stable")[:LEADING]
+    return [int(place) for place in ranked if strengths[place] >= least_strong(rows)]
 
 
 def _strong(found: Sequence[Term], guides: Sequence[OwnFit], rows: int) -> list[Term]:
