@@ -66,11 +66,13 @@ def test_a_fit_round_sends_the_gradient_and_curvature_with_own_effects_profiled_
     cohort, models = sites["site 00"], requests["fit"].models
     terms, own, precisions, effects, residuals, weights = twin_fit(models, cohort, m)
     own, precisions = own[:-1], np.r_[0, precisions[1:-1]]
+    weights = np.maximum(weights, 0.1 * weights.mean())
     cross = (own * weights) @ terms.T
     slopes = np.linalg.solve((own * weights) @ own.T + np.diag(precisions), cross)
-    used = models.shared[m] * (1 + effects[-1])
+    used = models.shared[m]
     gradient = used * (terms @ residuals - slopes.T @ (own @ residuals - precisions * effects[:-1]))
     curvature = ((terms * weights) @ terms.T - cross.T @ slopes) * np.outer(used, used)
+    gradient += curvature @ models.coefficients[m] * effects[-1]
 
     sums = sums_of(requests["fit"], cohort)
     assert np.abs(gradient).max() > 2

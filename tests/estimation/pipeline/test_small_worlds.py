@@ -115,6 +115,12 @@ def test_separation_in_both_models_gives_the_right_effect_for_every_population(s
     assert np.median([each.high - each.low for each in (overlap, *again)]) < 12 / np.sqrt(estimate.rows)
 
 
+def test_terms_that_separate_the_arms_stay_in_the_model_whatever_the_noise():
+    sites = network(SIZES[1], clusters(9, [0, 0, 0.3, 0.5, 1]), 9)
+    for seed in range(20):
+        assert miss(run(sites, **STUDY, seed=seed).estimate.effect, tilted(sites, np.ones_like)) < 3
+
+
 @pytest.mark.parametrize(("rule", "arm"), [(rule, at % 2) for at, rule in enumerate(RULES)])
 def test_intervals_hold_the_effect_of_patients_whom_one_arm_lacks(rule, arm):
     sites = network((5000,) * 3, barring(rule, arm), 1)

@@ -23,6 +23,8 @@ from fedeffect.messages.sums import Vector
 
 Sums = dict[str, Floats]
 
+_LEAST_WEIGHT = 0.1  # of a row in the curvature, as a share of the mean
+
 
 def answer(request: Request, cohort: Cohort) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
@@ -67,24 +69,36 @@ def _profiled(joint: Floats, precisions: Floats) -> tuple[Floats, Floats]:
     return joint[:terms, :terms] - linalg.matmul(cross.T, slopes), slopes
 
 
+def _floored(weights: Floats) -> Floats:
+    """Rows whose chance is next to 0 or 1 add no curvature, so the terms that put them there would look
+    idle."""
+    is_known = weights > 0
+    mean = float(total(weights)) / max(int(np.count_nonzero(is_known)), 1)
+    return np.maximum(weights, _LEAST_WEIGHT * mean * is_known)
+
+
 def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
     """Each model's gradient and curvature, with the site's own effects profiled out.
 
-    The intercept is left free, and its `level` is sent apart. The slope on the shared predictor is held
-    still, or it could stand in for every term at once.
+    The intercept is left free, and its `level` is sent apart. The site's multiple of the shared predictor is
+    handed back to the terms. Otherwise the sites' multiples could all grow while the shared model withered.
     """
     terms = len(models.terms)
     scores = sample.sums(models.basis, np.array([fit.residuals for fit in fits]))
     sums: dict[str, list[Floats]] = {"gradient": [], "curvature": [], "means": [], "level": []}
     diagonals = []
-    for fit, score, shared in zip(fits, scores, models.shared, strict=True):
-        joint = _joint_gram(sample, models, fit.columns, fit.weights)[:-1, :-1]
+    for fit, score, shared, coefficients in zip(
+        fits, scores, models.shared, models.coefficients, strict=True
+    ):
+        joint = _joint_gram(sample, models, fit.columns, _floored(fit.weights))[:-1, :-1]
         precisions = fit.precisions[:-1].copy()
         precisions[INTERCEPT] = 1e-6
         curvature, slopes = _profiled(joint, precisions)
         own_gradient = score[models.varied] - precisions * fit.effects[:-1]
-        used = shared * fit.heed
-        sums["gradient"].append(used * (score - linalg.matvec(slopes.T, own_gradient)))
+        used = shared * min(2 * fit.heed, 1.0)
+        gradient = score - linalg.matvec(slopes.T, own_gradient)
+        gradient += linalg.matvec(curvature, coefficients) * fit.effects[-1]
+        sums["gradient"].append(used * used * gradient)
         sums["curvature"].append(triangle(curvature * np.outer(used, used)))
         sums["means"].append(joint[INTERCEPT, :terms] * shared)
         level = score[INTERCEPT] + linalg.dot(joint[INTERCEPT, terms:], fit.effects[:-1])
