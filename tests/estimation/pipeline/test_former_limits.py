@@ -45,7 +45,6 @@ def test_two_extreme_outcomes_stay_in_the_mean():
     assert np.mean(ratios) == pytest.approx(2, abs=0.5)
 
 
-@known("the reading varies by about 5% with the seed")
 def test_a_site_with_no_floor_shows_an_extreme_outcome_to_a_twentieth():
     for seed in range(20):
         assert read_cost(1e4, UNPROTECTED, seed=seed) == pytest.approx(1e4, rel=0.05)

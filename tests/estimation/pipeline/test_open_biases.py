@@ -1,6 +1,7 @@
 """Biases and widths that 0.4.0 had. Those that are marked are not mended."""
 
 import numpy as np
+import pytest
 from scipy.special import expit
 
 from fedeffect.messages.learner.stages.models import SharedModels

@@ -39,14 +39,16 @@ def start(
     Those are the sign of a shape that the terms approximate poorly. Elsewhere a network is of little use.
     """
     columns = DesignColumns(problem.covariates)
-    strained = sum(sum(_faint(columns, *pair) for pair in found) >= _LEAST_FAINT for found in proposals)
     rows = sorted(sizes[site] for site in trainers(problem, sizes, 0))
+    least = 1 if sum(rows) >= 10 * _LEAST_ROWS else _LEAST_FAINT  # with so many rows, a slight bias matters
+    strained = sum(sum(_faint(columns, *pair) for pair in found) >= least for found in proposals)
     if 2 * strained < max(len(proposals), 1) or sum(rows) < _LEAST_ROWS:
         return None
     inputs = _inputs(columns, [pair for found in proposals for pair in found])
     schedule = TrainingSchedule(inputs, _UNITS, _TURNS, min(_TURN_ROWS, _PASSES * rows[len(rows) // 2]))
     numbers = sum(index < columns.numbers for index in inputs)
-    return Deep(schedule, initial(schedule.layout, numbers, Stream(problem.seed, "network")).pack())
+    weights = initial(schedule.layout, numbers, Stream(problem.seed, "network")).pack()
+    return Deep(schedule, weights, weights)
 
 
 def trainers(problem: NuisanceProblem, sizes: Mapping[str, int], turn: int) -> tuple[str, ...]:
@@ -62,7 +64,9 @@ def averaged(deep: Deep, results: Sequence[Shorts]) -> Deep:
     distances = np.square(2 * weights - middle).sum(axis=1)
     kept = weights[distances <= _OUTLIER_RATIO * np.sort(distances)[len(weights) // 2]]
     mean = np.rint(kept.sum(axis=0) / len(kept)).astype(np.int16)
-    return Deep(replace(deep.schedule, done=deep.schedule.done + 1), mean)
+    done = deep.schedule.done + 1
+    is_early = 3 * done <= 2 * deep.schedule.turns
+    return Deep(replace(deep.schedule, done=done), mean, mean if is_early else deep.earlier)
 
 
 def _faint(columns: DesignColumns, term: Term, worth: int) -> bool:

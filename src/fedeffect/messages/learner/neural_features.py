@@ -57,6 +57,8 @@ class Reader:
 class Deep:
     schedule: TrainingSchedule
     weights: Shorts
+    earlier: Shorts
+    """The weights before the last third of the training, which counts among the last refinements."""
 
     @cached_property
     def network(self) -> NeuralNetwork:

@@ -18,7 +18,7 @@ from fedeffect.messages.learner.stages.request import square
 from fedeffect.messages.learner.terms import Term
 
 KEEP = 10.0
-"""The chi-squared, added over both guides, that a term must earn. A term of one column needs 0.6 of it."""
+"""The chi-squared, added over both guides, that a term must earn. `_cost` scales it."""
 _LEAST_INFORMATION = 1e-4  # of a usual row. It sets the units of the sums, which must hold any site's
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
 
@@ -159,15 +159,19 @@ class Choice:
         search = Stepwise(matrices, np.array([guide.target for guide in guides]), len(fixed))
         for term in range(len(models.learned) - offered):
             search.toggle(term)
-        costs = KEEP * floats([0.6 if _is_simple(term) else 1.0 for term in models.learned])
+        costs = KEEP * floats([_cost(term) for term in models.learned])
         gain = search.select(costs, room)
         kept = np.append(fixed, search.kept)
         search.select(np.where(search.kept, costs * least_strong(models.rows) / KEEP, np.inf), room)
         return cls(kept, np.append(fixed, search.kept), gain)
 
 
-def _is_simple(term: Term) -> bool:
-    return len(term) == 1 and len(term[0].source) == 1 and term[0].shape != Shape.SINUSOID
+def _cost(term: Term) -> float:
+    """The more shapes of its kind there are to choose from, the more the best of them earns by chance."""
+    is_wave = term[0].shape == Shape.SINUSOID
+    if len(term[0].source) > 1:
+        return 1.5 if is_wave else 1.0
+    return 0.6 if len(term) == 1 and not is_wave else 1.0
 
 
 def _used(models: SharedModels, m: int) -> NDArray[np.bool_]:

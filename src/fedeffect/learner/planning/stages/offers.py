@@ -60,7 +60,7 @@ def _bends(models: SharedModels) -> Iterator[Term]:
         source = tuple(pair for pair in zip(models.leading.tolist(), weights, strict=True) if pair[1])
         if len(source) < 2:
             continue
-        for distance in (-1.5, -0.7, 0.7, 1.5):
+        for distance in (-1.3, 1.3):
             knot = (float(linalg.dot(slopes, means)) + distance * deviation) / unit * CODE_UNIT
             if abs(knot) < CODE_LIMIT:
                 yield (Atom(source, Shape.RAMP, round(knot), REACH if distance > 0 else -REACH),)

@@ -67,7 +67,7 @@ def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> Sit
     design = OwnDesign(models, found, reweighed)
     fits = fit_own(sample, design, models.coefficients)
     effects = np.array([fit.effects for fit in fits])
-    coarse_design = OwnDesign(models, _strong(found, fits[GUIDES], sample.rows), reweighed)
+    coarse_design = OwnDesign(models.less_trained, _strong(found, fits[GUIDES], sample.rows), reweighed)
     coarse_effects = np.array([fit.effects for fit in fit_own(sample, coarse_design, models.coarse)])
     guides = Predictions.of(sample, design, models.coefficients[GUIDES], effects)
     own_balance = Balancing(sample, design, guides).own_coefficients(_shared_correction(sample, guides))

@@ -6,7 +6,7 @@ standard units, in which a line is a normal score and a step is 0 or 1.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -85,6 +85,12 @@ class SharedModels:
         if self.deep:
             return DeepColumns(self.problem.covariates, self.deep)
         return DesignColumns(self.problem.covariates)
+
+    @cached_property
+    def less_trained(self) -> "SharedModels":
+        if not self.deep:
+            return self
+        return replace(self, deep=replace(self.deep, weights=self.deep.earlier))
 
     @cached_property
     def fixed(self) -> list[Term]:
