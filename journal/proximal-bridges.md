@@ -1,5 +1,8 @@
 # Bridge functions for a hidden confounder
 
+This is the design of 0.4.0, in which each site solved its own bridges. Its terms and its treatment of blanks still stand.
+[Bridges from totals](proximal-totals.md) replaced the Bridge round and the borrowing.
+
 ## The problem
 
 Proximal inference needs two bridge functions, each the solution of an ill-posed equation. Ours must be fitted from
