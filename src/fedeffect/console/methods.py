@@ -123,6 +123,8 @@ def _from_totals(study: Study, adjusted: str) -> Iterator[str]:
         f"We used doubly robust scores with propensity weights, adjusting for {adjusted}, and assumed no "
         "unmeasured confounding."
     )
+    if study.covariates and study.features != 0:
+        yield "The weights were then adjusted to balance random Fourier features of the covariates."
     if study.follow_up:
         yield "The hazard ratio is marginal and cause-specific, up to the horizon, with a robust variance."
     if study.secondary_outcomes:
