@@ -102,3 +102,34 @@ column and then for a formula that 0.4.0 took as one that could be aimed.
 One of the 60 studies of rare costs at small sites was refused. At a log scale of 1.5, the treated arm's mean was covered in only 87% and 90%, against 100% in 0.4.0, because the few values
 past the bound are lost. At one site with such costs the effect's coverage was 90.7%. So a skewed side now reaches twice as far as its quantile, and not 1.5 times. That
 passes the test of coverage and width at one site, where 2.5 times was 7% too wide. The table is from before that change.
+
+## With sealed totals
+
+**A second histogram, in the Census.** At 14 sites, about 45 patients had a study's whole effect of 0.4. Profile's counts have each site's noise, and hid them in three draws of six.
+The bounds then cut them, and two of those results were 0.00 ± 0.07. The Census now counts who is beyond each default bound, with its noise once, and Score's bounds
+widen to hold any 20 patients. All six draws then cover, with estimates from 0.25 to 0.34. At 30 sites of 200, where 76 patients were cut and allowed for, a curve's width fell from 0.75 to 0.19.
+The centre and scale stay, since the models are in those units, and the plan's `spread` takes the added variance.
+
+I considered cutting nothing but what the limit on one patient's influence cuts. A formula could then move a sum by 2.5 times its noise through a chosen patient, and not once.
+
+**The few who are always cut.** At one site of 500 with log-normal costs, six patients are cut on average, and they hold 0.14 of an effect of 0.57. Noise of five hides such a count, so nothing
+was allowed and 86% were covered. Intervals now allow for the noisy count, or five if that is more, each lying as far beyond the bound as the bound is beyond four standard deviations.
+A normal outcome pays next to nothing. The test's 91% is met within its limit on width. The estimate is still a quarter too small there.
+
+**Counts of rows had the outcome's noise.** With bounds of 0 to a million a sound study was refused for too few patients, and small sites had no effect of their own on a rare cost.
+That noise now stops growing at a normal outcome's bounds.
+
+**An outcome that hardly varies** gets bounds from zero to twice its usual value. If that value is zero there is no scale, and the study is still refused.
+
+**A site in far larger units** is refused before it can widen anything, at two, three or six sites and for a formula too. One that the dictionary vouches for has real values, and should widen the bounds. So that was left.
+
+From `python -m benchmarks.outcome_bounds 30`: the percent covered for the effect and for the treated mean, and the median width, with 0.4.0's width from above.
+
+| Outcome | 20 sites of 200 | 0.4.0 | 10 of 1,000 | 0.4.0 |
+|---|---|---|---|---|
+| Normal | 100, 100, 0.044 | 0.082 | 93, 93, 0.029 | 0.032 |
+| Log-normal 1 | 100, 100, 0.223 | 0.377 | 100, 100, 0.133 | 0.149 |
+| Log-normal 1.5 | 100, 97, 0.471 | 0.952 | 97, 97, 0.304 | 0.373 |
+| 3% have a cost | 100, 100, 1.37 | 4.25 | 100, 100, 0.737 | 0.776 |
+
+One of the 30 studies of rare costs at small sites was refused, since Profile showed no scale. The allowance for cutting is the same for every subgroup and profile, though those who are cut may all be in one.

@@ -6,7 +6,7 @@ Release 0.4.0 has three estimators behind `predict`: a small basis, Fourier feat
 each arm's regression for tiny networks. They fill about 2,000 lines and read each site's own sums, which sealing hides. The path
 from totals had no profiles at all, and the contract's OMOP study has modifiers.
 
-## The choice
+## The first design
 
 One Bayesian regression of the doubly robust scores on shared features, with the exact Gram matrix in the sealed sums.
 
@@ -64,9 +64,68 @@ much variance as the sampling in a usual feature. Four changes together gave the
 
 Cells of the modifiers were considered, since a patient is in just one. Beyond three modifiers they are too coarse, and tables of pairs need the same Gram matrix.
 
+## The second design
+
+The first design runs at commit `c7eebd7a`. Release 0.4.0's tests of profiles showed what it lacked. It ignored subgroups, spread the bound for barred patients over everyone,
+missed one odd level among ten, and counted a site in other units as if it had the network's. It could also crash without noise.
+
+| Change | Why |
+|---|---|
+| Subgroups are traits like modifiers. A profile that leaves one open gets the fit on fewer features | It is what a curve already did, and replaces 0.4.0's rules for filling in a flag |
+| Every trait has a flag for a blank, and a site that lacks or miscodes it sets that flag | Release 0.4.0 dropped such a site from every curve |
+| Products of the traits' shapes replace random joint waves, cheapest first | A product of two flags is then one coefficient, and gets in before those of large categories. That replaces the allowance for unseen pairs |
+| A flag is ±1, and a category has a flag for every level | The old scale assumed that all flags were 1 at once, which wasted most of the vector's length |
+| A coefficient's prior variance is a sum over its kind, its traits, its octave and itself | A lone effect stands out without loosening everything else |
+| Intervals do not shrink plain features | A level's interval is then that of the same subgroup |
+| The Gram matrix's positive part replaces a ridge for its worst direction | Newton and Schulz's steps take about 7 ms, and the exact eigenvalues 500 ms |
+| The features of patients whom an arm never has are summed, and go through the same regression | The bound goes where they are |
+| What is too fine is taken from the last octave near the profile, and from random probes | It was one figure for all profiles |
+
+### Results
+
+From `python -m benchmarks.profiles --first-seed 1000`. The design was tuned on seeds 0 to 7 of the same shapes. Each cell is percent covered, width and error, as means
+over eight shapes, in standard errors of the mean effect. The pooled analysis has splines, products of pairs and the true nuisance models.
+
+| Rows, sites, draws a shape | | Now | 0.4.0 | Pooled |
+|---|---|---|---|---|
+| 1,500, 3, 20 | Profiles | 95.2, 16.4, 3.5 | | 92.6, 16.1, 4.7 |
+| | Curve | 94.4, 8.9, 2.0 | | 91.5, 7.0, 1.9 |
+| 4,500, 30, 25 | Profiles | 94.5, 17.5, 4.1 | 95.6, 28.8, 5.1 | 90.8, 17.0, 5.2 |
+| | Curve | 95.1, 9.5, 2.1 | 97.3, 20.4, 2.7 | 90.6, 7.8, 2.2 |
+| 60,000, 12, 12 | Profiles | 96.7, 27.6, 5.8 | 99.2, 61.6, 8.6 | 77.3, 20.2, 9.2 |
+| | Curve | 96.2, 13.3, 2.9 | 100, 59.0, 4.1 | 89.2, 11.4, 4.3 |
+| 60,000, 4, 6, binary | Profiles | 95.7, 19.8, 4.1 | | 92.5, 20.2, 5.8 |
+| | Curve | 93.5, 9.9, 2.3 | | 91.7, 11.3, 3.1 |
+| 1,000,000, 10 (40 for 0.4.0), 3 | Profiles | 96.3, 51.2, 12.1 | 96.2, 53.9, 18.0 | 62.5, 24.4, 25.6 |
+| | Curve | 96.8, 26.9, 5.6 | 97.2, 25.5, 8.5 | 84.3, 14.4, 9.3 |
+
+Products of modifiers are covered in 95% at 1,500 rows. At a million their error is 4.3, against 21.7 in 0.4.0. The worst shapes are the jumps in small studies:
+88% for profiles and 84 to 89% for curves. With a binary outcome, the linear shape's curve covered 76% in its six draws, and the pooled one 87%.
+
+Each option by itself, on the tuning seeds, for profiles at 4,500 and at 60,000 rows:
+
+| Option | 4,500 | 60,000 |
+|---|---|---|
+| As chosen, but with bends raised by 1 standard error and not 1.5 | 94.9, 17.2, 3.98 | 96.7, 25.0, 5.63 |
+| The spectrum of a kink for each kind, and not a jump's | 93.5, 16.3, 4.04 | 95.9, 24.1, 5.67 |
+| No coefficient may stand out | 95.3, 17.7, 3.95 | 96.9, 26.0, 5.89 |
+| A toll of 0.4 for a group, and not 1 | 95.2, 17.7, 4.06 | 96.8, 26.2, 5.86 |
+| Twice the variances for intervals | 95.2, 18.0, 3.98 | 97.1, 26.1, 5.63 |
+
+So the constants matter little. The others are judgements.
+
+### Wrong guesses
+
+- **Letting single waves stand out.** Three cosines took a ripple, their neighbours were shrunk to nothing, and intervals covered 73%.
+- **Noise of 0.15 of the headline's.** It had several times the sampling variance of a fine feature, and the probes missed a ripple in three numbers, which was covered in 15%.
+  It is now 0.06. That lowers more heavy weights, so a weight is now lowered whether or not the patient had the event.
+- **Reading the last octave as it stands.** Cosines are not orthogonal over the patients, so it held large parts that the coarser ones cancel. A curve's width ran from 0.11 to 0.40
+  with the draw of the noise. It is now what is left after a regression on the coarser features, and runs from 0.17 to 0.22.
+
 ## Left
 
-- A flat effect is estimated with 1.3 to 1.8 times the old error, since no group's variance is let fall to zero.
-- Interactions in very large studies have too few features, and in very small ones too narrow a prior.
-- A site's profiles have the network's shape. Families of sites with different shapes need each large site's own sums.
+- A ripple in three numbers is missed at 12,000 rows. The probes find it at 60,000.
+- Products that do not fit are not allowed for. That takes several large categories, or over a dozen modifiers.
+- Where a site is blank in one modifier, the others' coefficients mix two regressions. For a site in other units, no interval spans the fit without it.
+- A study of under about 100 patients may have no profiles. Release 0.4.0 had a regression for each arm.
 - Features are evaluated for every row. Adding rows into cells first would be far quicker where modifiers are few.

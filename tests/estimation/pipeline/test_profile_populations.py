@@ -52,7 +52,7 @@ def test_a_dates_curve_has_the_step_of_a_period():
         assert abs(effect.estimate - 2 * (day >= start.astype(int))) < 0.25
 
 
-@pytest.mark.parametrize("is_recorded", [True, False], ids=["withheld", "lacking"])
+@pytest.mark.parametrize("is_recorded", [True, False], ids=["never treated", "lacking"])
 def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhere(is_recorded):
     def flags(random, rows, at):
         kind = 1.0 * (random.random(rows) < 0.2)
@@ -62,10 +62,12 @@ def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhe
     if is_recorded:
         small = sites["site_0"]
         small["days"] -= 4 * small["ill"] * small["treated"]
-        small["treated"] *= 1 - small["ill"]  # so that one arm has too few of them
+        small["treated"] *= 1 - small["ill"]
     else:
         del sites["site_0"]["ill"]
-    finished = by_kind(sites, subgroups={"ill": "ill = 1"})
+    finished = by_kind(
+        sites, covariates=["age", "kind", *["ill"] * is_recorded], subgroups={"ill": "ill = 1"}
+    )
     without, having = (finished.predict(MemoryTable.of({"kind": [k]}), "site_0")[0] for k in (0.0, 1.0))
     assert having.estimate - without.estimate == pytest.approx(2.4, abs=0.5)
 

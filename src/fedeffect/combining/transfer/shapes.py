@@ -9,6 +9,8 @@ from fedeffect.combining.transfer.posterior import Borrowing
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, log, total
 
+_REMOTE = 0.025
+
 
 def departure(borrowing: Borrowing, site: int | None) -> tuple[Floats, Floats]:
     """The mean and covariance of a site's slopes on the terms of psi, less the mean slopes of all patients.
@@ -54,8 +56,17 @@ def _slopes(borrowing: Borrowing) -> tuple[Floats, Floats]:
         pull = (form[:, 1:-1, -1] - linalg.matvec(information, usual))[:, None]
         move = total(covariance * pull[:, :, None])
         volumes = linalg.log_determinant(linalg.cholesky(np.array([precision, doubt])))
-        chance = member[:, None] * shares(log(prior) + (total(pull * move) - total(volumes, 0)) / 2)
+        chance = shares(log(prior) + (total(pull * move) - total(volumes, 0)) / 2)
+        chance = member[:, None] * _without_remote(chance)
         means = usual + move
         slopes += total(chance[..., None] * means, 1)
         squares += total(chance[..., None, None] * (covariance + means[..., None] * means[:, :, None]), 1)
     return slopes, squares - slopes[..., None] * slopes[:, None]
+
+
+def _without_remote(chance: Floats) -> Floats:
+    """Less the widest scales, while they are too unlikely to move an interval. They would swamp a
+    variance."""
+    or_wider = np.add.accumulate(chance[:, ::-1], axis=1)[:, ::-1]
+    kept = chance * (or_wider > _REMOTE)
+    return kept / total(kept)[:, None]
