@@ -13,8 +13,10 @@ All are under `tests/estimation/pipeline/`. Any test that is not listed keeps it
 | `off_basis`: a linear effect pays little | The same limit, against the two variances that replace the grids | |
 | `open_profiles`: a withheld subgroup's effect | The profile inside had to be `null`, and must now be covered in 9 draws of 10 | Its 50 treated patients open as a total |
 | `profile_populations`: a subgroup that a site does not send, `withheld` | The subgroup's column is now a covariate. The limit stays | Nobody ill was treated there, only so that the site would withhold the subgroup. Now that a site's own slopes count, that is confounding unless it is adjusted for. Unadjusted, it gives 1.2 for 2.4 |
-| `uneven_spread` | The limits apply to the mean of four draws of the noise | Single draws ran from 0.96 to 2.1 times the width without noise, since the variance has noise too. This is weaker for one draw |
+| `uneven_spread` | The limits apply to the mean of ten draws of the noise | Single draws ran from 0.63 to 2.1 times the width without noise, since the variance has noise too. This is weaker for one draw |
 | `unseen_few`: a rare large harm | 13 sites of 14 on average over six draws. A site with no effect of its own is judged by `borrowed` | One draw hid a wrong headline in half of the others, which has a new test |
+| `fourier`: a small site borrows the ripple | Its limits apply to the mean of three draws | The error ran from 0.08 to 0.22 with the noise on the site's level |
+| `open_profiles`: a lone odd site | Still expected to fail, at the same share over four draws | Single draws covered 0 to 3 sites of 4 |
 | `squares_noise` | It reads how far the exact sums move, over their noise, with the same limit | The noise is public, so it need not be drawn 600 times |
 | `modifier_levels`: a product of flags does not single out a few | Now in `squares_noise`: one patient moves all the counts by under one deviation of their noise | Sites no longer level a rare cell. Noise hides it |
 
@@ -25,6 +27,7 @@ All are under `tests/estimation/pipeline/`. Any test that is not listed keeps it
 | `fourier`: sums through grids, in any order; the kernel that tallies them | `invariance` |
 | `fourier`: fewer features at small sites; a feature for every two modifiers | `pair_allowance`, and the pairs of flags in `modifier_levels` and `open_profiles` |
 | `fourier`: a patient in the furthest corner | `tests/scoring/test_sensitivity.py` |
+| `open_profiles`: one draw of a pair of flags, on which the old allowance failed | `modifier_levels` judges that draw among 20. Alone, it passes or fails with the noise |
 | `fourier`: made-up patients for the Gram matrix | The real matrix is sent |
 | `off_basis`: three tests of a site's grids | The ripples in `off_basis` and `open_profiles`. The probes are sealed sums like any other |
 | `uneven_variance`: one extreme patient's flag | `squares_noise` |
@@ -32,4 +35,4 @@ All are under `tests/estimation/pipeline/`. Any test that is not listed keeps it
 
 ## No longer expected to fail
 
-Three in `open_profiles`, six in `open_costs`, one each in `fourier` and `modifier_levels`, and the outcome that hardly varies in `former_limits`.
+Two in `open_profiles`, six in `open_costs`, one each in `fourier` and `modifier_levels`, and the outcome that hardly varies in `former_limits`.

@@ -50,7 +50,8 @@ def test_predict_follows_a_ripple(run):
 
 
 def test_a_small_site_borrows_the_ripple(run):
-    error, coverage = judged(run, "small")
+    draws = run, study(ripple, 1), study(ripple, 2)
+    error, coverage = np.mean([judged(each, "small") for each in draws], axis=0)
     assert error < 0.2 and coverage > 0.9
 
 

@@ -4,13 +4,12 @@ import numpy as np
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import (
-    both_flags_among_many_modifiers,
     by_kind,
     kinds,
     network,
     predicted,
 )
-from tests.estimation.pipeline.wards import covers, entry, known, run, wards
+from tests.estimation.pipeline.wards import covers, entry, known, redrawn, run, wards
 
 
 def placed(random, rows, at):
@@ -43,11 +42,12 @@ def test_a_ripple_in_three_modifiers_is_mostly_covered_in_a_large_study():
 
 @known("one small site cannot show that it differs by a standard error or two")
 def test_a_lone_odd_site_is_covered_by_its_borrowed_interval():
-    def is_covered(odd):
+    def is_covered(odd, draw):
         sites = network([400] * 4 + [4000] * 8, placed, lambda c: 0.15 * (c["site"] == odd))
-        return covers(entry(run(sites, covariates=["age"]).estimate, f"site_{odd}").borrowed, 0.15)
+        estimate = run(sites, redrawn(draw), covariates=["age"]).estimate
+        return covers(entry(estimate, f"site_{odd}").borrowed, 0.15)
 
-    assert sum(map(is_covered, range(4))) >= 3
+    assert sum(is_covered(odd, draw) for odd in range(4) for draw in range(4)) >= 12
 
 
 @known("nothing shows the effect at a site that is unlike all that answered")
@@ -55,10 +55,6 @@ def test_the_whole_networks_range_covers_an_unlike_absent_site():
     sites = network([2000] * 4, placed, lambda c: 0.0)
     found = run(sites, {"absent": {"unlike": 2000}}, covariates=["age"]).estimate.whole_network
     assert covers(found, 0.2 * 2.0)
-
-
-def test_a_pair_of_flags_is_covered_among_many_modifiers():
-    assert covers(both_flags_among_many_modifiers(0), 1)
 
 
 def test_idle_categories_do_not_widen_the_profiles_of_flags_that_add_up():

@@ -35,5 +35,5 @@ def widths(kind, options):
 
 @pytest.mark.parametrize("kind", ["spread", "overlap", "treated"])
 def test_noise_does_not_narrow_an_interval(kind):
-    ratios = np.mean([widths(kind, redrawn(draw)) for draw in range(4)], axis=0) / widths(kind, EXACT)
+    ratios = np.mean([widths(kind, redrawn(draw)) for draw in range(10)], axis=0) / widths(kind, EXACT)
     assert ratios.min() > 0.97 and ratios.max() < 2

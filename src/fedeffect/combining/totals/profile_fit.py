@@ -28,6 +28,7 @@ _LEAST_RATIO = 0.7
 """Patients whose scores vary little still get most of the usual variance, since the finer features do."""
 _PROBES_CHANCE = 1.9
 """The probes' χ² passes so many times its degrees in one study of 200."""
+_BEYOND_LAST_OCTAVE = 3.0
 _NEARBY = (-0.2, -0.1, 0.0, 0.1, 0.2)  # normal scores
 
 
@@ -160,7 +161,7 @@ class ProfileFit:
         return beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
 
     def _too_fine(self) -> Floats:
-        """A jump has as much variance beyond the last wave as in the last octave, and in half the space."""
+        """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""
         features = [self.sums.features.features[at] for at in self.places]
         highest = {each.traits: each.order for each in sorted(features, key=lambda each: each.order)}
         is_last = floats(
@@ -176,7 +177,7 @@ class ProfileFit:
             linalg.matvec(scores.positive[coarser], last_octave)
         )
         moves = [linalg.matvec(self._values_at(_shifted(self.bins, by)), last_octave) for by in _NEARBY]
-        return 2 * total(np.square(moves), 0) / len(_NEARBY)
+        return _BEYOND_LAST_OCTAVE * total(np.square(moves), 0) / len(_NEARBY)
 
     def _probed(self) -> float:
         """The variance over patients of a pattern that no feature follows, if the probes clearly show one."""
