@@ -7,11 +7,9 @@ import pytest
 from scipy import sparse
 from scipy.special import expit
 
-from benchmarks.sparse import network
-from benchmarks.sparse.world import WINDOWS, World
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop.history import concept_hashes
-from fedeffect.disclosure.sums import protected, total_of
+from fedeffect.disclosure.sums import total_of
 from fedeffect.exact.message import Message
 from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse import history
@@ -20,6 +18,8 @@ from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FURTHEST
+from tests.sparse import network
+from tests.sparse.network import WINDOWS, World, sources_of
 
 CONCEPTS, RARE = 400, 100
 """Each of the last concepts is had by ten patients."""
@@ -38,11 +38,7 @@ def make(seed, sizes=(3000, 2000, 1000, 9), strength=0.6, ageing=0.3):
     score = dense @ (rng.normal(0, strength, len(shares)) * (rng.random(len(shares)) < 0.08))
     propensity = expit(score - score.mean() + ageing * age + rng.normal(0, 0.5, len(sizes))[site])
     treated = rng.random(len(site)) < propensity
-    return World(sparse.csr_array(1.0 * dense), site, age, propensity, treated, None), score
-
-
-def sources_of(world, folder):
-    return network.sources_of(world, world.treated, folder)
+    return World(sparse.csr_array(1.0 * dense), site, age, treated), score
 
 
 def scores_of(model, sources):
@@ -51,13 +47,7 @@ def scores_of(model, sources):
 
 def rounds(sources, limits):
     """Each round's request, with every site answering."""
-    state = pipeline.begin(network.PROBLEM, WINDOWS, {"all": 6000})
-    while isinstance(state, pipeline.State):
-        request = state.request
-        yield request
-        exact = sum(answer(request, source) for source in sources.values())
-        noisy = protected(request.layout, exact, limits, str(request.number).encode())
-        state = pipeline.advance(state, [total_of(request.layout, noisy, tuple(sources), limits)])
+    return [state.request for state in list(network.states(sources, limits))[:-1]]
 
 
 @pytest.mark.parametrize(("missing", "least"), [(0.0, 0.88), (0.3, 0.85)])
@@ -75,8 +65,8 @@ def test_without_noise_it_reaches_the_pooled_lassos_optimum(tmp_path):
     penalty = network.fit(sources, limits, 0).penalty
     *_, last = rounds(sources, limits)
     exact = sum(answer(last, source) for source in sources.values())
-    gradient = total_of(last.layout, exact, (), limits).sums["gradient"] / penalty
-    signs = np.sign(last.coefficients[1])
+    gradient = total_of(last.layout, exact, (), limits).sums["gradient"][0] / penalty
+    signs = np.sign(last.coefficients[0, 1])
     assert np.count_nonzero(signs) > 100
     assert np.abs(gradient + signs)[signs != 0].mean() < 0.05
     assert np.abs(gradient)[signs == 0].max() < 1.1
@@ -94,9 +84,7 @@ def test_a_patient_with_every_code_moves_no_columns_sums_far(tmp_path):
     world = make(3, sizes=(4000,))[0]
     requests = list(rounds(sources_of(world, tmp_path / "without"), Limits()))
     flags = sparse.vstack([world.flags, np.ones((1, world.flags.shape[1]))], format="csr")
-    more = World(
-        flags, np.append(world.site, 0), np.append(world.age, 0), None, np.append(world.treated, 1), None
-    )
+    more = World(flags, np.append(world.site, 0), np.append(world.age, 0), np.append(world.treated, 1))
     for request in requests[1:4]:
         (before,), (after,) = (
             sources_of(each, tmp_path / str(len(each.age))).values() for each in (world, more)
@@ -136,8 +124,41 @@ def test_a_network_under_the_floor_gets_an_empty_model(tmp_path):
     assert not len(model.checked) and not model.coefficients.any()
 
 
+def test_a_large_site_with_swapped_arms_has_no_say_and_costs_no_round(tmp_path):
+    world, truth = make(9, sizes=(6000, 3000, 2000, 1000))
+    sources = sources_of(replace(world, treated=world.treated ^ (world.site == 0)), tmp_path)
+    *states, model = network.states(sources, Limits())
+    assert states[-1].distrusted == ("site0",) and len(states) == 2 + pipeline.STEPS
+    assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
+
+
+@pytest.mark.parametrize("first", [0, 1, 2, 6])
+@pytest.mark.parametrize("deviations", [100, 10**6])
+def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviations):
+    world, truth = make(0)
+    sources = sources_of(world, tmp_path)
+    rng = np.random.default_rng(0)
+
+    def sent(request, site, vector):
+        nonsense = np.rint(rng.normal(0, deviations * request.layout.noise_steps)).astype(np.int64)
+        nonsense[: request.layout.counts] = 100
+        return vector + nonsense * (site == "site2" and request.number >= first)
+
+    *states, model = network.states(sources, Limits(), sent=sent)
+    assert states[-1].distrusted == ("site2",) and len(states) <= 3 + pipeline.STEPS
+    assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
+
+
+@pytest.mark.parametrize("strength", [0.0, 0.6, 3.0])
+def test_sound_sites_are_all_believed(tmp_path, strength):
+    world = make(10, sizes=(4000, 1000, 500, 500), strength=strength)[0]
+    *states, _ = network.states(sources_of(world, tmp_path), Limits())
+    assert not states[-1].distrusted and len(states) == 2 + pipeline.STEPS
+
+
 @pytest.mark.parametrize("size", [2**12, 2**45])
-def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, size):
+def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, monkeypatch, size):
+    monkeypatch.setattr(pipeline.vetting, "is_impossible", lambda *_: False)
     sources = sources_of(make(8, sizes=(2000,))[0], tmp_path)
     rng = np.random.default_rng(0)
     state = pipeline.begin(network.PROBLEM, WINDOWS, {"site0": 2000})

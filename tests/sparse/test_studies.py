@@ -12,7 +12,7 @@ STUDY = cdm.study(negative_controls=["nail"], concepts={"nail": [cdm.NAIL]})
 CODES = np.arange(1000, 1200)
 
 
-def hospital(seed, patients, confounding=1.0, censoring=0.0, decisive=False):
+def hospital(seed, patients, confounding=1.0, censoring=0.0, decisive=False, usual_days=1500):
     """The drug does nothing. Half of the codes make both it and each outcome likelier."""
     rng = np.random.default_rng(seed)
     shares = np.geomspace(0.3, 0.03, len(CODES))
@@ -20,7 +20,7 @@ def hospital(seed, patients, confounding=1.0, censoring=0.0, decisive=False):
     sickness = (has - shares) @ (0.25 * (-1) ** np.arange(len(CODES)))
     chances = expit(confounding * 0.8 * sickness + 12 * decisive * has[:, 0])
     treated = rng.random(patients) < chances
-    bleeds, nails = np.ceil(rng.exponential(1500 * np.exp(-0.7 * sickness), (2, patients))).clip(1, 900)
+    bleeds, nails = np.ceil(rng.exponential(usual_days * np.exp(-0.7 * sickness), (2, patients))).clip(1, 900)
     leaves = np.ceil(rng.exponential(900 * np.exp(-censoring * treated * sickness))).clip(1, 900)
     database = cdm.Database()
     database.rows["concept"] += [(int(code), f"Code {code}", "Condition", "S") for code in CODES]
@@ -29,15 +29,23 @@ def hospital(seed, patients, confounding=1.0, censoring=0.0, decisive=False):
         found = (drug, 0, None, 90), (cdm.GUT_BLEED, bleeds[person]), (cdm.NAIL, nails[person])
         database.patient(person, *found, periods=[(-500, leaves[person])], born=1920 + person % 60)
         database.rows["condition_occurrence"] += [(person, int(code), -100) for code in CODES[has[person]]]
-    return database
+    return database, chances
+
+
+def study_of(folder, sizes, seed=0, **options):
+    """The estimate, and each patient's true propensity."""
+    tables = {}
+    propensities = []
+    for at, size in enumerate(sizes, start=seed * len(sizes)):
+        (folder / str(at)).mkdir()
+        database, chances = hospital(at, size, **options)
+        tables[f"site{at}"] = cdm.compiled(database, folder / str(at), STUDY)
+        propensities.append(chances)
+    return run_study(parse_study(STUDY).question(), tables).estimate, np.concatenate(propensities)
 
 
 def estimate_of(folder, sizes, **options):
-    tables = {}
-    for at, size in enumerate(sizes):
-        (folder / str(at)).mkdir()
-        tables[f"site{at}"] = cdm.compiled(hospital(at, size, **options), folder / str(at), STUDY)
-    return run_study(parse_study(STUDY).question(), tables).estimate
+    return study_of(folder, sizes, **options)[0]
 
 
 def check_of(estimate, name):
@@ -56,6 +64,31 @@ def test_confounding_by_codes_that_nobody_named_is_removed(tmp_path, censoring):
     assert 0.05 < history.before.usual < 0.07 and history.after.usual < 0.012
     assert check_of(estimate, "history_balance").verdict == "pass"
     assert not any("adjusted only" in each for each in estimate.warnings)
+
+
+def test_censoring_by_codes_that_have_no_part_in_treatment_is_allowed_for(tmp_path):
+    """The sicker of the treated leave sooner, and the propensity score says nothing of who they are."""
+    estimate = estimate_of(tmp_path, (9000, 6000, 500), confounding=0.0, censoring=1.2, usual_days=500)
+    ratio = estimate.estimands.hazard_ratio
+    assert abs(estimate.effect.estimate) < 0.025 and abs(np.log(ratio.estimate)) < 0.06
+    assert ratio.high / ratio.low < 1.15
+
+
+def test_the_histogram_of_overlap_has_about_the_true_tails(tmp_path):
+    estimate, propensities = study_of(tmp_path, (2500, 2500), confounding=0.4)
+    counts = np.add(estimate.overlap.treated, estimate.overlap.control)
+    middles = np.convolve(estimate.overlap.edges, [0.5, 0.5], "valid")
+    assert np.sqrt(np.cov(middles, fweights=counts)) == pytest.approx(propensities.std(), rel=0.2)
+
+
+def test_a_small_cohorts_interval_allows_for_the_codes_that_it_could_not_learn(tmp_path):
+    effects = [estimate_of(tmp_path, (1500,), seed=seed, usual_days=500).effect for seed in range(6)]
+    assert np.mean([effect.estimate for effect in effects]) > 0.02
+    assert sum(effect.low < 0 < effect.high for effect in effects) >= 5
+    below, above = np.mean(
+        [(each.estimate - each.low, each.high - each.estimate) for each in effects], axis=0
+    )
+    assert 1.3 * above < below < 2.5 * above
 
 
 def test_a_code_that_decides_the_treatment_fails_the_check_of_balance(tmp_path):

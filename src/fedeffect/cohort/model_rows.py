@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.exact.sparse import SparseFlags
 
 LOTS = 60
 """Patients are dealt into this many lots, so that any number of folds up to six divides them evenly."""
@@ -24,7 +23,6 @@ class ModelRows:
     known: NDArray[np.bool_]  # (models, n)
     lots: NDArray[np.uint8]  # (n,) in range(LOTS), by a hash of the patient, unrelated to row order
     first: NDArray[np.bool_]  # (n,) a patient's first row, by which release limits count
-    sparse: SparseFlags | None = None
 
 
 def dense_fields(rows: object) -> dict[str, NDArray[Any]]:

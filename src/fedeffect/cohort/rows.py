@@ -1,4 +1,4 @@
-"""The one form of a study's rows: dense columns, a sparse block, and any number of outcomes.
+"""The one form of a study's rows: columns, and any number of outcomes.
 
 Nothing that reads it knows whether the rows came from a flat table or from event tables.
 """
@@ -15,9 +15,9 @@ from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.sparse import SparseFlags
 from fedeffect.messages.cohort.encoding import Codes
 from fedeffect.messages.learner.problem import Model
+from fedeffect.messages.learner.regressions import CENSORED
 from fedeffect.study.conditions import Mask
 
 Places = NDArray[np.intp]
@@ -73,7 +73,6 @@ class Block:
     proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
     plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
     matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
-    sparse: SparseFlags | None = None  # in the columns that the request lists
     others: tuple[OtherOutcome, ...] = ()
     at_risk: FollowUp | None = None  # for the `others` of a survival study: follow-up if no outcome ended it
     excluded: Mask | None = None  # in the cohort for the `others`, but not at risk of the main outcome
@@ -84,12 +83,12 @@ class Block:
 
     def labelled(self, models: Sequence[Model]) -> ModelRows:
         """The rows as the nuisance models read them, with a label for each of these models."""
-        survival = any(model.name == "censored" for model in models)
+        survival = any(model.name in CENSORED for model in models)
         special = {
             "treatment": self.treated,
             "outcome": self.ending == Ending.EVENT if survival else self.outcome,
             "observed": self.known,
-            "censored": self.ending == Ending.CENSORED,
+            **dict.fromkeys(CENSORED, self.ending == Ending.CENSORED),
             "competing": self.ending == Ending.COMPETING,
             "lived": self.outcome,
         }
@@ -98,8 +97,11 @@ class Block:
         labels = np.array([*leading, *self.controls, *np.where(blank, 0.0, self.proxies)], float)
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
+        for m, model in enumerate(models):
+            if model.name in CENSORED:
+                known[m] = self.treated == CENSORED.index(model.name)
         known[len(leading) :] = np.vstack([self.controls_known, ~blank])
-        return ModelRows(self.model_codes(), self.treated, labels, known, self.lots, self.first, self.sparse)
+        return ModelRows(self.model_codes(), self.treated, labels, known, self.lots, self.first)
 
 
 class Cohort(Protocol):

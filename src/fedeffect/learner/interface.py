@@ -33,6 +33,13 @@ class Fitted:
     Like the scores they carry the tilt, so a mean is their sum over the population's size. `bias_rule.py`
     names them, and turns the means into a bound.
     """
+    calibrated: Floats | None = None
+    """(n,): the propensity with its overfitting taken out, if it was overfitted on purpose."""
+
+    @property
+    def described(self) -> Floats:
+        """The propensity by which overlap is reported."""
+        return self.propensity if self.calibrated is None else self.calibrated
 
 
 class SiteFit(Protocol):

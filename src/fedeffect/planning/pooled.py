@@ -87,10 +87,10 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
 
 
 def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseModel) -> Step:
-    """All sites form one batch, since each total has noise on every column."""
     if isinstance(state, sparse.State):
         memo = to_message(dataclasses.replace(memory, screening=state), _MEMO)
-        return Step("learn", replace(header, step="learn").request(state.request.message()), memo=memo)
+        header = replace(header, step="learn", groups=state.batches(memory.groups))
+        return Step("learn", header.request(state.request.message()), memo=memo)
     model = state if len(state.checked) else None
     problem = with_scores(_problem(header)) if model else _problem(header)
     memory = dataclasses.replace(memory, sparse_model=model, screening=None)

@@ -19,6 +19,7 @@ from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
+from fedeffect.learner.site.sparse.doubts import WithDoubts
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.learner.site.stages import answers as learning
@@ -103,7 +104,9 @@ def _site_models(request: Message, cohort: _Rows) -> SiteFit:
     core = core_of(request)
     core = with_header(core, replace(header_of(core), step="score", features=0, method=METHOD))
     key = sha256(core.encode()), cohort.encoded.coding
-    return cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
+    fit = cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
+    model = SparseModel.of(request)
+    return WithDoubts(fit, model) if model else fit
 
 
 def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:

@@ -12,6 +12,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.learner.sparse.balance import NAME, arm_scales
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
+from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.score import sealed
 
 _MOST_SHARE = 0.99  # a noisy share near 1 would give a flag no spread
@@ -29,7 +30,7 @@ def balance(reading: Reading, model: SparseModel) -> HistoryBalance:
     noise = (contrasts.variances[:, :-1] + shares * shares * contrasts.variances[:, -1:]) / (units * units)
     before = _described(differences[0], noise[0], reading.rows)
     after = _described(differences[1], noise[1], effective_rows(reading))
-    return HistoryBalance(len(shares), int(np.count_nonzero(model.coefficients)), before, after)
+    return HistoryBalance(len(shares), int(np.count_nonzero(model.coefficients[TREATMENT])), before, after)
 
 
 def _described(differences: Floats, noise: Floats, rows: Floats) -> FlagBalance:

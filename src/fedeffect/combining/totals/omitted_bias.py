@@ -17,6 +17,7 @@ from fedeffect.messages.cohort.encoding import Category
 from fedeffect.messages.gaps import Gap
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT
+from fedeffect.messages.learner.regressions import CENSORED
 from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.table_terms import TableColumn, table_columns
@@ -85,8 +86,8 @@ def _predicted(models: SharedModels, codes: Shorts) -> tuple[Floats, Floats]:
         seen[arm] = expit((2 * arm - 1) * predictors["treatment"])
         if "observed" in predictors:
             seen[arm] *= expit(predictors["observed"])
-        if "censored" in predictors:  # by half way through follow-up
-            seen[arm] *= exp(-exp(np.minimum(predictors["censored"], 2.0)) / 2)
+        if CENSORED[arm] in predictors:  # by half way through follow-up
+            seen[arm] *= exp(-exp(np.minimum(predictors[CENSORED[arm]], 2.0)) / 2)
         is_linear = models.linear[names.index("outcome")]
         means[arm] = predictors["outcome"] if is_linear else expit(predictors["outcome"])
     return seen, means

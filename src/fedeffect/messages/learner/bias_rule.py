@@ -12,6 +12,8 @@ EVIDENCE = ("weak terms", "balancing")
 """The rows of `Fitted.evidence`: how far each of the last refinements moved the estimate."""
 
 _FURTHER = 2.0
+_MOST_UNLEARNED = 0.6  # the bias that a history's score leaves, over what it removes
+_SCARCE = 710.0  # the information, up to which it leaves that much
 
 
 def least_strong(rows: int) -> float:
@@ -21,6 +23,16 @@ def least_strong(rows: int) -> float:
     share of its standard error.
     """
     return 40 + 0.15 * math.sqrt(rows)
+
+
+def unlearned_share(information: float) -> float:
+    """How much of the move that the history's score makes counts as that of weak terms.
+
+    The less `information` the rows hold on treatment, the more codes are too rare to be learned.
+    journal/sparse-doubts.md has the trials.
+    """
+    scarcity = _SCARCE / max(information, _SCARCE)
+    return _MOST_UNLEARNED * scarcity * scarcity / _FURTHER
 
 
 def further_move(evidence: Floats, noise_variances: Floats) -> float:

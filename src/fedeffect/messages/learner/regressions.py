@@ -6,6 +6,9 @@ from fedeffect.messages.learner.problem import Covariate, Model, NuisanceProblem
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.study.model import Question
 
+CENSORED = ("censored controls", "censored treated")
+"""Each arm has a model of censoring to itself, since what biases an effect is how the arms' losses differ."""
+
 
 def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     """The regressions that the scores need. A site's `Block.labelled` gives their labels, in this order."""
@@ -20,7 +23,7 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
         ),
     ]
     if question.follow_up:
-        models += [Model("censored", "logistic", by_arm=True)]
+        models += [Model(name, "log") for name in CENSORED]
         models += [Model("competing", "logistic", by_arm=True)] * bool(question.follow_up.competing)
         models += [Model("lived", "logistic", by_arm=True)]
     elif encoding.outcome.unknown:

@@ -142,11 +142,12 @@ def _block_sums(
         if measure.is_restated:
             yield _named(measure, {"evidence": _restated_evidence(measure, rows, scored.fitted)})
         if measure.whom.subgroup is not None:
-            yield _named(measure, {"tails": _in_tails(measure, rows, scored.fitted.propensity)})
+            yield _named(measure, {"tails": _in_tails(measure, rows, scored.fitted.described)})
         if not measure.is_headline:
             continue
-        yield check_sums(plan, block, rows, scored.fitted.propensity, scored.outcome)
-        yield tail_sums(plan, encoding, block, untrimmed, scored.fitted.propensity)
+        yield check_sums(plan, block, rows, scored.fitted.described, scored.outcome)
+        judged = scored.fitted.propensity if plan.trim else scored.fitted.described
+        yield tail_sums(plan, encoding, block, untrimmed, judged)
         yield shared_sums(plan.subgroups(), block, rows, outcome)
         yield {"evidence": _evidence(measure, rows, scored.fitted.evidence[: plan.evidence])}
         yield {"unrecorded": unrecorded_sums(plan, block, rows, scored.fitted.means.get("observed"))}

@@ -16,15 +16,16 @@ _FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 16  # such columns, for each 
 _LEAST, _MOST = 4.0, 4096.0  # on the loss summed over rows
 
 
-def chosen_penalty(descent: Descent, rows: float, signal: float | None) -> float:
+def chosen_penalty(descent: Descent, rows: float, share: float, signal: float | None) -> float:
     """The lightest within the budget, on the mean loss. Noise in the gradient counts as chance.
 
-    `signal` is the score's chi-squared over the rows, once there is a score.
+    The model is of this `share` of the rows. `signal` is the propensity score's chi-squared over the rows,
+    once there is one. Censoring's budget is fixed, since a signal too faint to measure can still bias.
     """
     budget = _USUAL if signal is None else min(max(_SHARE_OF_SIGNAL * signal, _FEWEST), _MOST_EACH)
     deviations = np.sqrt(descent.diagonal / rows + descent.gradient.variances)
 
     def spare(penalty: Floats) -> Floats:
-        return rows * budget - total(2 * normal_cdf(-penalty / deviations))
+        return rows * share * budget - total(2 * normal_cdf(-penalty / deviations))
 
     return float(bisect(spare, _LEAST / rows, _MOST / rows, steps=16))

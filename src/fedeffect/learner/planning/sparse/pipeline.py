@@ -3,7 +3,6 @@
 Any site may be missing from any round. If no total opens, the round is asked again, a few times at most.
 """
 
-import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -11,13 +10,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.learner.planning.sparse.descent import Descent, Measured
-from fedeffect.learner.planning.sparse.penalty import chosen_penalty
+from fedeffect.learner.planning.sparse import vetting
+from fedeffect.learner.planning.sparse.fitting import Fit, stepped
 from fedeffect.learner.planning.stages.trust import Groups
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
-from fedeffect.messages.learner.sparse.model import SCORES, SparseModel
-from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, SHARE_UNIT, SITE_ROWS, Request
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.learner.sparse.request import (
+    COEFFICIENT_UNIT,
+    SHARE_UNIT,
+    SITE_ROWS,
+    Request,
+    sparse_models,
+)
+from fedeffect.messages.learner.stages.problem import TREATMENT, Problem
 from fedeffect.messages.sums import Total
 
 STEPS = 10
@@ -30,10 +35,7 @@ _MOST_COLUMNS = 1 << 15
 _ROWS_EACH = 4
 """A column is fitted for so many rows at most, since the noise's variance is columns / rows of
 sampling's. Twice as many are checked for balance."""
-_SCORE, _BREADTH = range(SCORES)
 _PROBE = 0.25  # what the first step adds to a usual patient's predictor
-_STRIDE, _LEAST_STRIDE = 5.0, 0.125  # the first is a multiple of the usual change in a patient's chance
-_LEAST_INFORMATION = 0.001
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
@@ -46,9 +48,18 @@ class State:
     model: SparseModel  # so far
     lost: int = 0
     steps: int = 0
-    rows: float = 0.0  # the most that have answered one step
+    rows: float = 0.0  # that answered the tally
     spread: Floats | None = None  # each fitted column's variance within sites
-    descent: Descent | None = None
+    fits: tuple[Fit, ...] = ()
+    is_apart: bool = False  # this round's groups of sites are opened singly, to be compared
+    distrusted: tuple[str, ...] = ()
+
+    def batches(self, groups: tuple[tuple[str, ...], ...]) -> tuple[tuple[str, ...], ...]:
+        """Whose sums are opened together, given the study's groups. The last takes any site not named."""
+        if self.is_apart:
+            trusted = (tuple(site for site in group if site not in self.distrusted) for group in groups)
+            return self.distrusted, *trusted
+        return self.distrusted, ()
 
 
 def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
@@ -57,15 +68,21 @@ def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
     bits = min(max(int(rows).bit_length() + 4, 14), 18)
     none = np.zeros(0, np.int32)
     histories = Histories(bits, none, windows)
-    request = Request("count", 0, problem, histories, none, none, np.zeros((2, 0), np.int16))
-    return State(request, _unfitted(histories, none, none))
+    request = Request("count", 0, problem, histories, none, none, np.zeros((0, 2, 0), np.int16))
+    return State(request, _unfitted(request, none, none))
 
 
 def advance(state: State, totals: Sequence[Total]) -> State | SparseModel:
     """The next round, or the final model. `totals` has one for each batch that answered, in any order."""
     request = replace(state.request, number=state.request.number + 1)
     state = replace(state, request=request)
-    opened = sorted((each for each in totals if each.sums), key=lambda each: sorted(each.sites))
+    opened = [each for each in totals if each.sums and set(each.sites).isdisjoint(state.distrusted)]
+    opened.sort(key=lambda each: sorted(each.sites))
+    doubted = _doubted(state, opened)
+    if doubted and not state.is_apart:
+        return replace(state, is_apart=True)
+    state = replace(state, is_apart=False, distrusted=(*state.distrusted, *sorted(doubted)))
+    opened = [each for each in opened if doubted.isdisjoint(each.sites)]
     if not opened:
         return state.model if state.lost + 1 == _MOST_LOST else replace(state, lost=state.lost + 1)
     groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
@@ -74,6 +91,14 @@ def advance(state: State, totals: Sequence[Total]) -> State | SparseModel:
     if request.stage == "tally":
         return _after_tally(state, groups)
     return _after_step(state, groups)
+
+
+def _doubted(state: State, opened: Sequence[Total]) -> set[str]:
+    possible = [each for each in opened if not vetting.is_impossible(state.request, each, state.rows)]
+    believed = {site for each in possible for site in each.sites}
+    if possible and state.spread is not None and not state.steps:
+        believed -= {site for each in vetting.opposed(possible, state.spread) for site in each.sites}
+    return {site for each in opened for site in each.sites} - believed
 
 
 def _after_count(state: State, groups: Groups) -> State | SparseModel:
@@ -102,7 +127,7 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
     least = _LEAST_PATIENTS + 2 * np.sqrt(groups.noise("patients"))
     shares = _in_units(patients / rows) * (patients >= least)
     checked = _greatest(patients[:width], shares[:width] > 0, min(_MOST_COLUMNS, 2 * int(rows) // _ROWS_EACH))
-    model = _with_scale(_unfitted(request.histories, checked, shares[checked]), _BREADTH, groups)
+    model = _with_scales(_unfitted(request, checked, shares[checked]), slice(-1, None), groups)
     spread = groups.sum("spread")
     is_varied = (shares > 0) & (spread >= least)
     fitted = _greatest(spread, is_varied, min(_MOST_COLUMNS, int(rows) // _ROWS_EACH))
@@ -110,46 +135,26 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
         return model
     probe = (fitted < width) * _PROBE / total(shares[fitted] * SHARE_UNIT)
     coefficients = _coefficients(0 * probe, np.ceil(probe / COEFFICIENT_UNIT) * COEFFICIENT_UNIT)
-    request = replace(request, stage="step", fitted=fitted, shares=shares[fitted], coefficients=coefficients)
-    return replace(state, request=request, model=model, spread=spread[fitted] / rows)
+    count = len(model.coefficients)
+    request = replace(request, stage="step", fitted=fitted, shares=shares[fitted])
+    request = replace(request, coefficients=np.array([coefficients] * count), strides=(1.0,) * count)
+    return replace(
+        state, request=request, model=model, rows=rows, spread=spread[fitted] / rows, is_apart=True
+    )
 
 
 def _after_step(state: State, groups: Groups) -> State | SparseModel:
+    assert state.spread is not None
     request = state.request
-    rows = max(state.rows, groups.trusted_rows)
-    information, signal = (groups.sum("information") / groups.trusted_rows).tolist()
-    information = max(information, _LEAST_INFORMATION)
-    descent = _descended(state, groups, rows, information)
-    penalty = chosen_penalty(descent, rows, signal if state.steps else None)
-    model = _with_scale(_with_fit(state.model, request, descent.at, penalty * rows), _SCORE, groups)
+    earlier = state.fits or [None] * len(request.strides)
+    fits = tuple(stepped(fit, request, m, groups, state.spread) for m, fit in enumerate(earlier))
+    model = _with_scales(_with_fits(state.model, request, fits), slice(-1), groups)
     if state.steps + 1 == STEPS:
         return model
-    proposal, curvature = descent.proposal(penalty)
-    usual_change = math.sqrt(max(curvature, 0.0) * information)
-    stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
-    request = replace(request, coefficients=_coefficients(descent.at, proposal), stride=stride)
-    return replace(state, request=request, model=model, steps=state.steps + 1, rows=rows, descent=descent)
-
-
-def _descended(state: State, groups: Groups, rows: float, information: float) -> Descent:
-    """A mean over some of the rows stands for the mean over all, with the variance that the rest add."""
-    assert state.spread is not None
-    diagonal = information * state.spread
-    answered = groups.trusted_rows
-
-    def measured(name: str, size: float) -> Measured:
-        lacking = size * size * diagonal * (1 / answered - 1 / rows)
-        return Measured(groups.sum(name) / answered, groups.noise(name) / (answered * answered) + lacking)
-
-    trial = state.request.coefficients[1] * COEFFICIENT_UNIT
-    gradient = measured("gradient", 1.0)
-    change = measured("change", state.request.stride)
-    if state.descent is None:
-        return Descent.probed(trial, gradient, change, diagonal)
-    earlier = state.descent.gradient
-    earlier = replace(earlier, variances=earlier.variances + diagonal * (1 / state.rows - 1 / rows))
-    descent = replace(state.descent, gradient=earlier, diagonal=diagonal)
-    return descent.given(trial, gradient, change, state.model.penalty / state.rows)
+    points, strides = zip(*(fit.proposal() for fit in fits), strict=True)
+    pairs = [_coefficients(fit.descent.at, point) for fit, point in zip(fits, points, strict=True)]
+    request = replace(request, coefficients=np.array(pairs), strides=strides)
+    return replace(state, request=request, model=model, steps=state.steps + 1, fits=fits)
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:
@@ -166,26 +171,36 @@ def _coefficients(*points: Floats) -> NDArray[np.int16]:
     return np.rint(np.array(points) / COEFFICIENT_UNIT).clip(-32767, 32767).astype(np.int16)
 
 
-def _unfitted(histories: Histories, checked: NDArray[np.int32], shares: NDArray[np.int32]) -> SparseModel:
-    coefficients = np.zeros(histories.width, np.int16)
-    return SparseModel(histories, checked, shares, coefficients, np.zeros(SCORES), np.ones(SCORES), 0.0)
+def _unfitted(request: Request, checked: NDArray[np.int32], shares: NDArray[np.int32]) -> SparseModel:
+    count = len(sparse_models(request.problem))
+    coefficients = np.zeros((count, request.histories.width), np.int16)
+    return SparseModel(
+        request.histories, checked, shares, coefficients, np.zeros(count + 1), np.ones(count + 1)
+    )
 
 
-def _with_fit(model: SparseModel, request: Request, at: Floats, penalty: float) -> SparseModel:
+def _with_fits(model: SparseModel, request: Request, fits: Sequence[Fit]) -> SparseModel:
     """The bands' coefficients are left out, since the dense learner fits their covariates itself."""
     coefficients = np.zeros_like(model.coefficients)
     of_history = slice(request.history_columns)
-    coefficients[request.fitted[of_history]] = _coefficients(at[of_history])[0]
-    return replace(model, coefficients=coefficients, penalty=penalty)
-
-
-def _with_scale(model: SparseModel, score: int, groups: Groups) -> SparseModel:
-    """With the centre and scale of one score, from this round's moments."""
-    mean, mean_square = groups.sum("moments") / groups.trusted_rows
-    doubt = np.sqrt(groups.noise("moments")[1]) / groups.trusted_rows
-    variance = max(mean_square - mean * mean, doubt, _LEAST_SCALE * _LEAST_SCALE)
-    is_its = np.arange(SCORES) == score
-    centres = np.where(is_its, mean, model.centres)
+    coefficients[:, request.fitted[of_history]] = _coefficients(*(fit.descent.at[of_history] for fit in fits))
+    propensity = fits[TREATMENT]
     return replace(
-        model, centres=centres, scales=np.where(is_its, _HEADROOM * np.sqrt(variance), model.scales)
+        model,
+        coefficients=coefficients,
+        penalty=propensity.penalty * propensity.rows,
+        information=propensity.information * propensity.rows,
+        optimism=propensity.optimism,
     )
+
+
+def _with_scales(model: SparseModel, places: slice, groups: Groups) -> SparseModel:
+    """With the centres and scales of the scores, or of the breadth, from this round's moments."""
+    means, mean_squares = groups.sum("moments").T / groups.trusted_rows
+    doubts = np.sqrt(groups.noise("moments")[:, 1]) / groups.trusted_rows
+    variances = np.maximum(mean_squares - means * means, doubts).clip(_LEAST_SCALE * _LEAST_SCALE)
+    centres = model.centres.copy()
+    centres[places] = means
+    scales = model.scales.copy()
+    scales[places] = _HEADROOM * np.sqrt(variances)
+    return replace(model, centres=centres, scales=scales)

@@ -12,11 +12,17 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.sparse import SparseFlags, Whole
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
-from fedeffect.learner.site.sparse.own_lines import OwnLines
+from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
+from fedeffect.learner.site.sparse.targets import target_of
 from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_bands
-from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, MOST_SCORE, SITE_ROWS, Request
-from fedeffect.messages.learner.stages.problem import TREATMENT
+from fedeffect.messages.learner.sparse.request import (
+    COEFFICIENT_UNIT,
+    MOST_SCORE,
+    SITE_ROWS,
+    Request,
+    sparse_models,
+)
 from fedeffect.messages.sums import Vector
 
 Result = TypeVar("Result")
@@ -65,7 +71,7 @@ def _tally(request: Request, source: CohortHistory, rows: int) -> Sums:
         breadths.append(block_breadth)
     patients = counts / _ONE
     spread = patients * (1 - counts / weight)
-    return {"patients": patients, "spread": spread, "moments": _moments(np.concatenate(breadths))}
+    return {"patients": patients, "spread": spread, "moments": _moments(np.concatenate(breadths))[None]}
 
 
 @dataclass(frozen=True)
@@ -90,7 +96,7 @@ class _Design:
                 breadth(flags)[None],
             ]
 
-        key = replace(request, number=0, coefficients=request.coefficients[:0], stride=1.0).message()
+        key = replace(request, number=0, coefficients=request.coefficients[:0], strides=()).message()
         return cls(source.kept(key, rows, fields), spans(rows), len(request.fitted), source.cohort.workspace)
 
     def each(self, work: Callable[[SparseFlags, slice], Result]) -> Iterator[Result]:
@@ -116,19 +122,26 @@ class _Design:
 
 
 def _step(request: Request, design: _Design, sample: Sample) -> Sums:
-    earlier, latest = request.coefficients.astype(np.int64)
+    earlier, latest = request.coefficients.astype(np.int64).transpose(1, 0, 2)
     of_history = latest * (np.arange(design.width) < request.history_columns)
-    predictors = floats(design.row_sums(np.array([earlier, latest, of_history]))) * COEFFICIENT_UNIT
+    predictors = floats(design.row_sums(np.vstack([earlier, latest, of_history]))) * COEFFICIENT_UNIT
+    before, after, scores = np.split(predictors, 3)
     weights = design.by_row(_WEIGHTS)
-    treated = sample.labels[TREATMENT]
-    own = OwnLines.of(sample, request.problem, design.by_row(_BREADTH), weights)
-    before, after = (own.chances(predictor) for predictor in predictors[:2])
-    change = (after - before).clip(-request.stride, request.stride)
-    gradient, changed = design.column_sums(np.array([after - treated, change]) * weights)
-    information = own.information(predictors[2], after)
-    return {
-        "gradient": gradient,
-        "change": changed,
-        "information": information,
-        "moments": _moments(predictors[2]),
-    }
+    columns = own_columns(sample, request.problem, design.by_row(_BREADTH))
+    residuals = np.zeros_like(scores)
+    changes = np.zeros_like(scores)
+    information = np.zeros((len(scores), 2))
+    for m, model in enumerate(sparse_models(request.problem)):
+        target = target_of(sample, model)
+        rows = target.rows
+        if not len(rows):
+            continue
+        own = OwnLines.of(sample, columns, target, weights)
+        chances = own.chances(after[m, rows])
+        residuals[m, rows] = target.worth * (chances - target.labels)
+        change = target.worth * (chances - own.chances(before[m, rows]))
+        changes[m, rows] = change.clip(-request.strides[m], request.strides[m])
+        information[m] = own.information(scores[m, rows], chances)
+    gradient, changed = np.split(design.column_sums(np.vstack([residuals, changes]) * weights), 2)
+    moments = floats([_moments(score) for score in scores])
+    return {"gradient": gradient, "change": changed, "information": information, "moments": moments}

@@ -10,36 +10,46 @@ import numpy as np
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, expit, total
+from fedeffect.learner.site.sparse.targets import Target
 from fedeffect.learner.site.stages.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.sparse.request import MOST_SCORE
 from fedeffect.messages.learner.stages.models import Basis
-from fedeffect.messages.learner.stages.problem import TREATMENT, Problem
+from fedeffect.messages.learner.stages.problem import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 
 _INTERCEPT_PRECISION = 0.01
 _SLOPE_PRECISION = 4.0
 
 
+def own_columns(sample: Sample, problem: Problem, breadth: Floats) -> OwnColumns:
+    design = DesignColumns(problem.covariates)
+    basis = Basis.of(design, [(), *linear_terms(design)])
+    return OwnColumns.of(sample.features(basis), basis, breadth - total(breadth) / len(breadth))
+
+
 @dataclass(frozen=True)
 class OwnLines:
+    """Over the rows of one target."""
+
     sample: Sample
     regression: Regression
     columns: OwnColumns
+    offset: Floats
 
     @classmethod
-    def of(cls, sample: Sample, problem: Problem, breadth: Floats, weights: Floats) -> "OwnLines":
-        design = DesignColumns(problem.covariates)
-        basis = Basis.of(design, [(), *linear_terms(design)])
-        columns = OwnColumns.of(sample.features(basis), basis, breadth - total(breadth) / len(breadth))
-        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(basis), _SLOPE_PRECISION))
-        return cls(sample, Regression(sample.labels[TREATMENT], weights, "logistic", precisions), columns)
+    def of(cls, sample: Sample, columns: OwnColumns, target: Target, weights: Floats) -> "OwnLines":
+        rows = target.rows
+        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(columns.scales) - 1, _SLOPE_PRECISION))
+        regression = Regression(target.labels, target.worth * weights[rows], "logistic", precisions)
+        columns = OwnColumns(columns.features.take(rows, axis=1), columns.scales)
+        return cls(sample.with_codes(sample.codes[:0, rows]), regression, columns, target.offset)
 
     def chances(self, predictor: Floats) -> Floats:
-        """Of treatment. One more step is taken, since the change between two fits may be small."""
-        offset = predictor - total(predictor) / len(predictor)
+        """One more step is taken, since the change between two fits may be small."""
+        offset = self.offset + predictor - total(predictor) / len(predictor)
         fit = newton(self.sample, self.regression, self.columns, offset)
         gradient = self.columns.sums(fit.residuals[None])[0] - fit.precisions * fit.effects
         effects = fit.effects + linalg.solve_factored(fit.factor, gradient)

@@ -18,6 +18,7 @@ from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.learner.site.stages.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
+from fedeffect.messages.learner.regressions import CENSORED
 from fedeffect.messages.learner.stages.models import LEADING, SharedModels
 from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
 from fedeffect.messages.learner.stages.request import SITE_ROWS
@@ -49,11 +50,15 @@ class SiteModels:
             model.name: fine.means[:, m] if model.by_arm else fine.means[0, m]
             for m, model in enumerate(models.problem.models)
         }
+        if CENSORED[0] in means:
+            means["censored"] = np.array([means.pop(name) for name in CENSORED])
         residuals = (sample.labels[OUTCOME] - fine.observed(fine.means[:, OUTCOME])) * sample.worth[OUTCOME]
         balanced = (2 * fine.treated - 1) * (weights - fine.weights) * residuals / self.known_share
         control, treated = mean_of(fine.shared[:, OUTCOME], models.links[OUTCOME])
         expected = treated - control
-        return Fitted(fine.propensity, weights, means, expected, np.array([_removed(coarse, fine), balanced]))
+        return Fitted(
+            fine.propensity, weights, means, expected, np.array([removed_bias(coarse, fine), balanced])
+        )
 
 
 def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:
@@ -113,7 +118,7 @@ def _shared_correction(sample: Sample, predictions: Predictions) -> Floats:
     return shared_functions(sample, predictions, balance[None])[0]
 
 
-def _removed(coarse: Predictions, fine: Predictions) -> Floats:
+def removed_bias(coarse: Predictions, fine: Predictions) -> Floats:
     """Each row's part of the bias that the coarse models would have, were the fine ones true."""
     chances = np.array([1 - fine.held_propensity, fine.held_propensity])
     coarse_chances = np.array([1 - coarse.held_propensity, coarse.held_propensity])

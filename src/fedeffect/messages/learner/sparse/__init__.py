@@ -1,1 +1,1 @@
-"""The sparse stage: a propensity model on every common code in the patients' histories."""
+"""The sparse stage: models of treatment and censoring on every common code in the patients' histories."""

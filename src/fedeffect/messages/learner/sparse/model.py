@@ -1,4 +1,4 @@
-"""The final sparse model, which gives the dense learner two more covariates: a score, and the breadth."""
+"""The final sparse model, which gives the dense learner more covariates: its scores, and the breadth."""
 
 from dataclasses import dataclass
 
@@ -13,10 +13,9 @@ from fedeffect.exact.sparse import SparseFlags
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.messages.learner.sparse.columns import Histories, breadth
-from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT
+from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, sparse_models
 from fedeffect.messages.learner.stages.problem import Problem
 
-SCORES = 2
 _KEY = "sparse_model"
 
 
@@ -28,11 +27,15 @@ class SparseModel:
     checked: NDArray[np.int32]
     """The flags that are common enough for their balance to be measured, in rising order."""
     shares: NDArray[np.int32]  # of the patients who have each of those, in SHARE_UNITs
-    coefficients: NDArray[np.int16]  # of each flag, in COEFFICIENT_UNITs
-    centres: Floats  # (SCORES,)
+    coefficients: NDArray[np.int16]  # (models, flags), in COEFFICIENT_UNITs
+    centres: Floats  # (models + 1,)
     scales: Floats
-    penalty: float
-    """On the sum of the coefficients' sizes. It is 0 if too few patients answered for a fit."""
+    penalty: float = 0.0
+    """The propensity model's, on the sum of its coefficients' sizes. It is 0 if nothing could be fitted."""
+    information: float = 0.0
+    """The sum of e (1 - e) over the rows that were fitted, for their propensities e."""
+    optimism: float = 0.0
+    """The slope that chance alone gives the propensity's score on those rows."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -42,13 +45,13 @@ class SparseModel:
         return from_message(message, _KEY, cls) if _KEY in message.meta else None
 
     def codes(self, flags: SparseFlags) -> Shorts:
-        """(SCORES, rows)."""
-        score = flags.row_sums(self.coefficients.astype(np.int64)) * COEFFICIENT_UNIT
-        standard = (np.array([score, breadth(flags)]) - self.centres[:, None]) / self.scales[:, None]
+        """(models + 1, rows)."""
+        scores = [flags.row_sums(each) * COEFFICIENT_UNIT for each in self.coefficients.astype(np.int64)]
+        standard = (np.array([*scores, breadth(flags)]) - self.centres[:, None]) / self.scales[:, None]
         return np.rint(standard * CODE_UNIT).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)
 
 
 def with_scores(problem: Problem) -> Problem:
     """The dense learner's problem, when the scores follow the other rows of `ModelRows.codes`."""
-    covariates = (*problem.covariates, *[Covariate()] * SCORES)
+    covariates = (*problem.covariates, *[Covariate()] * (len(sparse_models(problem)) + 1))
     return replace(problem, covariates=covariates)

@@ -2,7 +2,7 @@
 
 count   the patients in each cell of a hash of the concepts, which fixes the flags
 tally   how common each column is, and how much it varies within sites
-step    the gradient of the propensity model's loss, and its change over the last step
+step    the gradient of each model's loss, and its change over the last step
 """
 
 from dataclasses import dataclass
@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.messages.learner.regressions import CENSORED
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.stages.problem import TREATMENT, Problem
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property
@@ -36,6 +37,11 @@ MOST_SCORE = 8.0
 _KEY = "sparse"
 
 
+def sparse_models(problem: Problem) -> list[int]:
+    """The places of the models that get a score: treatment, and then censoring in each arm."""
+    return [TREATMENT, *(m for m, model in enumerate(problem.models) if model.name in CENSORED)]
+
+
 @dataclass(frozen=True, eq=False)
 class Request:
     stage: Stage
@@ -47,9 +53,9 @@ class Request:
     shares: NDArray[np.int32]
     """Of the patients who have each, in SHARE_UNITs. In the tally they are only guesses."""
     coefficients: NDArray[np.int16]
-    """(2, fitted), in COEFFICIENT_UNITs: before the last step, and after it."""
-    stride: float = 1.0
-    """A patient's chance of treatment counts as changed by no more than this in that step."""
+    """(models, 2, fitted), in COEFFICIENT_UNITs: before the last step, and after it."""
+    strides: tuple[float, ...] = ()
+    """In each model, a patient's residual counts as changed by no more than this in that step."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -72,10 +78,13 @@ class Request:
     def layout(self) -> Layout:
         if self.stage == "count":
             return Layout((Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE),))
-        moments = part("moments", [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4])
+        moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
         if self.stage == "tally":
-            return Layout((part("patients", self.noise), part("spread", self.noise), moments))
-        gradient = part("gradient", self.noise)
-        change = part("change", self.noise * self.stride)
-        information = part("information", [COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16])
-        return Layout((gradient, change, information, moments))
+            return Layout(
+                (part("patients", self.noise), part("spread", self.noise), part("moments", [moments]))
+            )
+        models = len(self.strides)
+        gradient = part("gradient", [self.noise] * models)
+        change = part("change", np.outer(self.strides, self.noise))
+        information = part("information", [[COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
+        return Layout((gradient, change, information, part("moments", [moments] * models)))

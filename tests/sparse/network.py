@@ -1,11 +1,12 @@
 """Runs the sparse stage over a `World`'s sites in one process, with the floor and noise on every total."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from scipy import sparse
 
-from benchmarks.sparse.world import WINDOWS, World
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop import history
@@ -18,6 +19,20 @@ from fedeffect.messages.learner.stages.problem import Problem
 
 MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)
 PROBLEM = Problem((Covariate(),), MODELS, None, 0, "ate")
+WINDOWS = 2
+
+
+@dataclass(frozen=True)
+class World:
+    flags: sparse.csr_array  # column concept * WINDOWS + window
+    site: np.ndarray  # in rising order
+    age: np.ndarray
+    treated: np.ndarray
+
+    @property
+    def spans(self):
+        edges = np.searchsorted(self.site, np.arange(self.site[-1] + 2))
+        return [slice(start, stop) for start, stop in pairwise(edges)]
 
 
 class HeldHistory(history.StoredHistory):
@@ -34,10 +49,6 @@ class HeldHistory(history.StoredHistory):
         )
         starts = np.searchsorted(words, np.arange(flags.shape[0] + 1) << 32)
         self._files = {"starts": starts, "history": words.astype(np.uint32)}
-
-    def repeat(self, copies):
-        starts = np.cumsum(np.append(0, np.tile(np.diff(self._files["starts"]), copies)))
-        self._files = {"starts": starts, "history": np.tile(self._files["history"], copies)}
 
     def _read(self, file, kind, start, stop):
         return self._files[file][start:stop]
@@ -63,24 +74,36 @@ class Rows:
         return ModelRows(codes, self.treated[span], labels, everyone, lots, everyone[0])
 
 
-def sources_of(world: World, outcome, folder: Path):
+def sources_of(world: World, folder: Path):
     concepts = np.arange(world.flags.shape[1] // WINDOWS)
     hashed = concepts[np.argsort(history.concept_hashes(concepts))]
     sources = {}
     for at, span in enumerate(world.spans):
-        rows = Rows(world.age[span], world.treated[span], outcome[span], Workspace(folder))
+        rows = Rows(world.age[span], world.treated[span], world.treated[span], Workspace(folder))
         sources[f"site{at}"] = CohortHistory(rows, HeldHistory(world.flags[span], hashed), np.arange, str(at))
     return sources
 
 
-def fit(sources, limits, seed, missing=0.0):
-    """Each site misses each round with the chance `missing`."""
+def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vector: vector):
+    """Each round's state, and then the model. Each site misses each round with the chance `missing`."""
     rng = np.random.default_rng(seed)
     state = pipeline.begin(PROBLEM, WINDOWS, {site: source.cohort.rows for site, source in sources.items()})
     while isinstance(state, pipeline.State):
+        yield state
         request = state.request
-        present = tuple(site for site in sources if rng.random() >= missing)
-        exact = sum(answer(request, sources[site]) for site in present)
-        noisy = protected(request.layout, exact, limits, f"{seed} {request.number}".encode())
-        state = pipeline.advance(state, [total_of(request.layout, noisy, present, limits)])
-    return state
+        present = [site for site in sources if rng.random() >= missing]
+        *named, _ = state.batches(tuple((site,) for site in sources))
+        totals = []
+        for batch in (*named, set(sources).difference(*named)):
+            sites = tuple(site for site in present if site in batch)
+            if sites:
+                exact = sum(sent(request, site, answer(request, sources[site])) for site in sites)
+                noisy = protected(request.layout, exact, limits, f"{seed} {request.number} {sites}".encode())
+                totals.append(total_of(request.layout, noisy, sites, limits))
+        state = pipeline.advance(state, totals)
+    yield state
+
+
+def fit(*arguments, **options):
+    *_, model = states(*arguments, **options)
+    return model
