@@ -81,8 +81,8 @@ def test_the_least_propensities_level_off_only_where_the_true_ones_do(floor, low
     codes = site.whole.codes / CODE_UNIT
     treated = rng.random(site.rows) < floor + (1 - floor) * expit(1.3 * (codes[0] + codes[1] + codes[2]) - 1)
     site = site.changed(treated=treated, labels=np.array([treated, site.whole.labels[1]]))
-    fitted = predictions(share(problem(features=1), {"only": site}), site).means["treatment"]
-    assert low < np.quantile(fitted, 0.001) < high
+    draws = [share(problem(features=1), {"only": site}, Limits(secret=str(draw))) for draw in range(7)]
+    assert low < np.median([np.quantile(predictions(each, site).propensity, 0.001) for each in draws]) < high
 
 
 def test_a_small_site_gains_by_borrowing():

@@ -84,7 +84,6 @@ def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide(
     assert all(width(seed) < limit for seed in range(9, 100))  # about one draw in 30 is so wide
 
 
-@known("sites measure what a gap does to the controls only if it was known when the study was planned")
 def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohort():
     assert check(with_controls(below=80), "negative_controls").verdict == "pass"
 

@@ -16,7 +16,7 @@ from fedeffect.learner.site.stages.passes import Sample, rounded
 from fedeffect.learner.site.stages.predictions import Predictions
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
+from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
 from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, triangle
 from fedeffect.messages.learner.stages.survey import Survey
 from fedeffect.messages.sums import Vector
@@ -87,8 +87,6 @@ def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> 
     scores = sample.sums(models.basis, np.array([fit.residuals for fit in fits]))
     sums: dict[str, list[Floats]] = {"gradient": [], "curvature": [], "means": [], "level": []}
     diagonals = []
-    # Swapped arms reverse only the treatment's model, but they spoil every model by arm.
-    is_sound = fits[TREATMENT].effects[-1] > -1.5
     for fit, score, shared, coefficients in zip(
         fits, scores, models.shared, models.coefficients, strict=True
     ):
@@ -97,7 +95,7 @@ def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> 
         precisions[INTERCEPT] = 1e-6
         curvature, slopes = _profiled(joint, precisions)
         own_gradient = score[models.varied] - precisions * fit.effects[:-1]
-        used = shared * min(2 * fit.heed, 1.0) * is_sound
+        used = shared * min(2 * fit.heed, 1.0)
         gradient = score - linalg.matvec(slopes.T, own_gradient)
         gradient += linalg.matvec(curvature, coefficients) * fit.effects[-1]
         sums["gradient"].append(used * used * gradient)

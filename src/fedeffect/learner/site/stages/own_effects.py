@@ -1,7 +1,7 @@
 """A site's own effects, fitted to convergence with the shared coefficients held still."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from fedeffect.learner.site.stages.passes import Sample, rounded
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.stages.models import Basis, SharedModels
+from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.learner.stages.request import LARGEST_RESIDUAL, residual_scales
 from fedeffect.messages.learner.terms import Term
 from fedeffect.support.caching import cached_property
@@ -89,6 +90,7 @@ class OwnFit:
     residuals: Floats
     weights: Floats
     factor: Floats  # of the effects' curvature, with their prior's
+    is_swapped: bool = False  # whether the site treats the very patients whom the others do not
 
     @cached_property
     def variances(self) -> Floats:
@@ -102,7 +104,9 @@ class OwnFit:
 
     @property
     def heed(self) -> float:
-        """The site's multiple of the shared predictor."""
+        """The site's multiple of the shared predictor. With swapped arms, none of its models is heeded."""
+        if self.is_swapped:
+            return 0.0
         return min(max(1 + float(self.effects[-1]), 0.0), 2.0)
 
 
@@ -133,7 +137,8 @@ def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[Own
             freed = np.append(regression.precisions[:-1], 1.0)
             fit = newton(sample, regression._replace(precisions=freed), columns, offset)
         fits.append(fit)
-    return fits
+    is_swapped = bool(1 + fits[TREATMENT].effects[-1] < -0.5)
+    return [replace(fit, is_swapped=is_swapped) for fit in fits]
 
 
 class Regression(NamedTuple):
