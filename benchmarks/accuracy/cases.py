@@ -126,7 +126,7 @@ _FLAGGED = Measure("studies that flag anyone", m.anyone_flagged, at_most=0.05)
 
 def _as_if_pooled(
     title: str, worlds: tuple[str, ...], widest: float | None, most_error: float | None = None
-) -> Check:
+) -> list[Check]:
     """The goal of federating: as sharp as the pooled rows, with intervals that cover, and not too often."""
     covered = {"network": m.headline, "subgroup": m.subgroups, "site effect": m.sites("effect")}
     measures = (
@@ -134,11 +134,19 @@ def _as_if_pooled(
         _width("network", m.headline, widest),
         *(replace(_covers(what, intervals), at_most=0.98) for what, intervals in covered.items()),
         Measure("worst world's coverage", m.over_worlds(min, m.coverage(m.headline)), 0.85),
+    )
+    beside = (
+        _ERROR,
         Measure("pooled rows' error, in oracle SEs", m.error(m.pooled)),
+        _width("network", m.headline),
         _width("pooled rows'", m.pooled),
+        _covers("network", m.headline, None),
         _covers("pooled rows'", m.pooled, None),
     )
-    return Check(worlds, measures, draws=50, pooled=True, title=title)
+    return [
+        Check(worlds, measures, draws=50, title=title),
+        Check(worlds, beside, draws=10, pooled=True, title=f"{title}, beside the pooled rows"),
+    ]
 
 
 def _sized(worlds: tuple[str, ...], size: str) -> tuple[str, ...]:
@@ -147,11 +155,11 @@ def _sized(worlds: tuple[str, ...], size: str) -> tuple[str, ...]:
 
 CASES: dict[str, list[Check]] = {
     "small": [
-        _as_if_pooled("ordinary, 4,500 rows", _sized(clinical_worlds.NAMES, "small"), 1.25),
-        _as_if_pooled("harsh, 4,500 rows", _sized(ONE_CAUSE + TWO_CAUSES, "small"), 1.6, most_error=1.5),
+        *_as_if_pooled("ordinary, 4,500 rows", _sized(clinical_worlds.NAMES, "small"), 1.25),
+        *_as_if_pooled("harsh, 4,500 rows", _sized(ONE_CAUSE + TWO_CAUSES, "small"), 1.6, most_error=1.5),
     ],
-    "medium": [_as_if_pooled("ordinary, 60,000 rows", _sized(clinical_worlds.NAMES, "60k"), 1.15)],
-    "million": [_as_if_pooled("ordinary, 1M rows", _sized(clinical_worlds.NAMES, "1m"), 1.1)],
+    "medium": _as_if_pooled("ordinary, 60,000 rows", _sized(clinical_worlds.NAMES, "60k"), 1.15),
+    "million": _as_if_pooled("ordinary, 1M rows", _sized(clinical_worlds.NAMES, "1m"), 1.1)[:1],
     "scale": [
         *_each(HARSH_60M, *_ONE_WORLD, Measure("seconds a study", m.seconds), draws=2, peers=True),
         Check(HARSH_60M, _AT_SCALE, draws=2, peers=True),

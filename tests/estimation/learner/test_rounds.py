@@ -111,13 +111,17 @@ def test_the_order_of_the_covariates_changes_no_weight():
 
 
 def test_sites_may_miss_any_round_and_one_may_miss_all():
-    sites = studies.network([500] * 12)
     rng = np.random.default_rng(1)
 
     def reply(request, site, vector):
         return None if site == "site 00" or rng.random() < 0.3 else vector
 
-    assert_near_oracle(learned(sites, reply=reply), sites)
+    gaps = []
+    for seed in range(8):
+        sites = studies.network([500] * 12, seed)
+        found = studies.estimate(learned(sites, reply=reply), sites)
+        gaps.append((found.value - found.oracle) / found.error)
+    assert np.sqrt(np.mean(np.square(gaps))) < 0.6
 
 
 @pytest.mark.parametrize("silent", [0, 1, 2, 3, "imbalance", "multiply"])
