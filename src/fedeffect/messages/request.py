@@ -17,7 +17,6 @@ from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import without_unused
 
-CURVE_POINTS = 10  # times on a survival curve, by judgement: each adds an effect to every summary
 SHARED_STEPS = ("profile", "learn")
 """The rounds whose answers are computed from the request's core alone."""
 

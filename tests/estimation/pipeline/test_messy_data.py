@@ -11,7 +11,6 @@ from tests.estimation.pipeline.wards import (
     check,
     covers,
     entry,
-    redrawn,
     rows_of,
     run,
     true_effect,
@@ -152,16 +151,14 @@ def test_attrition_accounts_for_every_row():
 )
 def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
     sites = wards(3000, 1000, 1000, 1000)
-    before = [run(sites, redrawn(draw)).estimate for draw in range(6)]
+    sound, exact = (run(sites, options).estimate for options in (None, EXACT))
     sites["site_0"]["lab"] = recode(sites["site_0"]["lab"])
-    after = [run(sites, redrawn(draw)).estimate for draw in range(6)]
-    sound, estimate = before[0], after[0]
+    estimate = run(sites).estimate
     assert check(sound, "coding").verdict == "pass"
     assert "column 'lab' at 'site_0'" in check(estimate, "coding").sentence
     assert check(estimate, "coding").value == 1
     assert estimate.effect.estimate == pytest.approx(sound.effect.estimate, abs=sound.standard_error)
-    errors = [np.mean([each.standard_error for each in draws]) for draws in (before, after)]
-    assert errors[1] == pytest.approx(errors[0], rel=0.1)
+    assert run(sites, EXACT).estimate.standard_error == pytest.approx(exact.standard_error, rel=0.05)
 
 
 def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():

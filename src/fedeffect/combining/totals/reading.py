@@ -24,9 +24,9 @@ MOST_WITHOUT_CHOICE = 0.05
 """The share of patients who may have next to no chance of an arm, before overlap counts as poor."""
 _EMPTY = 0.002
 """An arm is empty among such patients if it holds under this share of them, beyond the noise."""
-_APART = 0.6
-"""Noise can make any thin tail look empty. So a tail counts only if it holds this share of the next wider
-one, as a barred kind of patient does. A smooth tail holds about 0.4."""
+_APART = np.array([[0.6], [0.7], [0.7]])
+"""Noise can make any thin tail look empty. So each tail counts only if it holds this share of the next wider
+one, as a barred kind of patient does. Steep but smooth tails hold about 0.5, 0.62 and 0.66."""
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
 _UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows

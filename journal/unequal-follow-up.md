@@ -1,0 +1,79 @@
+# Hospitals whose follow-up differs
+
+## The problem
+
+Two faults were suspected. The outside case `survival_site_short_of_horizon` had a headline that was about a standard error off, and the hazard ratio is not stratified by site.
+Both were real, and the second was far worse than expected. `tests/pooled/test_unequal_follow_up.py` has five such worlds, and all five failed before these changes.
+
+## The hazard ratio
+
+Weights make the arms alike in their mix of hospitals at time zero. Each site's weights for censoring were stabilised by that site's own curve for each arm, so they did nothing to keep that
+mix. Where risky hospitals follow the treated for less time, as when they took up a drug late, the late treated come from safe hospitals.
+
+| `short_arms`, 20,000 rows at 20 sites | Bias, in SD | Covers | Error, over the pooled analysis's |
+|---|--:|--:|--:|
+| Before, 20 draws: the hazard ratio; a secondary outcome's risk difference | -3.9; -4.8 | 1; 0 | 4.0; 4.7 |
+| After, 30 draws | 0.0; -0.2 | 27; 27 | 1.01; 1.01 |
+
+Where both arms of a hospital are followed alike, the hazard ratio was already right.
+
+| Option | Verdict |
+|---|---|
+| Stratify the Cox model by site | Not built. `summary-format.md` has its cost in noise, and it would leave the curves and the secondary outcomes' risks wrong |
+| Lower each site's longer arm to its shorter one | Not built. It needs nothing from the network, but mends only the ratio |
+| **Stabilise by the network's curve of censoring** | Chosen. The Census gives that curve roughly, and only its being common to all sites matters. A site is raised by at most 3, and beyond that both of its arms are lowered alike. The limit is a judgement |
+
+A coarse interval used to take the weight of one fine interval in it. That is wrong where a site's follow-up ends inside it, so weights now change by fine interval for every outcome.
+
+## A site that stops short
+
+Its patients' later risk comes from the models, on a time scale from the Census. That scale was the network's crude hazard, which falls as frail patients and risky hospitals leave. Each site divided out its own
+change of case mix, but a site with nobody at risk has none to measure.
+
+Four things changed.
+
+1. **The Census carries the models,** in a survival study. A site sends the events that its patients at risk would have, had each kept her hazard of the first fifth of follow-up. Every site sees that part, so
+   the scale does not depend on who is followed for longer. The site's fit is kept for Score, so the cost is one prediction of up to 32,768 rows.
+2. **The models' error in the time that was seen is carried through the time that was not.** Each patient's events less those expected get a further weight, of up to 2. Without it the sandwich saw none of the error
+   in a short site's own level.
+3. **The level is set exactly.** The models' hazards are constant in plain time. Each arm's are now rescaled to give as many events on the new scale.
+4. **The scale's own sampling error is added,** in proportion to the risk that was extrapolated.
+
+The first two were measured together, in five sites of 3,000 rows, of which one or two stop between days 100 and 200 of 365. The figures are before (60 draws) and after (250 other draws).
+
+| Hazard | Effect: bias over SD | Standard error over SD | Covers | Treated risk: bias over SD | Covers |
+|---|--:|--:|--:|--:|--:|
+| Constant, and most have the event | -0.42; -0.09 | 0.92; 1.02 | 92; 96% | -0.77; -0.18 | 85; 95% |
+| Constant and low | 0.04; 0.12 | 0.82; 1.00 | 95; 95% | -0.03; -0.11 | 90; 93% |
+| Falling, and doubled at the short sites | 0.12; 0.10 | 0.92; 1.02 | 95; 95% | -0.94; 0.15 | 78; 94% |
+| Rising | 0.81; 0.15 | 0.79; 1.00 | 80; 94% | -2.11; -0.20 | 35; 93% |
+
+The second row has no bias to remove, so it shows the second change by itself. The last two changes came from a harder world, in which half of the patients stop short with three times a rising hazard. There the treated risk was
+still 1.4 standard errors low, over ten draws. It passes its test with them, but what each gains was not measured.
+
+**The curves** cannot be mended by weights where a site has nobody left. In that harder world their late points are those of the safe hospitals. Where some follow-up is unseen and the curve's end is surely off the
+doubly robust risk, the gap is now shared out in proportion to the risk that accrues after censoring, and intervals allow for the move. Scaling the whole curve was tried earlier, and carried late noise to early points (`summary-format.md`).
+A secondary outcome has no model, so its risks only get an allowance of the same share. That is a guess, and fails if the hospitals differ in that outcome alone.
+
+## Censoring and events that both cross
+
+In `test_follow_up_shapes.py`, both hazards have a shape that depends on severity, so both models are wrong. The test passed by a hair. These are the biases of the two arms' risks at 300,000 rows, as means of five or ten draws.
+
+| The site's Cox model of censoring | Control | Treated | The effect's standard error |
+|---|--:|--:|--:|
+| Release 0.4.0, which also had one of the event | -0.0032 | -0.0024 | 0.0032 |
+| Slopes for each fifth of follow-up | -0.0073 | -0.0056 | 0.0027 |
+| For eight pieces, with short early ones | -0.0058 | -0.0020 | 0.0027 |
+| For the five coarse intervals | -0.0050 | -0.0022 | 0.0026 |
+| **The same, with the square of the event's log hazard** (and the exact level, above) | -0.0011 | -0.0020 | 0.0025 |
+
+## A horizon that nobody reaches
+
+The interval used to be as wide as it could be, even where nearly everyone had had the event. It now allows only for those who had none when last seen, and for nothing if they are under 5%.
+Noise took that share over 5% in 3 of 12 draws of a world where it is about 3%, so the decision takes one deviation of the noise off those exposed; then none of 12 did.
+
+## Wrong guesses
+
+- A first world of short sites seemed to show arms' risks that were five times as far off as the pooled analysis's. Three sites had been refused, because a secondary outcome's times looked like other units. Only the main outcome's time was
+  excused for being of a shorter period. Every column of times now is.
+- A site with shorter times and more events is still asked about its units, since those look the same. The dictionary settles it.
