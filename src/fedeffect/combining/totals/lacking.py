@@ -24,9 +24,10 @@ from fedeffect.support.caching import cached_property
 _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
 _UNSHARED = 0.7
 """Of the foreseen bias. It takes covariates to be independent, but the others usually stand in for a part."""
-_IN_FULL = 0.25
+_IN_FULL = 0.35
 """An interval allows in full for a kind of bias that has this probability, and in part for a less likely
 one."""
+_MOST_LEARNED = 2.0  # times the part of a bias that is left in the gap
 _SURE, _LIKELY = 0.95, 0.8
 _OFF_CENTRE, _FAR_OFF_CENTRE = 1.5, 6.0
 """Sites are set aside if they are surely biased and move the headline by the first of these many standard
@@ -61,7 +62,8 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
             log(_PRIOR) - (np.square(gap - centres) / (doubts + chance) + log(doubts + chance)) / 2
         )
         heed = doubts / (doubts + chance)
-    means = centres + heed * (floats([[gap], [gap + by_mix]]) - centres)
+    learned = np.median([0.0, by_mix, _MOST_LEARNED * gap])
+    means = centres + heed * (floats([[gap], [gap + learned]]) - centres)
     further = Z_95 * (np.sqrt(error * error + (1 - heed) * doubts) - error)
     counted = np.clip((probabilities - _PRIOR[-1]) / (_IN_FULL - _PRIOR[-1]), 0.0, 1.0)
     sides = counted * floats([further + means, further - means])
