@@ -23,8 +23,9 @@ from fedeffect.study.spelling import some_of
 _UNSEEN_SWAY, USUAL_SHARE = 0.5, 0.3
 """Where no model tells: the log odds of treatment that the missing covariates explain, and the share of an
 outcome's standard deviation. Both are judgements."""
-_HARMLESS_SWAY = 2.0
-"""Over the root of the rows. It can bias an effect by 0.3 standard errors: not worth a batch's noise."""
+_HARMLESS_SWAY = 4.0
+"""Over the root of the rows. Chance gives a useless covariate up to this much, which is not worth the noise
+of a further batch."""
 _MOST_NAMED = 5
 _LEAST_ARM_ROWS = 60  # that a batch must expect, or it may stay under the floor
 

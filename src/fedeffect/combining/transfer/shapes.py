@@ -43,7 +43,10 @@ def _slopes(borrowing: Borrowing) -> tuple[Floats, Floats]:
     information = form[:, 1:-1, 1:-1]
     identity = np.eye(evidence.columns - 1)
     spreads = tail_spreads(evidence, model.guess.spread)[SHAPE]
-    prior = model.guess.tail_share * TAIL_WEIGHT + (1 - model.guess.tail_share) * (TAIL_WEIGHT == 0)
+    # A few sites cannot show that none strays.
+    least = (evidence.degrees[SHAPE] > 0) / max(evidence.sites, 2)
+    strays = np.maximum(model.guess.tail_share, least)[:, None]
+    prior = strays * TAIL_WEIGHT + (1 - strays) * (TAIL_WEIGHT == 0)
 
     slopes = np.zeros((evidence.sites, len(identity)))
     squares = np.zeros_like(information)
