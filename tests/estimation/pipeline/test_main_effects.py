@@ -64,12 +64,13 @@ def test_skewed_confounders_that_act_linearly_leave_little_bias(options, draws):
 
 @pytest.mark.parametrize(("rows", "count"), [(200_000, 3), (100_000, 12)])
 def test_a_skewed_confounder_leaves_little_bias_in_a_large_study(rows, count):
-    assert abs(np.mean([skewed_bias(seed, rows, 0.1, count=count) for seed in range(4)])) < 0.5
+    """The noise has no bias, and one draw of it is larger than the limit, so it is left out."""
+    assert abs(np.mean([skewed_bias(seed, rows, 0.1, EXACT, count=count) for seed in range(4)])) < 0.5
 
 
 def test_a_skewed_confounder_leaves_little_bias_at_many_small_sites():
     """One draw varies by about the limit, so this takes eight. `test_open_biases` holds each to it."""
-    biases = [skewed_bias(seed, 136_000, 0.1, sign=sign, count=40) for seed in range(4) for sign in (1, -1)]
+    biases = [skewed_bias(seed, 136_000, 0.1, EXACT, sign, count=40) for seed in range(4) for sign in (1, -1)]
     assert abs(np.mean(biases)) < 0.5
 
 

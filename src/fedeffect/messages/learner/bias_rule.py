@@ -42,7 +42,7 @@ def further_move(evidence: Floats, noise_variances: Floats) -> float:
     interval's end on that side allows for a bias of this size, and the other end for none.
     """
     move = float(total(evidence))
-    noise = float(total(noise_variances))
+    noise = 4 * float(total(noise_variances))  # a move within two deviations of the noise is no evidence
     if move * move <= noise:
         return 0.0
     return _FURTHER * (move - noise / move)
