@@ -249,6 +249,10 @@ def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:
     return groups
 
 
+def _if_trimmed(estimate: "Estimate") -> str:
+    return ", after trimming" if estimate.trimming else ""
+
+
 def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     """The figures shown beside the headline.
 
@@ -257,7 +261,10 @@ def key_figures(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     places = decimals(estimate.effect)
     contributed = sum(site.status in CONTRIBUTED for site in estimate.sites)
     if estimate.estimand:
-        yield "Estimand", f"The effect {POPULATIONS[estimate.estimand]} ({estimate.estimand})"
+        yield (
+            "Estimand",
+            f"The effect {POPULATIONS[estimate.estimand]} ({estimate.estimand}){_if_trimmed(estimate)}",
+        )
     labels = estimate.labels
     yield f"With {labels.treated if labels else 'treatment'}", interval(estimate.arms.treated.outcome, places)
     yield (
@@ -307,7 +314,10 @@ def estimands(estimate: "Estimate") -> Iterator[tuple[str, str]]:
     }
     for name, value in intervals.items():
         if value:
-            yield name, (ratio if name.endswith("ratio") else interval)(value)
+            yield (
+                name + _if_trimmed(estimate) * name.startswith("Effect"),
+                (ratio if name.endswith("ratio") else interval)(value),
+            )
     if needed := others.number_needed_to_treat:
         most = "no effect" if needed.high is None else number(needed.high)
         name = f"Patients to treat for one event {needed.events}"
