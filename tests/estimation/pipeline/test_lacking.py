@@ -84,14 +84,16 @@ def test_a_lab_that_confounds_nothing_costs_nothing(law, late):
 
 
 def test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place():
-    """Chance in the misfit's allowance moves one study's width by up to a third, either way."""
-    ratios = []
+    """The noise moves a standard error by 3% either way, so the median is of widths in standard errors."""
+    ratios, errors = [], []
     for seed in range(8):
         law = {"dies_by": "sodium", "strength": 0.3} if seed % 2 else {}
         whole, lacking = (study(network([["sodium"]] * n, seed=seed, **law)).estimate for n in (0, 4))
         assert not set_aside(lacking) and not lacking.warnings
         ratios.append(width(lacking.effect) / width(whole.effect))
-    assert np.median(ratios) < 1.03 and np.mean(ratios) < 1.08 and max(ratios) < 1.35
+        errors.append(lacking.standard_error / whole.standard_error)
+    assert np.median(np.divide(ratios, errors)) < 1.03
+    assert np.mean(ratios) < 1.08 and max(ratios) < 1.35
 
 
 def test_the_reason_gives_the_lines_that_keep_a_site_in():
