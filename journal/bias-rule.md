@@ -1,6 +1,6 @@
 # One rule for the bias that is left
 
-`messages/learner/bias_rule.py` is the rule, and `python -m benchmarks.accuracy.learner` measures it.
+`messages/learner/bias_rule.py` is the rule, and `python -m benchmarks.accuracy` measures it.
 
 ## The problem
 
@@ -11,7 +11,7 @@ studies of the blind worlds.
 ## The rule
 
 **The interval allows the estimate to move on, in the same direction, by twice as far as the last refinements moved it.** The refinements
-are the balancing, and the weak terms: those whose χ², added over the two models, is under 50 + 0.15 √rows. A site's own terms are judged by
+are the balancing, the last third of a neural network's training, and the weak terms: those whose χ², added over the two models, is under 40 + 0.15 √rows. A site's own terms are judged by
 its own rows. The far end of the interval is the folded normal's for that bias, and the near end is the plain one.
 
 The weak terms' move is not a difference of two estimates. It is the bias that the models would have without those terms, were the full
@@ -46,10 +46,24 @@ and 1 at 1M, on seeds under 10. The multiple is 2 throughout.
 
 [The learner's entry](pooled-learner.md) has the figures on fresh seeds.
 
+## Three later changes
+
+- **The threshold began at 50 + 0.15 √rows.** Harsh worlds then covered 99% at 1.6 times the oracle's width. With 40, and a dearer sine, the width was 1.47 on the same 55 draws, which all covered.
+- **A move within two deviations of its noise counts as none.** With one, noise alone gave a small trial an allowance of a quarter of a standard error.
+- **A neural network's outputs displace the weak terms.** At 60M rows `blind-3` was 4.2 standard errors off with an allowance of 0.3. The allowance for a lacking covariate had hidden that.
+  So the coarse models now use the network as it was after four turns of six. Cells are in the standard errors of 60M rows, from studies of 8M with no noise.
+
+| World | Gap | Move since turn 2 | 3 | 4 | 5 | 6 (weak terms alone) |
+|---|--:|--:|--:|--:|--:|--:|
+| `layers` | 0.9 | -21 | -3.3 | -1.5 | -0.8 | -0.3 |
+| `blind-1` | -2.1 | 57 | 20 | 9.5 | 4.4 | 2.5 |
+| `blind-3` | -3.7 | 5.9 | 1.2 | 1.9 | 0.9 | 0.4 |
+| `blind-7` | 10.4 | -30 | -9.1 | -4.3 | -2.4 | -1.6 |
+
+Every move has the right sign, but its size is a poor guide. Turn 4 is the latest at which twice the move comes near the gap in all four, and it is nine times too much in `blind-1`.
+
 ## What it misses
 
 - Confounding that leaves no weak terms. `stroke-score` has a sharp edge in a product of three covariates. At 2M rows it was 0.6 standard
   errors off, and the interval widened by 2%.
-- What a neural network has yet to learn. Its outputs are strong terms that displace the weak ones. At 2M rows `blind-3` was 0.9 off with no
-  widening. That would be several standard errors at 60M rows, where 0.4.0's probe measures something that this rule does not.
-- A subgroup is given the whole study's allowance, which was not tested here.
+- A subgroup is given the whole study's allowance. A restated estimand has its own.

@@ -1,7 +1,7 @@
 # One learner, on the network's totals
 
-The code is in the three `stages` packages, of `messages/learner`, `learner/planning` and `learner/site`.
-`python -m benchmarks.accuracy.learner` gives the figures. [Noise](noise-in-fitting.md) and [the rule for bias](bias-rule.md) have their own entries.
+The code is in `messages/learner`, `learner/planning` and `learner/site`.
+`python -m benchmarks.accuracy` gives the figures. [Noise](noise-in-fitting.md) and [the rule for bias](bias-rule.md) have their own entries.
 
 ## The problem
 
@@ -103,3 +103,53 @@ networks, and none of nine draws with thin tails was widened.
 With every study sent this way, all nine of `pooled` passed on three seeds: `balance_contradicts_itself`, `contraindication_at_small_sites`, `covariate_order_moves_estimate`,
 `event_counts_mislead`, `few_treated_at_each_site`, `index_year_ruins_survival`, `rare_flags_widen`, `rare_harm_missed` and `table_one_counts_are_noise`. With 300 flags the
 interval is 1.03 times the pooled one.
+
+## What 0.4.0's tests found
+
+Sending every study this way put the learner under the older tests. Each row is one change, measured by itself.
+
+| Fault | Cause | Change | Result |
+|---|---|---|---|
+| With barred patients, the overlap estimand was up to twice as wide as in 0.4.0 | Balancing strained each arm to stand for patients of whom it had none | An arm stands only for the share that its held chance allows | Width 0.057 to 0.030 for a barred level, and 0.12 to 0.033 for clusters. The headline's standard error fell by up to two thirds |
+| Under separation, 2 draws of 40 gave a narrow interval, up to 8 standard errors off | Saturated rows have no curvature, so the terms that saturated them looked idle and were dropped (the Hauck-Donner effect) | No row has under a tenth of the mean weight in the curvature | 0 of 40 |
+| At large sites the shared coefficients stalled, one at 2.8 for a truth of 5 | Each site's multiple of the predictor took up the rest, and left no gradient | A site hands its multiple back to the terms | I took this for the cause of the row above. Alone, it made that worse, at 10 of 40. With the floor it is 0 of 40, and a bar's coefficient reaches 7.5, not 2.4 |
+| Weights were 1.13 times the oracle's where 3% are treated against all odds | The link could not level off | A hinge towards each end of each linear predictor goes on offer | 1.01 to 1.04 in eight draws of nine. With four hinges it was 1.05 to 1.12, since an inner knot won, and six were no better |
+| At 1,500 rows, 10 to 24 terms were kept for one rule | The best of 1,024 sines earns about 18 by chance | A sine of several columns costs 15 | 4 to 11 terms, and the risks' error went from 0.13 to 0.08. With the second and third changes too, the gap at 4,500 rows went from 0.63 to 0.49 in ordinary worlds and from 0.95 to 0.88 in harsh ones, in a fifth less time |
+| A lone site's models had 25 idle terms | Its guesses were judged on the rows that suggested them | They are left out | The divergence from the true chances fell from 94 to under 60 |
+| A reversed outcome moved everyone's intercept, and swapped arms hid a modifier from the survey | The site was muted only in the gradient of the reversed model | It sends no level, and with swapped arms nothing for any model | Others' risks were off by 0.035 and 0.075, and now by 0.032 and 0.047. Without the site they are off by 0.030 and 0.049 |
+| A bar on 3% of patients was not allowed for, and a subgroup with full overlap was 18 times too wide | A bar had to hold 5%, and any subgroup might hold it all | A small bar counts if its shape is beyond the noise. Each subgroup counts its own | Both tests pass |
+
+**A threshold on a score.** Sigmoids along the fitted sum of steps ([the code](paths/thresholds_on_steps.py)) took the bias of a rule of two signs in four from 1.3 to 0.8 standard errors,
+over eight networks. But they took a rule of three signs from 0.5 to 1.0, and one strong term displaced the weak ones, so the allowance fell from 4.8 to 0.5. They are not used.
+
+**Quick waves.** A third of the surveyed frequencies are now two or four times as quick. Cells are the median bias, and the worst, in standard errors, over eight networks of 6,000 rows with a wave along five covariates.
+
+| Radians for each standard deviation | 2.5 | 3.8 | 5.0 | 8.4 |
+|---|--:|--:|--:|--:|
+| Before | 0.3, 1.1 | 2.3, 14.7 | 14.4, 15.9 | 13.9, 14.8 |
+| Now | 0.3, 0.7 | 0.8, 1.2 | 5.4, 15.0 | 13.9, 14.6 |
+
+A frequency must fall within about 2 radians of the wave's to show it, so the number needed grows as the fifth power of the speed.
+
+**Cost.** In one process, each site decoded the request, rebuilt the survey and vetted its table in every round. Sharing those took a study of 30 small sites from about 12 core-seconds to 6.
+
+## At 60M rows
+
+One draw of each world, on seed 0. The gap is in the oracle's standard errors, and has noise of about 0.45.
+
+| World | `waves` | `layers` | `pockets` | `protocols` | `blind-3` | `blind-1` | `blind-7` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Gap | -0.4 | -0.4 | -0.6 | 3.5 | -3.9 | -4.1 | 20.3 |
+| Terms kept | 43 | 29 | 72 | 174 | 93 | 194 | 220 |
+| 0.3.0's error, over five draws | 1.3 | 2.5 | 3.0 | 4.1 | 2.4 | 7.3 | 3.5 |
+
+I expected the room of 280 terms to bind, and it never did. In `blind-7` each hospital weighs eight ridges in its own way, and 0.4.0's gap on the same draw is 7.7.
+
+| Change, each on top of the first | Gap |
+|---|--:|
+| A site weighs the strong terms in its own way | 17.3 |
+| Ten cycles of the search, not five | 17.5 |
+| A neural network, which two sites of six had called for | 10.8 |
+
+So where the trainers have 10M rows, one faint direction at half of the searching sites now calls for a network. This world is still worse than in 0.4.0.
+A study took 80 to 135 seconds on eight processes of an overloaded machine, where 0.4.0 took 40. No process passed 830 MB.

@@ -19,6 +19,7 @@ from fedeffect.messages.learner.stages.request import PROPOSAL
 from fedeffect.messages.learner.terms import Atom, column, pack, unit
 from fedeffect.messages.protocol import Limits
 from tests.estimation.learner.network import (
+    allowance,
     make_site,
     make_sites,
     predictions,
@@ -143,6 +144,12 @@ def test_wild_weights_from_every_site_cannot_stop_the_study(few_rows, monkeypatc
     shared = after_finding(faint_terms(30), few_rows, link)
     assert shared.deep.weights.min() == 32767
     assert all(np.isfinite(mean).all() for mean in predictions(shared, few_rows["site 0"]).means.values())
+
+
+def test_the_last_of_the_training_counts_as_evidence_of_bias(few_rows):
+    shared = after_finding(faint_terms(30), few_rows)
+    as_if_settled = replace(shared, deep=replace(shared.deep, earlier=shared.deep.weights))
+    assert allowance(shared, few_rows) < min(allowance(as_if_settled, few_rows), 0)
 
 
 def test_training_goes_on_without_a_site_that_misses_its_turns(few_rows):

@@ -21,11 +21,19 @@ def test_a_bedside_rule_leaves_the_estimate_centred_at_tiny_sites():
     assert errors(studied(network(0, two_signs, (150,) * 30))) < 2
 
 
-@known("the search has no term for a quick wave along several covariates")
-def test_a_shape_beyond_the_search_is_covered():
-    def wave(c):
-        return 1.5 * np.sin(c["age"] / 3 + 1.5 * c["urea"] + c["pressure"] / 3 + c["oxygen"] + c["pulse"] / 4)
+def wave(c, speed=1.0):
+    along = c["age"] / 3 + 1.5 * c["urea"] + c["pressure"] / 3 + c["oxygen"] + c["pulse"] / 4
+    return 1.5 * np.sin(speed * along)
 
+
+def test_a_wave_along_five_covariates_is_found():
+    """Unadjusted, each is 14 standard errors off."""
+    networks = [network(seed, lambda c: wave(c, 0.45), (3000,) * 2) for seed in range(5)]
+    assert np.median([errors(studied(sites)) for sites in networks]) < 2.5
+
+
+@known("no frequency that is surveyed comes near so quick a wave along so many covariates")
+def test_a_shape_beyond_the_search_is_covered():
     assert covers(studied(network(0, wave, (3000,) * 2)).estimate.effect, 0)
 
 
