@@ -224,5 +224,8 @@ def furthest_mean(measure: Measure) -> float:
 
 
 def _nobody(tails: Noisy) -> Floats:
-    """The most who may seem to be in an arm against the odds, if it has next to none of their kind."""
-    return _EMPTY * tails.values[sealed.UNLIKELY] + _SURE * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
+    """The most who may seem to be in an arm against the odds, if it has next to none of their kind.
+
+    It allows three deviations of the noise, since a bar that is missed gives a wrong answer.
+    """
+    return _EMPTY * tails.values[sealed.UNLIKELY] + 3 * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
