@@ -58,6 +58,9 @@ PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariat
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
 figures. journal/privacy-of-totals.md measures it."""
 
+_PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
+"""The same of the proxies' moments, reckoned roughly from the least noise that they have."""
+
 _COUNTED = 1 / (dry_run_summary.NOISE * dry_run_summary.NOISE)
 DRY_RUN = Cost(outcome=_COUNTED, member=ROWS_COST + 1 / (COUNT_NOISE * COUNT_NOISE), criterion=2 * _COUNTED)
 
@@ -69,14 +72,15 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
     cost += _of_traits(int(summary.arrays["rows"][0]))
     if own := request.own_plan(summary):
         cost += _Reading(own, sealed.score_layout(own), step).cost()
-    return cost
+    return cost + _PROXIES * bool(request.question.proxies)
 
 
 def expected_cost(question: Question) -> Cost:
     """The cost of a small study of this question, before it is planned. A larger one has more noise."""
     others = sorted(other.kind for other in other_outcomes(question))
     kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
-    return _of_small_study(kinds, len(question.subgroups), bool(question.modifiers))
+    cost = _of_small_study(kinds, len(question.subgroups), bool(question.modifiers))
+    return cost + _PROXIES * bool(question.proxies)
 
 
 @lru_cache(maxsize=64)

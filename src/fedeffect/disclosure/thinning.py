@@ -1,8 +1,7 @@
 """Subsampling, for figures that cannot carry noise: each study leaves out a secret share of the patients.
 
-Those figures are the Fit rounds' sums, since noise at every small site would spoil the pooled fit, and all
-that is not a sum: quantiles, learned terms and a neural network's weights. Two studies then differ in many
-patients, so their difference does not isolate one.
+Those figures are all that is not a sum: quantiles, learned terms and a neural network's weights. Two studies
+then differ in many patients, so their difference does not isolate one.
 """
 
 import numpy as np
@@ -12,9 +11,8 @@ from fedeffect.disclosure.noise import Noise
 from fedeffect.exact.random import drawn_below, hash64
 from fedeffect.messages.protocol import Limits
 
-IN_SUMS, IN_SHAPES = 0.8, 0.95
-"""The shares of patients kept for sums, and for all else, which a patient moves far less. They are judgements
-between precision and privacy, and journal/shared-models-privacy.md measures what they hide."""
+IN_SHAPES = 0.95
+"""The share of patients kept. It is a judgement, and journal/shared-models-privacy.md measures what it hides."""
 
 
 def is_kept(places: NDArray[np.intp], share: float, limits: Limits, study: object) -> NDArray[np.bool_]:
