@@ -30,11 +30,6 @@ def known(reason):
 
 
 CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
-TABLE = pytest.mark.xfail(
-    strict=False,  # the fitted models decide how heavy her weight is, and they follow the noise
-    raises=AssertionError,
-    reason="Table 1 takes weights that are limited for the headline's noise, which is larger.",
-)
 
 
 def beyond_the_limit(layout, without, with_her):
@@ -130,12 +125,7 @@ def moved_too_far_at_a_site(request, columns, folder):
 
 
 def test_nor_does_one_at_a_site_that_fits_its_own_effects(scored, tmp_path):
-    assert moved_too_far_at_a_site(*scored, tmp_path).keys() <= {"table"}
-
-
-@TABLE
-def test_nor_does_she_in_table_1(scored, tmp_path):
-    assert "table" not in moved_too_far_at_a_site(*scored, tmp_path)
+    assert moved_too_far_at_a_site(*scored, tmp_path) == {}
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,8 @@ from fedeffect.exact.random import drawn_below, hash64
 from fedeffect.messages.protocol import Limits
 
 IN_SHAPES = 0.95
-"""The share of patients kept. It is a judgement, and journal/shared-models-privacy.md measures what it hides."""
+"""The share of patients kept. It is a judgement, and journal/shared-models-privacy.md measures what it
+hides."""
 
 
 def is_kept(places: NDArray[np.intp], share: float, limits: Limits, study: object) -> NDArray[np.bool_]:

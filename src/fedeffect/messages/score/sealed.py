@@ -278,7 +278,10 @@ def table_noise(plan: ScorePlan) -> Floats:
     fraction = np.sqrt(np.maximum(len(shares) / patients, _TABLE_SHARE * _TABLE_SHARE))
     spread = np.sqrt(np.where(shares < 1, shares * (1 - shares), 1.0) * patients)
     noise = np.maximum(np.minimum(fraction, _MOST_TABLE_SHARE) * spread, COUNT_NOISE) * plan.rows_each
-    return np.stack([noise, noise])
+    weighted = noise.copy()
+    heaviest = plan.headline.rows_noise / plan.headline.usual_weight * plan.rows_each
+    weighted[:, -1] = np.maximum(noise[:, -1], heaviest)  # each arm's total has every heavy patient
+    return np.stack([noise, weighted])
 
 
 def table_reach(plan: ScorePlan) -> float:

@@ -162,7 +162,8 @@ def _block_sums(
             bins = bins_of(features, block, losses.unknown_traits)
             yield from profile_sums(plan, features, bins, rows, scored.fitted, outcome)
         if plan.shares:
-            yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows))}
+            limits = table.bin_limits(plan, encoding)
+            yield {"table": table.histograms(encoding, block, table.table_weights(plan, rows), limits)}
         for other, sums in other_sums(measures[populations:], whole, block.others, block.at_risk):
             yield _named(other, sums)
 

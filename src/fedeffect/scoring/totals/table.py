@@ -1,6 +1,7 @@
 """A site's sums for Table 1, by way of each covariate's histogram."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.score.sealed import table_noise, table_reach
 from fedeffect.messages.score.table_terms import table_columns, term_count
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
@@ -21,17 +23,37 @@ def table_weights(plan: ScorePlan, rows: WeightedRows) -> Floats:
     plain = np.minimum(rows.room(np.ones(len(rows.weights)), most_rows), 1.0) * rows.inside
     control, treated = headline.usual_weight * headline.what.recorded / plan.rows_each
     relative = rows.limited(headline.furthest).weights / np.where(rows.treated, treated, control)
-    return np.stack([plain, relative - plain])
+    added = relative - plain
+    room = rows.room(np.abs(added), FURTHEST * table_noise(plan)[1, :, -1])
+    return np.stack([plain, added * np.minimum(room, 1.0)])
 
 
-def histograms(encoding: Encoding, block: Block, weights: Floats) -> Whole:
+@lru_cache(maxsize=2)
+def bin_limits(plan: ScorePlan, encoding: Encoding) -> list[Floats]:
+    """For each covariate's bins in each arm, the weight at which a patient moves a term as far as she may."""
+    furthest = FURTHEST * table_noise(plan)[0]
+    limits = []
+    for column in table_columns(encoding):
+        values = np.maximum(np.abs(column.values(table_reach(plan))), 1 / ONE)
+        limits.append((furthest[:, column.terms, None] / values).min(axis=1).ravel())
+    return limits
+
+
+def histograms(encoding: Encoding, block: Block, weights: Floats, limits: Sequence[Floats] = ()) -> Whole:
     """For each row of `weights`: every covariate's bins in each arm, end to end, and then each arm's
-    total."""
+    total. `limits` are as `bin_limits` gives them."""
     whole = rounded(weights)
     pieces = []
-    for column, codes in zip(table_columns(encoding), block.codes, strict=True):
+    patient = np.cumsum(block.first)
+    her_rows = np.bincount(patient)[patient]
+    heaviest = np.abs(weights * her_rows).max(initial=0.0)
+    for at, (column, codes) in enumerate(zip(table_columns(encoding), block.codes, strict=True)):
         cells = column.bins_of(codes) + column.bins * block.treated.astype(np.intp)
-        pieces.append(np.array([np.bincount(cells, each, 2 * column.bins) for each in whole]))
+        held = whole
+        if limits and limits[at].min() < heaviest:
+            most = rounded(limits[at][cells] / her_rows)
+            held = whole.clip(-most, most)
+        pieces.append(np.array([np.bincount(cells, each, 2 * column.bins) for each in held]))
     pieces.append(np.stack([summed(whole[:, ~block.treated]), summed(whole[:, block.treated])], axis=1))
     return np.hstack(pieces).astype(np.int64).T.ravel()
 
