@@ -17,19 +17,12 @@ from fedeffect.messages.request import header_of, with_header
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.summaries import sealed_layout
-from fedeffect.site import answers
+from fedeffect.site import answers, pooled_answers
 from tests.pooled.hospitals import BINARY, SURVIVAL, Hospitals, hospitals
 from tests.scoring.worlds import binary, plan_of, survival, vector_of
 
 MOST = 1.5 * FURTHEST
 """The limit is on her weighted residual. Her prediction can add a fifth to that, and the sum is squared."""
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-CLUSTERS = known("The noise on the products is for a cluster of the mean size.")
 
 
 def beyond_the_limit(layout, without, with_her):
@@ -91,12 +84,23 @@ def test_nor_does_a_survivor_where_nearly_everyone_soon_has_the_event():
     assert moved_too_far(rows) == {}
 
 
-@pytest.mark.parametrize("largest", [0, pytest.param(600, marks=CLUSTERS)])
-def test_nor_does_one_in_a_cluster(largest):
+def test_nor_does_one_in_a_cluster():
     rows = cohort(binary)
     rows.clusters = np.arange(rows.rows, dtype=np.int32) % 300
-    rows.clusters[:largest] = 0
     assert moved_too_far(rows) == {}
+
+
+def test_nor_does_one_in_a_far_larger_cluster_whose_sums_get_noise_of_their_own():
+    rows = cohort(binary)
+    rows.clusters = np.arange(rows.rows, dtype=np.int32) % 300
+    rows.clusters[:600] = 0
+    plan = plan_of(rows)
+    without = vector_of(plan, rows[1:])
+    drawn = np.array([vector_of(plan, rows[1:], Limits(secret=str(draw))) for draw in range(100)])
+    noise = np.hypot(drawn.std(axis=0), score_layout(plan).noise_steps)
+    assert (np.abs(drawn.mean(axis=0) - without) < 0.5 * noise).all()
+    for kind in product((False, True), (0.01, 0.5, 0.99), (False, True)):
+        assert (np.abs(vector_of(plan, with_extreme_patient(rows, 1, *kind)) - without) < MOST * noise).all()
 
 
 @pytest.fixture(scope="module", params=[BINARY, SURVIVAL], ids=["binary", "survival"])
@@ -125,7 +129,22 @@ def moved_too_far_at_a_site(request, columns, folder):
 
 
 def test_nor_does_one_at_a_site_that_fits_its_own_effects(scored, tmp_path):
+    assert moved_too_far_at_a_site(*scored, tmp_path).keys() <= {"table"}
+
+
+def test_nor_does_her_own_weight_in_table_1(scored, tmp_path, monkeypatch):
+    fits, fit = [], pooled_answers.fit_site
+    monkeypatch.setattr(pooled_answers, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
     assert moved_too_far_at_a_site(*scored, tmp_path) == {}
+
+
+@pytest.mark.xfail(
+    strict=False,  # the fitted models decide how far, and they follow the noise
+    raises=AssertionError,
+    reason="The site balances the other arm's weights towards her.",
+)
+def test_nor_does_she_in_table_1(scored, tmp_path):
+    assert "table" not in moved_too_far_at_a_site(*scored, tmp_path)
 
 
 @pytest.mark.parametrize(

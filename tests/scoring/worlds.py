@@ -140,8 +140,10 @@ def plan_of(rows, is_risk=True):
     )
 
 
-def vector_of(plan, rows):
-    return score_vectors([plan], None, rows, rows, Losses(np.zeros(3), np.zeros((0, 2))))[0]
+def vector_of(plan, rows, limits=None):
+    return score_vectors(
+        [plan], None, rows, rows, Losses(np.zeros(3), np.zeros((0, 2))), limits or Limits(mu=np.inf)
+    )[0]
 
 
 def pooled(rows, sites=1, limits=None, plan=None):

@@ -15,6 +15,7 @@ from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
+from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.learner.interface import SiteFit
@@ -154,7 +155,9 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
-    vectors = score_vectors(plans, asked.encoding, recorded, models, losses, asked.features, bridges)
+    vectors = score_vectors(
+        plans, asked.encoding, recorded, models, losses, for_study(limits, question), asked.features, bridges
+    )
     if own_plan:
         arrays["own"] = vectors[1]
     arrays["traits"] = traits_vector(

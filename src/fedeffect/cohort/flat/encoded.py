@@ -32,7 +32,6 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
-from fedeffect.study.outcomes import FURTHEST_LABEL
 from fedeffect.study.table import Table
 from fedeffect.support.caching import cached_property
 
@@ -66,7 +65,6 @@ class EncodedCohort:
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.outcome, self._table = encoding.outcome, table
-        self._has_far_labels = question.outcome_type == "continuous"
         self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
@@ -98,8 +96,6 @@ class EncodedCohort:
     def read(self, start: int, stop: int) -> ModelRows:
         self.checkpoint()
         block = self._block(start, stop, None)
-        if self._has_far_labels:
-            block = replace(block, outcome=block.outcome.clip(-FURTHEST_LABEL, FURTHEST_LABEL))
         return block.labelled(self.models)
 
     def runs(self) -> list[list[blocks.Span]]:

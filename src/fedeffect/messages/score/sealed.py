@@ -279,9 +279,13 @@ def table_noise(plan: ScorePlan) -> Floats:
     spread = np.sqrt(np.where(shares < 1, shares * (1 - shares), 1.0) * patients)
     noise = np.maximum(np.minimum(fraction, _MOST_TABLE_SHARE) * spread, COUNT_NOISE) * plan.rows_each
     weighted = noise.copy()
-    heaviest = plan.headline.rows_noise / plan.headline.usual_weight * plan.rows_each
-    weighted[:, -1] = np.maximum(noise[:, -1], heaviest)  # each arm's total has every heavy patient
+    weighted[:, -1:] = weights_noise(plan)[:, None]
     return np.stack([noise, weighted])
+
+
+def weights_noise(plan: ScorePlan) -> Floats:
+    """On what weighting adds to each arm in Table 1, which has every heavy patient."""
+    return np.maximum(plan.headline.rows_noise / plan.headline.usual_weight, COUNT_NOISE) * plan.rows_each
 
 
 def table_reach(plan: ScorePlan) -> float:

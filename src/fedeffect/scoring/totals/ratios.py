@@ -5,9 +5,13 @@ from itertools import combinations_with_replacement
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.disclosure.noise import Noise
+from fedeffect.disclosure.sums import protection_of
 from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed
+from fedeffect.messages.score.plan import Measure
 from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
 
 _TERMS = 6  # each arm's denominator, numerator and weight
@@ -46,16 +50,28 @@ def _with_products(units: Floats) -> Whole:
     return np.concatenate([summed(units), products])
 
 
-def _cluster_products(units: Floats) -> Floats:
-    """As floats, since a large cluster's square would overflow. The order of clusters is the table's own."""
-    return np.concatenate([total(units), [total(units[i] * units[j]) for i, j in _PAIRS]])
+def _cluster_products(units: Floats, measure: Measure, limits: Limits) -> Floats:
+    """As floats, since a large cluster's square would overflow. The order of clusters is the table's own.
+
+    The noise on the products hides a patient in a cluster of the mean size. A much larger cluster's sums get
+    noise of their own before they are multiplied, and its variance is taken off again.
+    """
+    usual = 2 * measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
+    is_large = (units[-2:] > np.maximum(usual, measure.furthest)[:, None]).any(axis=0)
+    deviations = np.tile(measure.noise, 3)[:, None] * (is_large * protection_of(limits).noise_scale)
+    noise = Noise(limits, b"clusters", units.tobytes(), deviations.tobytes())
+    blurred = units.copy()
+    blurred[:, is_large] += deviations[:, is_large] * noise.normal((_TERMS, int(is_large.sum())))
+    variances = total(deviations * deviations)
+    products = [total(blurred[i] * blurred[j]) - variances[i] * (i == j) for i, j in _PAIRS]
+    return np.concatenate([total(units), products])
 
 
-def ratio_part(sums: Whole, centre: float, *, is_clustered: bool) -> Floats:
+def ratio_part(sums: Whole, centre: float, measure: Measure, limits: Limits) -> Floats:
     """The part's entries, from a site's `ratio_sums`."""
-    if is_clustered:
+    if measure.plan.rows_in_cluster:
         across, by_cluster = np.split(sums, [_TERMS + len(_PAIRS)])
-        values = across / ONE + _cluster_products(by_cluster.reshape(-1, _TERMS).T / ONE)
+        values = across / ONE + _cluster_products(by_cluster.reshape(-1, _TERMS).T / ONE, measure, limits)
     else:
         values = sums / ONE
     products = np.zeros((_TERMS, _TERMS))

@@ -12,6 +12,7 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.stages.problem import is_kept
+from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import Trait
@@ -67,6 +68,7 @@ def score_vectors(
     cohort: Cohort,
     models: SiteFit,
     losses: Losses,
+    limits: Limits,
     features: EffectFeatures | None = None,
     bridges: SiteBridges | None = None,
 ) -> list[Vector]:
@@ -101,7 +103,7 @@ def score_vectors(
 
     vectors = []
     for plan, summed_up in zip(plans, sums, strict=True):
-        parts = _parts(plan, encoding, summed_up, losses.odd_columns)
+        parts = _parts(plan, encoding, summed_up, losses.odd_columns, limits)
         parts |= {
             "freedom": floats([models.freedom]),
             "lost": losses.by_step,
@@ -214,14 +216,15 @@ def _in_tails(measure: Measure, rows: WeightedRows, propensity: Floats) -> Whole
     ).ravel()
 
 
-def _parts(plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int]) -> dict[str, Floats]:
-    is_clustered = bool(plan.rows_in_cluster)
+def _parts(
+    plan: ScorePlan, encoding: Encoding, sums: Named, odd: Sequence[int], limits: Limits
+) -> dict[str, Floats]:
     parts = profile_parts(plan, sums)
     for measure in plan.measures():
         for kind, centre in (("means", measure.what.mean), ("rates", measure.usual_rate)):
             name = f"{kind} {measure.name}"
             if name in sums:
-                parts[name] = ratio_part(sums[name], centre, is_clustered=is_clustered)
+                parts[name] = ratio_part(sums[name], centre, measure, limits)
     if plan.shares:
         parts["table"] = table.term_sums(encoding, sums["table"], sealed.table_reach(plan), odd)
         tails = table.term_sums(encoding, sums["tail terms"], sealed.table_reach(plan), odd)

@@ -10,7 +10,7 @@ from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
-from fedeffect.messages.score.sealed import table_noise, table_reach
+from fedeffect.messages.score.sealed import table_noise, table_reach, weights_noise
 from fedeffect.messages.score.table_terms import table_columns, term_count
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.weighted import ONE, WeightedRows, Whole, rounded, summed
@@ -24,7 +24,7 @@ def table_weights(plan: ScorePlan, rows: WeightedRows) -> Floats:
     control, treated = headline.usual_weight * headline.what.recorded / plan.rows_each
     relative = rows.limited(headline.furthest).weights / np.where(rows.treated, treated, control)
     added = relative - plain
-    room = rows.room(np.abs(added), FURTHEST * table_noise(plan)[1, :, -1])
+    room = rows.room(np.abs(added), FURTHEST * weights_noise(plan))
     return np.stack([plain, added * np.minimum(room, 1.0)])
 
 
