@@ -114,6 +114,9 @@ Each option by itself, on the tuning seeds, for profiles at 4,500 and at 60,000 
 
 So the constants matter little. The others are judgements.
 
+Two changes came after both tables. The last octave counts three times and not twice, since only 80% were covered beside a jump. At 60,000 rows that gave 96.8, 30.4, 5.9.
+A chance octave then widened one linear effect's intervals by 44%, so a group's toll rose to 2. With both, six draws of 4,500 rows at three sites gave 94.9, 18.1, 3.9.
+
 ### Wrong guesses
 
 - **Letting single waves stand out.** Three cosines took a ripple, their neighbours were shrunk to nothing, and intervals covered 73%.

@@ -20,7 +20,7 @@ _ROUNDS, _STEPS = 2, 12
 _FOR_ESTIMATES: dict[Kind, float] = {"plain": 0.3, "bend": 0.1, "product": 0.1, "finer product": 0.0}
 _FOR_INTERVALS: dict[Kind, float] = {"plain": 0.0, "bend": 1.5, "product": 1.0, "finer product": 0.3}
 """By how many of its standard errors a kind's variance is raised."""
-_GROUP_TOLL = 1.0
+_GROUP_TOLL = 2.0
 """The degrees of freedom that a group smaller than a kind must pay for a variance of its own."""
 _STANDS_OUT = 9.0
 """The χ² at which a coefficient is as likely as not to be unlike the rest of its groups."""
