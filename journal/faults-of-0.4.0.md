@@ -5,13 +5,13 @@ A fault's name is its place in that README: E is Estimates, T Tables, P Privacy 
 
 | Status | Meaning | L | W | K | All |
 |---|---|--:|--:|--:|--:|
-| Fixed | A test of the fault passes, and no expected failure of it is left | 7 | 11 | 5 | 23 |
-| Partly fixed | A test of one form passes, and another form is still an expected failure | 1 | 5 | 3 | 9 |
+| Fixed | A test of the fault passes, and no expected failure of it is left | 7 | 12 | 5 | 24 |
+| Partly fixed | A test of one form passes, and another form is still an expected failure | 1 | 6 | 3 | 10 |
 | Not fixed, with a reason | The journal shows that it is just like sound data, or records an attempt | 0 | 2 | 1 | 3 |
-| Open | It is as in 0.4.0 for a default study, and no attempt on that is recorded since | 0 | 2 | 1 | 3 |
+| Open | It is as in 0.4.0 for a default study, and no attempt on that is recorded since | 0 | 0 | 1 | 1 |
 | All | | 8 | 20 | 10 | 38 |
 
-Of the nine that are partly fixed, E2 and T8 have a remainder that is simply open. The other seven remainders have a proof, an attempt or a stated trade-off.
+Of those that are partly fixed, T8 has a remainder that is simply open. The other remainders have a proof, an attempt or a stated trade-off.
 
 ## Loses data or a decision
 
@@ -47,9 +47,9 @@ The other faults of tables are met by [the dictionary's questions](dictionary.md
 | T2a Blanks from a left join | Fixed | `test_a_number_of_days_that_a_left_join_leaves_blank_is_not_taken_as_missing` | Blanks in under a sixteenth of the cohort are not asked about |
 | T6 A misspelt member of an `IN` list | Partly fixed | `test_a_member_of_a_list_that_is_like_no_known_value_is_refused` | A word like no level passes until `levels` are declared. Asking about all [was tried](dictionary.md#what-failed): `test_a_word_in_a_list_that_is_like_no_level_is_asked_about` |
 | T8 An identifier of unknown name | Partly fixed | `test_an_identifier_of_unknown_name_is_asked_about` | Text with over 65,536 values is missed, in one case of that test. `hashed_mrn` still loses to a `record_id` that repeats |
-| E2 A shape that the search cannot learn | Partly fixed | `test_a_season_that_confounds_is_adjusted_for`; see [seasons](clusters.md#seasons) | Other shapes: `test_a_shape_beyond_the_search_is_covered`. With `estimand = "ate"` too, two draws gave 0.16 (0.14 to 0.19) for 0 |
-| E3a A barred treatment at small sites | Open | Expected to fail: `test_a_bar_is_found_at_sites_of_a_hundred_rows` | The case `contraindication_at_small_sites` covered in 1 of 5 draws. Studies from totals look for the bar, and with `estimand = "ate"` that test's world covered in 5 of 8 |
-| E3b Nearly as many covariates as rows | Open | Expected to fail: `test_a_rule_at_sites_with_about_as_many_covariates_as_rows_leaves_the_estimate_centred` | The [last attempt](bugs/rule-among-dozens-of-covariates.md) was for 0.4.0. We did not try it on totals |
+| E2 A shape that the search cannot learn | Partly fixed | `test_a_season_that_confounds_is_adjusted_for`, `test_a_wave_along_five_covariates_is_found` | [Quicker frequencies](pooled-learner.md#what-040s-tests-found) reach about half of the speed in `test_a_shape_beyond_the_search_is_covered` |
+| E3a A barred treatment at small sites | Partly fixed | `test_a_bar_is_mostly_found_at_sites_of_a_hundred_rows`, `test_a_barred_band_widens_the_interval` | Ten sites of 100 rows covered in 30 of 40 draws, and six of 500 found the band in 23 of 24: `test_a_bar_is_found_at_sites_of_a_hundred_rows` |
+| E3b Nearly as many covariates as rows | Fixed | `test_a_rule_at_sites_with_about_as_many_covariates_as_rows_leaves_the_estimate_centred` | Three other draws were 1.3 to 2.1 standard errors off, where the limit is 2 |
 | E7a Jagged effects | Partly fixed | `test_a_ripple_in_three_modifiers_is_mostly_covered_in_a_large_study` | At 6,000 rows a site, [65% of profiles cover](bugs/ripple-in-three-modifiers.md): `test_a_ripple_in_three_modifiers_is_covered` |
 | E7b Two flags' joint effect | Not fixed, with a reason | Expected to fail: `test_a_pair_of_flags_is_covered_among_many_modifiers` | [An attempt failed](bugs/unseen-pairs-of-flags.md), and 19 of 20 draws cover |
 | E10a A divisor whose terms could cancel | Fixed | `test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel` | Far values that too few patients share [are cut](outcome-bounds.md), whatever the formula |

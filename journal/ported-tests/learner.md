@@ -42,3 +42,4 @@
 | `test_a_skewed_confounder_leaves_little_bias…`, in a large study and at many small sites | They run without noise, one draw of which (0.7) is larger than their limit (0.5) |
 | `test_a_bar_is_found_at_sites_of_a_hundred_rows` | 24 networks, not four. It is still expected to fail, and a new test asks for most |
 | `test_a_sites_memory_does_not_grow…` | It has 4,000 features, not 4 |
+| `test_a_barred_band_is_told_from_a_thin_tail` | It asked for three draws of three, and now for 14 of 16. The band is missed in about one of 20, and seed 0 is one |

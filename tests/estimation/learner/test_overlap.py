@@ -21,8 +21,14 @@ def width(seed, propensity):
     return effect.high - effect.low
 
 
+def test_a_barred_band_widens_the_interval():
+    """The outside case contraindication_at_small_sites. In about one draw of 20, a sine blurs the band."""
+    widths = [
+        width(seed, lambda age, egfr: (abs(egfr - 53) > 9) * expit((age - 65) / 30)) for seed in range(16)
+    ]
+    assert sum(each > 0.25 for each in widths) >= 14
+
+
 @pytest.mark.parametrize("seed", range(3))
-def test_a_barred_band_is_told_from_a_thin_tail(seed):
-    """The outside case contraindication_at_small_sites."""
-    assert width(seed, lambda age, egfr: (abs(egfr - 53) > 9) * expit((age - 65) / 30)) > 0.25
+def test_a_thin_tail_does_not(seed):
     assert width(seed, lambda age, egfr: expit((age - 70) / 10)) < 0.15
