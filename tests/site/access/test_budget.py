@@ -210,6 +210,12 @@ def test_ordinary_studies_are_never_held():
     assert answered([study | {"seed": seed} for seed, study in enumerate(week)]) == 200
 
 
+def test_the_one_child_whom_every_cohort_leaves_out_holds_no_study():
+    table = with_columns(age=lambda own: np.where(own["n"] == own["hiv"].argmin(), 17, own["age"]))
+    study = {"cohort": "age >= 18 AND hiv = 0", "modifiers": ("age",), "subgroups": {"old": "age >= 80"}}
+    assert answered(in_turn(study)[:40], table) == 40
+
+
 def test_ordinary_formulas_are_never_held():
     derived = {"rate": "cost / age", "frail": "age >= 75 AND fell", "score": "fell + hiv + (age > 65)"}
     study = COST | {"outcome": "rate", "covariates": ("frail", "score"), "cohort": "age + 10 * hiv > 30"}

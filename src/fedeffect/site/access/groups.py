@@ -98,19 +98,29 @@ class Sums(Asked, frozen=True):
         subgroups = [*map(parsed, question.subgroups.values())]
         outcomes = _main_readers(question)
         others = _other_readers(question)
-        for arm in (*cohort, treated), (*cohort, Not(treated)):
+        arms = (*cohort, treated), (*cohort, Not(treated))
+        for arm in arms:
             for outcome in outcomes:
                 yield _Sum(outcome, arm, cost.outcome, is_refitted=True)
                 yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
             yield from (_Sum(other, arm, cost.other_outcome, is_refitted=True) for other in others)
-            for name in question.described:
-                in_all = cost.covariate + cost.modifier * (name in question.modifiers)
-                yield _Sum(ColumnReference(name), arm, in_all, is_refitted=True)
         yield from (_Sum(each, (), cost.member, is_refitted=True) for each in cohort)
         yield _Sum(treated, cohort, cost.member, is_refitted=True)
-        yield from (_Sum(each, cohort, cost.side) for each in subgroups)
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
+
+        traits = [_Sum(each, cohort, cost.side) for each in subgroups]
+        for name in question.described:
+            in_all = cost.covariate + cost.modifier * (name in question.modifiers)
+            traits += [_Sum(ColumnReference(name), arm, in_all, is_refitted=True) for arm in arms]
+        # With `age >= 18`, a child's age moves the sums of age too, since it decides whether she is in them.
+        # So they are charged with the cohort's count, or else their difference would seem to single her out.
+        selecting = {term.columns() for term in terms if _is_plain(term, formulas(question))}
+        for each in traits:
+            if tuple({*names(each.reader)}) not in selecting:
+                yield each
+            elif each.within != arms[1]:
+                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE)
 
 
 class Counts(Asked, frozen=True):
