@@ -22,6 +22,7 @@ from fedeffect.study.parse import parse_study
 NSAID, TARGET, TARGET_PILL, COMPARATOR, COMPARATOR_PILL, ASPIRIN = 10, 11, 12, 13, 14, 15
 DISEASE, BLEED, GUT_BLEED, ULCER, NAIL, HIV, AIDS, DIABETES = 20, 21, 22, 23, 24, 25, 26, 27
 CREATININE, SCAN, ADMISSION, SMOKER = 30, 40, 50, 60
+POSITIVE, NEGATIVE = 70, 71
 MG_DL, UMOL_L = 8840, 8749
 FEMALE, MALE = 8532, 8507
 
@@ -41,9 +42,10 @@ COLUMNS = {
     "death": "person_id death_date",
     "drug_exposure": "person_id drug_concept_id drug_exposure_start_date drug_exposure_end_date days_supply",
     "condition_occurrence": "person_id condition_concept_id condition_start_date",
-    "measurement": "person_id measurement_concept_id measurement_date value_as_number unit_concept_id",
+    "measurement": "person_id measurement_concept_id measurement_date value_as_number unit_concept_id "
+    "value_as_concept_id",
     "procedure_occurrence": "person_id procedure_concept_id procedure_date",
-    "visit_occurrence": "person_id visit_concept_id visit_start_date",
+    "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date",
     "observation": "person_id observation_concept_id observation_date",
     "concept": "concept_id concept_name domain_id standard_concept",
     "concept_ancestor": "ancestor_concept_id descendant_concept_id",

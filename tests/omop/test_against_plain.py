@@ -26,7 +26,12 @@ def random_database(draw):
             elif concept == cdm.CREATININE:
                 for _ in range(3):
                     value = draw.choice([None, 0.5, 1.0, 80.0])
-                    found.append((concept, day + draw.randint(-1, 0), value, draw.choice([None, cdm.MG_DL])))
+                    unit = draw.choice([None, cdm.MG_DL])
+                    result = draw.choice([None, cdm.POSITIVE, cdm.NEGATIVE, cdm.NEGATIVE])
+                    found.append((concept, day + draw.randint(-1, 0), value, unit, result))
+            elif concept == cdm.ADMISSION:
+                for start in (day, day + draw.randint(0, 12)):
+                    found.append((concept, start, draw.choice([None, start - 1, start + 3, start + 9])))
             elif concept not in (cdm.BLEED, cdm.GUT_BLEED) or day > -5:
                 found.append((concept, day))
         cut = draw.randint(-20, 20)
@@ -79,6 +84,36 @@ def random_study(draw, kind):
     )
 
 
+def with_further_rules(draw, document, seed):
+    """Every rule that is off by default."""
+    design = document.get("new_users") or document["entry"]
+    design["washout_days"] = draw.randint(0, 5)
+    design["outcome_washout_days"] = [0, 1, 3, 8][seed]
+    design["landmark_days"] = draw.randint(0, 4)
+    design["censor_at"] = ["smoker", "positive"]
+    design["study_period"] = [cdm.date(-10), cdm.date(25)]
+    document["concepts"] |= {
+        "bleed": {"include": [cdm.BLEED, cdm.ULCER], "death": True},
+        "mortality": {"death": True},
+        "positive": {"include": [cdm.CREATININE, cdm.AIDS], "results": [cdm.POSITIVE]},
+        "in_hospital": {"include": [cdm.DISEASE], "death": "during", "during": "admission"},
+        "admitted_or_dead": {"include": [cdm.DISEASE], "during": "admission", "death": True},
+        "any_care": [cdm.ADMISSION, cdm.ASPIRIN],
+        "tested_in_care": {"include": [cdm.CREATININE], "during": "any_care"},
+    }
+    if seed >= 2:
+        document["concepts"]["target"] = {"include": [cdm.TARGET], "during": "any_care"}
+    document["negative_controls"] += ["mortality", "positive", "in_hospital", "admitted_or_dead", "ill"]
+    to_landmark = [-draw.randint(0, 9), design["landmark_days"]]
+    document["lookbacks"] |= {
+        "days_in_care": {"concepts": "any_care", "days": [-9, -2], "take": "days"},
+        "days_supplied": {"concepts": "nsaid", "days": to_landmark, "take": "days"},
+        "positives": {"concepts": "positive", "days": to_landmark, "take": "count"},
+        "level_in_care": document["lookbacks"]["level"] | {"concepts": "tested_in_care"},
+    }
+    return document
+
+
 @pytest.fixture(autouse=True)
 def small_batches(monkeypatch):
     monkeypatch.setattr(ancestors, "_BATCH_RECORDS", 7)
@@ -88,9 +123,12 @@ def small_batches(monkeypatch):
 
 @pytest.mark.parametrize("kind", ["new users", "on treatment", "entry"])
 @pytest.mark.parametrize("seed", range(4))
-def test_every_column_and_history_is_the_plain_one(tmp_path, kind, seed):
+@pytest.mark.parametrize("rules", ["default", "further"])
+def test_every_column_and_history_is_the_plain_one(tmp_path, kind, seed, rules):
     draw = random.Random(f"{kind} {seed}")
     database, document = random_database(draw), random_study(draw, kind)
+    if rules == "further":
+        document = with_further_rules(draw, document, seed)
     table = cdm.compiled(database.write(tmp_path / "cdm", as_csv=seed % 2), tmp_path, document)
     expected = {at * 1001: plain.patient(database, at * 1001, document) for at in range(1, PATIENTS + 1)}
     expected = {person: each for person, each in expected.items() if each}
@@ -106,13 +144,17 @@ def test_every_column_and_history_is_the_plain_one(tmp_path, kind, seed):
 
 
 def test_events_list_the_rows_that_the_columns_show(tmp_path):
-    draw = random.Random(0)
-    table = cdm.compiled(random_database(draw), tmp_path, random_study(draw, "new users"))
-    events, had = table.events("nail", 10, 90), table.read("nail", 10, 90)
-    assert len(events.rows) and len(events.excluded)
-    assert events.rows.tolist() == np.flatnonzero(had == 1).tolist()
-    assert events.excluded.tolist() == np.flatnonzero(np.isnan(had)).tolist()
-    assert events.days.tolist() == table.read("days_to_nail", 10, 90)[events.rows].tolist()
+    struck = excluded = 0
+    for seed in range(4):
+        draw = random.Random(seed)
+        table = cdm.compiled(random_database(draw), tmp_path, random_study(draw, "new users"))
+        events, had = table.events("nail", 10, 90), table.read("nail", 10, 90)
+        assert events.rows.tolist() == np.flatnonzero(had == 1).tolist()
+        assert events.excluded.tolist() == np.flatnonzero(np.isnan(had)).tolist()
+        assert events.days.tolist() == table.read("days_to_nail", 10, 90)[events.rows].tolist()
+        struck += len(events.rows)
+        excluded += len(events.excluded)
+    assert struck and excluded
 
 
 def test_concepts_that_share_a_cell_share_its_flags_and_count_once(tmp_path):

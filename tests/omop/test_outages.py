@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from fedeffect.data.sources.source import Source
 from fedeffect.local.inprocess import run_study
+from fedeffect.site.access.policy import open_policy
+from fedeffect.site.omop.check import check_omop
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
 
@@ -47,3 +50,25 @@ def test_risks_are_right_where_the_conditions_table_has_an_outage(tmp_path, is_r
 )
 def test_sound_records_have_no_outage(tmp_path, is_recorded):
     assert not cdm.compiled(hospital(1, is_recorded), tmp_path, STUDY).provenance.has_outage
+
+
+@pytest.mark.parametrize(
+    ("is_recorded", "expected"),
+    [
+        (lambda day: True, []),
+        (lambda day: day % 31 == 0, []),
+        (lambda day: day <= 730, ["after 2001-12-31"]),
+        (lambda day: day >= 366, ["before 2001-01-01"]),
+        (lambda day: not 366 < day < 547, ["between 2001-01-01 and 2001-07-01"]),
+    ],
+)
+def test_site_check_gives_the_dates_of_an_outage(tmp_path, is_recorded, expected):
+    database = cdm.Database()
+    for person in range(3000):
+        days = range(person % 150, 1100, 150)
+        database.patient(person, *((cdm.NAIL, day) for day in days if is_recorded(day)), periods=[(0, 1100)])
+    source = Source(path=str(database.write(tmp_path / "cdm")))
+    found = [each for each in check_omop(source, open_policy(), tmp_path) if "no records" in each.message]
+    assert [(each.severity, each.column, each.message.split(",")[0]) for each in found] == [
+        ("warning", "condition_occurrence", f"It has no records {dates}") for dates in expected
+    ]

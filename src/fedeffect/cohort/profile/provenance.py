@@ -17,7 +17,9 @@ from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header, header_of
+from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import outcomes_of
 from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, CohortTable, Provenance
 
@@ -54,7 +56,7 @@ def with_provenance(
     for at, column in enumerate(provenance.measurements_of(question)):
         arrays["omop_names"][at] = _printable(names.get(column, ""), provenance.NAME_BYTES)
     arrays["omop_set_hashes"][:] = [stated.set_hashes.get(name, 0) for name in sets]
-    arrays["omop_recorded_sets"][:] = are_enough([stated.set_patients[name] for name in sets], limits, "sets")
+    arrays["omop_recorded_sets"][:] = _recorded_sets(question, stated, limits)
     arrays["omop_unmapped_percent"][:] = _unmapped_percent(table, limits)
     arrays["omop_measurements"][:] = np.reshape(
         [columns.measured(name) or () for name in measurements], (-1, 2)
@@ -62,6 +64,16 @@ def with_provenance(
     _state_outcomes(arrays, header, stated, limits)
     _state_sight(arrays, SparseModel.of(request), stated, limits)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, **arrays}))
+
+
+def _recorded_sets(question: Question, stated: Provenance, limits: Limits) -> list[bool]:
+    """Nothing is said of a set that the study does not read. An outcome is judged by the whole database."""
+    sets = sorted(question.concepts or ())
+    in_cohort = are_enough([stated.set_patients[name] for name in sets], limits, "sets").tolist()
+    recorded = dict(zip(sets, in_cohort, strict=True))
+    recorded |= dict.fromkeys(unused_sets(question), False)
+    recorded |= are_common(stated, limits)
+    return [recorded[name] for name in sets]
 
 
 def _state_outcomes(

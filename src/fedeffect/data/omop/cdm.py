@@ -24,7 +24,11 @@ class CdmTable:
 
 
 _PERSON = Field("person_id", "id")
-_VALUE = {"value": Field("value_as_number", "number", True), "unit": Field("unit_concept_id", "id", True)}
+_VALUE = {
+    "value": Field("value_as_number", "number", True),
+    "unit": Field("unit_concept_id", "id", True),
+    "result": Field("value_as_concept_id", "id", True),
+}
 
 
 def _events(name: str, concept: str, start: str, **others: Field) -> CdmTable:
@@ -46,7 +50,12 @@ EVENTS: Mapping[Domain, CdmTable] = {
     "measurement": _events("measurement", "measurement_concept_id", "measurement_date", **_VALUE),
     "observation": _events("observation", "observation_concept_id", "observation_date", **_VALUE),
     "device": _events("device_exposure", "device_concept_id", "device_exposure_start_date"),
-    "visit": _events("visit_occurrence", "visit_concept_id", "visit_start_date"),
+    "visit": _events(
+        "visit_occurrence",
+        "visit_concept_id",
+        "visit_start_date",
+        last_day=Field("visit_end_date", "day", True),
+    ),
 }
 PERSON = CdmTable(
     "person",

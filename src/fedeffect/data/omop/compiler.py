@@ -14,6 +14,7 @@ from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import concept_hashes
 from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
+from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import Source
@@ -36,13 +37,14 @@ def compile_cohort(
 ) -> None:
     """Fills an empty folder. The same rows give the same files, in any order and from any format.
 
-    Raises `Unusable` if the arms or the main outcome cannot be resolved, and `TableError` for faulty tables.
+    Raises `Unusable` without the sets of the arms, main outcome or censoring; `TableError` for faulty tables.
     """
     with opening.opened(source, allowance, folder / "spill", extracts) as (engine, tables):
         resolved = vocabulary.resolve(engine, tables, design, access)
-        for name in (*design.arms, design.outcomes[0]):
+        for name in (*design.arms, design.outcomes[0], *design.censoring):
             if name in resolved.problems:
                 raise Unusable(resolved.problems[name])
+        find_matches(engine, tables, design, resolved)
         keys, dense, has_outage = find_patients(engine, tables, design, resolved)
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())

@@ -10,6 +10,9 @@ from fedeffect.data.omop.engine import Engine, quoted
 from fedeffect.data.omop.tables import Among, Store, Tables
 from fedeffect.exact.message import sha256
 
+EXPOSED = ("SELECT person FROM exposed WHERE is_first", "SELECT person FROM exposed WHERE NOT is_first")
+"""The groups of people from whose extracts any part of a cohort is read."""
+
 
 class Extracts(Tables):
     """Gives the same rows as `Tables`. The folder must serve one state of the source, and go if a use fails.

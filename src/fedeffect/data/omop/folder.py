@@ -11,6 +11,8 @@ _TEXT = re.compile(r"\.[ct]sv(\.gz)?$", re.IGNORECASE)
 _SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
 _NAMES = {table.name for table in cdm.TABLES}
 
+Stamp = tuple[str, int, int, int, int]
+
 
 def is_omop(folder: Path) -> bool:
     """One table is enough, so that a folder which is being refreshed is never read as a flat table."""
@@ -41,14 +43,14 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
     return {name: _parts(path) for name, path in places.items()}
 
 
-def signature(folder: Path) -> list[tuple[str, int, int, int, int]]:
+def signature(folder: Path) -> list[Stamp]:
     """A value that changes whenever the tables' rows may have."""
-    found = []
-    for files in table_files(folder).values():
-        for file in files:
-            state = file.stat()
-            found.append((str(file), state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns))
-    return found
+    return [stamp(file) for files in table_files(folder).values() for file in files]
+
+
+def stamp(file: Path) -> Stamp:
+    state = file.stat()
+    return str(file), state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns
 
 
 def _table_name(path: Path) -> str:

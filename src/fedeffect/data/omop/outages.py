@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.extracts import EXPOSED
 from fedeffect.data.omop.tables import Among, Tables
-from fedeffect.study.omop.events import Domain
 
 WITNESSES = 20_000
 """The patients whose records are read for this."""
@@ -21,27 +21,34 @@ _LEAST_EXPECTED = 30.0
 """The patient-days with a record that a gap would have held, at the rate of the follow-up outside it."""
 _EVER = 2**30
 
-_WITNESSES = Among("person", "SELECT person FROM witnesses")
+_WITNESSES = Among("person", "SELECT person FROM witnesses", EXPOSED)
 
 Outage = tuple[int, int]
 """The last day with a record before it, and the first after it."""
 
 
 def find_outages(
-    engine: Engine, tables: Tables, domains: Iterable[Domain], witnesses: dict[str, NDArray[Any]]
+    engine: Engine, tables: Tables, searched: Iterable[cdm.CdmTable], witnesses: dict[str, NDArray[Any]]
 ) -> list[Outage]:
     """`witnesses` has a random sample of the cohort: each one's person, day0 and last_day at risk."""
     engine.put("witnesses", witnesses)
     outages: list[Outage] = []
-    for domain in domains:
+    for table in searched:
         by_day = engine.arrays(
             f"""SELECT day, count(DISTINCT person) FILTER (day > day0 AND day <= witnesses.last_day) AS seen
-            FROM {tables.read(cdm.EVENTS[domain], _WITNESSES)} JOIN witnesses USING (person)
+            FROM {tables.read(table, _WITNESSES)} JOIN witnesses USING (person)
             WHERE day IS NOT NULL GROUP BY day ORDER BY day"""
         )
         outages += _outages(by_day["day"], int(by_day["seen"].sum()), witnesses)
     engine.run("DROP TABLE witnesses")
     return outages
+
+
+def outage_in_words(outage: Outage) -> str:
+    before, after = (np.datetime64(day, "D") for day in outage)
+    if outage[0] == -_EVER:
+        return f"before {after}"
+    return f"after {before}" if outage[1] == _EVER else f"between {before} and {after}"
 
 
 def _outages(days: NDArray[Any], records: int, witnesses: dict[str, NDArray[Any]]) -> Iterator[Outage]:

@@ -10,10 +10,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Outage, find_outages
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
@@ -25,11 +27,6 @@ from fedeffect.study.omop.sections import Entry, OnTreatment
 
 _EPOCH = datetime.date(1970, 1, 1)
 _STARTERS = Among("person", "SELECT person FROM starts")
-_ARMS = Among(
-    "concept",
-    "SELECT concept FROM arms",
-    ("SELECT concept FROM arms WHERE is_first", "SELECT concept FROM arms WHERE NOT is_first"),
-)
 
 Dense = dict[str, NDArray[np.float32]]
 _Found = dict[str, NDArray[Any]]
@@ -44,31 +41,39 @@ class Patients(NamedTuple):
 
 
 def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Patients:
-    _find_exposures(engine, tables, design, resolved)
+    _find_exposures(engine, design)
+    if design.index.washout_days is not UNSET:
+        _skip_to_eligible_start(engine, tables, design)
     if design.entry:
         _start_at_entry(engine, design.entry)
     else:
-        _start_new_users(engine)
+        _start_new_users(engine, design)
     _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
     keys, found = _in_order(_followed(engine, tables, design, ()))
-    domains = {domain for outcome in design.outcomes for domain in resolved.domains.get(outcome, ())}
-    outages = find_outages(engine, tables, sorted(domains), _witnesses(found))
+    outages = find_outages(engine, tables, _outcome_tables(design, resolved), _witnesses(found))
     if outages:
         keys, found = _in_order(_followed(engine, tables, design, outages))
-    first, last = design.index.study_period or (datetime.date.min, datetime.date.max)
-    found[columns.IN_PERIOD] = ((first - _EPOCH).days <= found["day0"]) & (
-        found["day0"] <= (last - _EPOCH).days
-    )
+    first, last = _study_period(design)
+    found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
+    if design.index.study_period:
+        found[columns.STUDY_DAY] = found["day0"] - first
     rows = np.flatnonzero(found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD])
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
     engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
-    engine.run(
-        """CREATE TEMP TABLE exposed AS
-        SELECT DISTINCT person, is_first FROM exposures WHERE person IS NOT NULL"""
-    )
     engine.run("DROP TABLE exposures; DROP TABLE starts; DROP TABLE ends")
     dense = {name: values.astype(np.float32) for name, values in found.items()}
     return Patients(keys, dense, bool(outages))
+
+
+def _study_period(design: Design) -> tuple[int, int]:
+    first, last = design.index.study_period or (datetime.date.min, datetime.date.max)
+    return (first - _EPOCH).days, (last - _EPOCH).days
+
+
+def _outcome_tables(design: Design, resolved: Resolved) -> list[cdm.CdmTable]:
+    found = [cdm.EVENTS[domain] for domain in resolved.domains_of(design.with_settings(design.outcomes))]
+    has_death = any(design.concepts[name].death for name in design.outcomes)
+    return [*found, cdm.DEATH] if has_death else found
 
 
 def _in_order(found: _Found) -> tuple[Keys, _Found]:
@@ -101,41 +106,53 @@ def merged(spans: str, gap: str) -> str:
     ) GROUP BY person, run"""
 
 
-def _find_exposures(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> None:
-    """Every record of the two sets that decide the arms. An exposure with no end lasts for its supply."""
-    first, second = map(list(design.concepts).index, design.arms)
+def _find_exposures(engine: Engine, design: Design) -> None:
+    """Every record of the two sets that decide the arms."""
     engine.run(
-        """CREATE TEMP TABLE arms AS SELECT concept, place = $first AS is_first FROM members
-        WHERE place IN ($first, $second)""",
-        first=first,
-        second=second,
+        f"""CREATE TEMP TABLE exposures AS
+            SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
+            FROM matches WHERE {in_sets(design, design.arms)};
+        CREATE TEMP TABLE exposed AS SELECT DISTINCT person, is_first FROM exposures"""
     )
-    engine.run("CREATE TEMP TABLE exposures (person BIGINT, is_first BOOL, day INTEGER, last_day BIGINT)")
-    has_eras = design.new_users and design.new_users.on_treatment
-    for domain in sorted(resolved.domains[design.arms[0]] | resolved.domains[design.arms[1]]):
-        last_day = "day"
-        if has_eras and domain == "drug":
-            last_day = (
-                "CASE WHEN last_day >= day THEN last_day WHEN supply > 0 THEN day + supply - 1 ELSE day END"
-            )
-        records = tables.read(cdm.EVENTS[domain], _ARMS)
-        engine.run(
-            f"""INSERT INTO exposures SELECT person, is_first, day, {last_day}
-            FROM {records} JOIN arms USING (concept) WHERE day IS NOT NULL"""
-        )
 
 
-def _start_new_users(engine: Engine) -> None:
+def _skip_to_eligible_start(engine: Engine, tables: Tables, design: Design) -> None:
+    """Forgets the exposures before the first that ends a washout, in the study period and in observation."""
+    exposed = Among("person", "SELECT DISTINCT person FROM exposed")
+    periods = merged(f"FROM {tables.read(cdm.PERIOD, exposed)} WHERE person IN ({exposed.query})", "0")
+    first, last = _study_period(design)
+    engine.run(
+        f"""DELETE FROM exposures USING (
+            SELECT person, min(day) AS day0 FROM (
+                SELECT person, day, max(last_day) OVER (
+                    PARTITION BY person ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+                ) AS previous
+                FROM exposures WHERE is_first OR $either
+            ) JOIN ({periods}) USING (person)
+            WHERE coalesce(day - previous > $washout, true) AND day BETWEEN $first AND $last
+                AND day BETWEEN first_day + $prior AND last_day
+            GROUP BY person
+        ) eligible WHERE exposures.person = eligible.person AND day < day0""",
+        either=design.new_users is not None,
+        washout=design.index.washout_days,
+        first=first,
+        last=last,
+        prior=design.index.prior_observation_days,
+    )
+
+
+def _start_new_users(engine: Engine, design: Design) -> None:
     engine.run(
         """CREATE TEMP TABLE starts AS SELECT person, least(target, comparator) AS day0,
             target IS DISTINCT FROM comparator AS is_one_drug,
             CASE WHEN is_one_drug THEN target IS NOT DISTINCT FROM day0 END AS treated,
-            NULL::INTEGER AS treated_on,
+            CASE WHEN treated AND $landmark > 0 THEN 0 END AS treated_on,
             CASE WHEN treated THEN comparator ELSE target END AS switched
         FROM (
             SELECT person, min(day) FILTER (is_first) AS target, min(day) FILTER (NOT is_first) AS comparator
             FROM exposures GROUP BY person
-        )"""
+        )""",
+        landmark=design.landmark,
     )
 
 
@@ -180,6 +197,9 @@ def _followed(engine: Engine, tables: Tables, design: Design, outages: Sequence[
         ), deaths AS (
             SELECT person, min(day) AS death
             FROM {tables.read(cdm.DEATH, _STARTERS)} WHERE {starters} GROUP BY person
+        ), censorings AS (
+            SELECT person, min(day) AS censored FROM matches JOIN starts USING (person)
+            WHERE {in_sets(design, design.censoring)} AND day > day0 GROUP BY person
         ), outages AS (
             SELECT unnest($paused::INTEGER[]) AS paused, unnest($resumed::INTEGER[]) AS resumed
         ), periods AS (
@@ -197,11 +217,11 @@ def _followed(engine: Engine, tables: Tables, design: Design, outages: Sequence[
             year(DATE '1970-01-01' + day0) AS {columns.INDEX_YEAR},
             ({columns.INDEX_YEAR} - born)::FLOAT AS {columns.AGE},
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
-            CASE WHEN {columns.OBSERVED} THEN least(day0 + $horizon, last_day, death, stopped) - day0
-                ELSE 0 END AS {columns.DAYS_AT_RISK},
-            {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + {columns.DAYS_AT_RISK} AS {columns.DIED}
-        FROM starts JOIN people USING (person) LEFT JOIN deaths USING (person)
-            LEFT JOIN periods USING (person) LEFT JOIN ends USING (person)""",
+            CASE WHEN {columns.OBSERVED} THEN least(day0 + $horizon, last_day, death, stopped, censored) -
+            day0 ELSE 0 END AS {columns.DAYS_AT_RISK}, {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0
+            + {columns.DAYS_AT_RISK} AS {columns.DIED} FROM starts JOIN people USING (person) LEFT JOIN deaths
+            USING (person) LEFT JOIN periods USING (person) LEFT JOIN ends USING (person) LEFT JOIN censorings
+            USING (person)""",
         paused=[before for before, _ in outages],
         resumed=[after for _, after in outages],
         sexes=list(cdm.SEX_CONCEPTS),

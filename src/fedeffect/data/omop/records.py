@@ -9,11 +9,15 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.extracts import EXPOSED
 from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
+from fedeffect.data.omop.matches import in_sets, value_and_unit
+from fedeffect.data.omop.patients import merged
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
@@ -21,12 +25,8 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
-_COHORT = Among(
-    "person",
-    "SELECT person FROM cohort",
-    ("SELECT person FROM exposed WHERE is_first", "SELECT person FROM exposed WHERE NOT is_first"),
-)
-_TAKES = ("any", "count", "latest")
+_COHORT = Among("person", "SELECT person FROM cohort", EXPOSED)
+_TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
 
@@ -54,22 +54,23 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
     for domain in sorted(searched):
         table = cdm.EVENTS[domain]
         windows = " + ".join(bits) if domain in HISTORY_DOMAINS else "0"
-        value = "NULL, NULL"
-        if "value" in table.fields:
-            value = (
-                "CASE WHEN isfinite(try_cast(value AS FLOAT)) THEN value::FLOAT + 0 END, coalesce(unit, 0)"
-            )
         engine.run(
             f"""INSERT INTO records
-            SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain, {value}
+            SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain,
+                {value_and_unit(table)}
             FROM {tables.read(table, _COHORT)} JOIN cohort USING (person)
             WHERE day <= day0 + at_risk AND (windows > 0 OR concept IN (SELECT concept FROM members))
                 AND coalesce(concept, 0) NOT IN (FROM barred)""",
             domain=DOMAINS.index(domain),
         )
+    qualified = in_sets(design, design.qualified)
     engine.run(
-        """CREATE TEMP TABLE named AS SELECT place, row, day, value, unit
-        FROM records JOIN members USING (concept);
+        f"""CREATE TEMP TABLE named AS SELECT place, row, day, domain, value, unit
+            FROM records JOIN members USING (concept) WHERE NOT {qualified}
+            UNION ALL SELECT place, row, day - day0, domain, value, unit
+            FROM matches JOIN cohort USING (person) WHERE {qualified} AND day <= day0 + at_risk;
+        CREATE TEMP TABLE arms AS
+            SELECT concept FROM members WHERE {in_sets(design, design.with_settings(design.arms))};
         CREATE TEMP VIEW covariates AS FROM records
         WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
     )
@@ -84,14 +85,17 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
         lambda place, _: design.flag(names[place]),
     )
     engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
+    is_prior = f"day <= {design.landmark:d}"
+    washout = design.index.outcome_washout_days
+    counts = "true" if washout is UNSET else f"day > {design.landmark - washout:d} OR domain IS NULL"
     yield from _entries(
         engine,
-        f"""SELECT place AS id, 0 AS unit, row,
-            CASE WHEN min(day) <= {design.landmark:d} THEN {PRIOR} ELSE min(day) END AS value
-        FROM named JOIN outcomes USING (place) GROUP BY place, row""",
+        f"""SELECT place AS id, 0 AS unit, row, min(CASE WHEN {is_prior} THEN {PRIOR} ELSE day END) AS value
+        FROM named JOIN outcomes USING (place) WHERE {counts} GROUP BY place, row""",
         lambda place, _: names[place],
     )
     yield from _lookbacks(engine, design)
+    yield from _covered_days(engine, design)
     yield from _entries(
         engine,
         f"""SELECT concept AS id, unit, row, {_LATEST} AS value FROM covariates
@@ -110,20 +114,28 @@ def set_patients(engine: Engine, design: Design) -> dict[str, int]:
 def outcome_patients(
     engine: Engine, tables: Tables, design: Design, resolved: Resolved
 ) -> dict[str, tuple[int, Domain | None]]:
-    """Over the whole database, for `Provenance.outcomes`. It needs the table that `sparse_columns` leaves."""
+    """Over the whole database, for `Provenance.outcomes`. It needs the table that `sparse_columns` leaves.
+
+    Deaths do not count towards a composite, or they would hide a site that never codes its other parts.
+    """
     wanted = "SELECT concept FROM members JOIN outcomes USING (place)"
-    engine.run("CREATE TEMP TABLE struck (place INTEGER, person BIGINT, domain UTINYINT)")
-    for domain in sorted(set().union(*(resolved.domains.get(name, ()) for name in design.outcomes))):
+    qualified = in_sets(design, design.qualified)
+    engine.run(
+        f"""CREATE TEMP TABLE struck AS SELECT DISTINCT place, person, domain
+        FROM matches JOIN outcomes USING (place)
+        WHERE {qualified} AND (domain IS NOT NULL OR place NOT IN (SELECT place FROM members))"""
+    )
+    for domain in resolved.domains_of({*design.outcomes} - {*design.qualified}):
         engine.run(
             f"""INSERT INTO struck SELECT DISTINCT place, person, $domain
             FROM {tables.read(cdm.EVENTS[domain], Among("concept", wanted))}
                 JOIN (FROM members JOIN outcomes USING (place)) USING (concept)
-            WHERE day IS NOT NULL""",
+            WHERE day IS NOT NULL AND NOT {qualified}""",
             domain=DOMAINS.index(domain),
         )
     patients = dict(engine.rows("SELECT place, count(DISTINCT person) FROM struck GROUP BY place"))
     commonest_last = engine.rows("SELECT place, domain FROM struck GROUP BY ALL ORDER BY count(*), domain")
-    domains = {place: DOMAINS[domain] for place, domain in commonest_last}
+    domains = {place: DOMAINS[domain] for place, domain in commonest_last if domain is not None}
     engine.run("DROP TABLE struck")
     places = {name: list(design.concepts).index(name) for name in design.outcomes}
     return {name: (patients.get(place, 0), domains.get(place)) for name, place in places.items()}
@@ -164,10 +176,26 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
             AS value
         FROM named JOIN lookbacks USING (place)
         WHERE day BETWEEN first_day AND last_day
-            AND (take < 2 OR (named.unit = wanted_unit AND value IS NOT NULL))
+            AND (take < 2 OR (take = 2 AND named.unit = wanted_unit AND value IS NOT NULL))
         GROUP BY id, take, row""",
         lambda at, _: names[at],
     )
+
+
+def _covered_days(engine: Engine, design: Design) -> Iterator[Entries]:
+    names = list(design.lookbacks)
+    for at, lookback in enumerate(design.lookbacks.values()):
+        if lookback.take == "days":
+            first, last = lookback.days
+            spans = f"""SELECT row AS person, greatest(day - day0, {first:d}) AS first_day,
+                    least(matches.last_day - day0, {last:d}, at_risk) AS last_day
+                FROM matches JOIN cohort USING (person) WHERE {in_sets(design, [lookback.concepts])}"""
+            yield from _entries(
+                engine,
+                f"""SELECT {at} AS id, 0 AS unit, person AS row, sum(last_day - first_day + 1)::INT AS value
+                FROM ({merged(spans, "0")}) GROUP BY person""",
+                lambda at, _: names[at],
+            )
 
 
 def _entries(engine: Engine, query: str, name: Callable[[int, int], str]) -> Iterator[Entries]:

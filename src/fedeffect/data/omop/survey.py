@@ -1,11 +1,12 @@
 """Looks over a site's OMOP tables as a whole, through a random sample of its people."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.outages import find_outages, outage_in_words
 from fedeffect.data.omop.patients import merged
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
@@ -39,6 +40,11 @@ class Inventory(NamedTuple):
     sample: Sample
     concepts: list[Counted]
     is_whole: bool  # the policy hides no record
+
+
+class Coverage(NamedTuple):
+    people: int  # in the sample, with a record that counts
+    share: float
 
 
 class Fault(NamedTuple):
@@ -99,6 +105,37 @@ def inventory(engine: Engine, tables: Tables, access: Access) -> Inventory:
     return Inventory(sample, [Counted(*row) for row in counted], is_whole)
 
 
+def coverages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -> dict[str, Coverage]:
+    """For each dated table, the share of the sample's observed years that hold one of its records.
+
+    For `person` and `observation_period`, it is the share of the other's people that each has.
+    """
+    sample = draw_sample(engine, tables)
+    engine.run(
+        f"""CREATE TEMP TABLE periods AS FROM {tables.read(cdm.PERIOD)};
+        CREATE TEMP TABLE observed AS {merged(f"FROM periods WHERE {_IN_SAMPLE}", "0")}"""
+    )
+    [(listed, known)] = engine.rows(
+        """SELECT count(*), count(*) FILTER (person IN (FROM people))
+        FROM (SELECT DISTINCT person FROM periods)"""
+    )
+    found = {
+        cdm.PERSON.name: Coverage(known, known / max(listed, 1)),
+        cdm.PERIOD.name: Coverage(known, known / sample.people),
+    }
+    [(years,)] = engine.rows("SELECT coalesce(sum(last_day // 365 - first_day // 365 + 1), 1) FROM observed")
+    for table in dated:
+        [(people, covered)] = engine.rows(
+            f"""SELECT count(DISTINCT person), count(*) FROM (
+                SELECT DISTINCT person, day // 365
+                FROM {tables.read(table, _SAMPLED)} JOIN observed USING (person)
+                WHERE day BETWEEN first_day AND observed.last_day
+            )"""
+        )
+        found[table.name] = Coverage(people, covered / years)
+    return found
+
+
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     """What may spoil a study, and what the compiler settles by a rule. The sample must have been drawn."""
     missing = {
@@ -122,6 +159,24 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     for domain in access.domains:
         if tables.has(cdm.EVENTS[domain]):
             yield from _of_events(engine, tables, cdm.EVENTS[domain])
+    yield from _of_outages(engine, tables, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
+
+
+def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -> Iterator[Fault]:
+    """Those that a study would find if it followed each person for a year from a random day."""
+    witnesses = engine.arrays(
+        f"""SELECT DISTINCT ON (person) person,
+            first_day + (hash(person, first_day) % (last_day - first_day + 1))::INTEGER AS day0,
+            least(day0 + 365, last_day) AS last_day
+        FROM periods WHERE {_IN_SAMPLE} AND first_day <= last_day ORDER BY person, hash(first_day)"""
+    )
+    for table in dated:
+        for outage in find_outages(engine, tables, [table], witnesses):
+            yield Fault(
+                table.name,
+                f"It has no records {outage_in_words(outage)}, though observation periods go on. A study of "
+                "an outcome in this table counts nobody as observed then.",
+            )
 
 
 def _of_periods(engine: Engine, tables: Tables) -> Iterator[Fault]:

@@ -3,7 +3,7 @@
 It leaves two tables: `members (place, concept)`, by each set's place in the design, and `barred (concept)`.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +25,9 @@ class Resolved:
     domains: dict[str, set[Domain]]
     """The tables in which each set's records can be."""
     problems: dict[str, Problem]
+
+    def domains_of(self, names: Iterable[str]) -> list[Domain]:
+        return sorted({domain for name in names for domain in self.domains.get(name, ())})
 
 
 def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> Resolved:
@@ -49,15 +52,22 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     by_place = {place: rest for place, *rest in members}
     present = [domain for domain in access.domains if tables.has(cdm.EVENTS[domain])]
     resolved = Resolved({}, {}, {})
-    for place, (name, concepts) in enumerate(design.concepts.items()):
+    settings_first = sorted(enumerate(design.concepts.items()), key=lambda each: bool(each[1][1].during))
+    for place, (name, concepts) in settings_first:
         ids, domains, is_barred = by_place.get(place, ([], [], False))
-        included = (*concepts.include, *concepts.include_only)
+        included = concepts.included
         needed = set(DOMAINS).intersection(map(domain_of.get, included))
         missing = [concept for concept in included if concept not in known and tables.has(cdm.CONCEPT)]
+        fault = _fault(missing, retired.intersection(included), needed.difference(present))
+        if included and not ids:
+            fault = fault or "it excludes every concept that it includes."
+        fault = fault or _unrecorded(tables, concepts, needed, resolved)
         if is_barred or not needed <= {*access.domains}:
             reason = f"The site's policy does not allow the concept set {name!r}."
             resolved.problems[name] = Problem(reason, is_denied=True)
-        elif fault := _fault(missing, retired.intersection(included), needed.difference(present), ids):
+        elif concepts.during in resolved.problems:
+            resolved.problems[name] = resolved.problems[concepts.during]
+        elif fault:
             resolved.problems[name] = Problem(f"The concept set {name!r} cannot be used here: {fault}")
         else:
             resolved.members[name] = np.array(ids, np.int64)
@@ -68,7 +78,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     return resolved
 
 
-def _fault(missing: list[int], retired: set[int], lacking: Collection[Domain], ids: list[int]) -> str | None:
+def _fault(missing: list[int], retired: set[int], lacking: Collection[Domain]) -> str | None:
     if missing:
         return f"the site's vocabulary has no concept {missing[0]}. Check that id."
     if retired:
@@ -77,7 +87,21 @@ def _fault(missing: list[int], retired: set[int], lacking: Collection[Domain], i
         )
     if lacking:
         return f"the site has no table {cdm.EVENTS[min(lacking)].name}."
-    return None if ids else "it excludes every concept that it includes."
+    return None
+
+
+def _unrecorded(tables: Tables, concepts: ConceptSet, needed: set[Domain], resolved: Resolved) -> str | None:
+    """What the set asks of a record that the site's tables cannot tell."""
+    if concepts.death and not tables.has_rows(cdm.DEATH):
+        return "the site's table death is absent or empty."
+    for table in (cdm.EVENTS[domain] for domain in sorted(needed)):
+        if concepts.results and "result" in table.fields and not tables.has(table, "result"):
+            return f"the site's table {table.name} has no column {table.fields['result'].column}."
+    if concepts.during in resolved.domains:
+        settings = (cdm.EVENTS[domain] for domain in resolved.domains[concepts.during])
+        if not any(map(tables.has_rows, settings)):
+            return f"the site's table for {concepts.during!r} is empty."
+    return None
 
 
 def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Access) -> None:

@@ -17,6 +17,7 @@ from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
+from fedeffect.site.omop.refresh import Refreshes
 from fedeffect.site.omop.shared_reading import SharedReading
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import threads
@@ -49,6 +50,7 @@ class Cohorts:
         """The version that came of each state of the source, design and access."""
         self._compiling = threading.Lock()
         self._reading = SharedReading(folder / "extracts")
+        self.refreshes = Refreshes(folder / "tables.json", self.scratch)
 
     def versions(self) -> list[str]:
         """The versions on disk, sound or not, with the last used first."""
@@ -134,9 +136,8 @@ class Cohorts:
     def _compile(self, source: Source, design: Design, access: Access, allowed: Allowance) -> StoredCohort:
         with self.scratch() as scratch:
             folder = scratch / "cohort"
-            folder.mkdir()
             try:
-                self._reading.compile(source, design, access, allowed, folder)
+                self._compile_whole(source, design, access, allowed, folder)
             finally:
                 give_back()
             version = StoredCohort(folder).version
@@ -152,6 +153,19 @@ class Cohorts:
         if cohort := self.open(version):
             return cohort
         raise Damaged(self._folder / version)
+
+    def _compile_whole(
+        self, source: Source, design: Design, access: Access, allowed: Allowance, folder: Path
+    ) -> None:
+        """From the very files that were found to be whole."""
+        while True:
+            checked = sources.state(source)
+            self.refreshes.check_finished(source, access, allowed)
+            folder.mkdir()
+            self._reading.compile(source, design, access, allowed, folder)
+            if source.postgres or sources.state(source) == checked:
+                return
+            shutil.rmtree(folder)
 
     def _delete(self, version: str) -> None:
         self._opened.pop(version, None)

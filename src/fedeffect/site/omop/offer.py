@@ -46,6 +46,7 @@ class Offer:
     def _make(self, source: Source, policy: Policy, site_secret: bytes) -> site_api.Registration:
         from fedeffect.data.omop import opening, survey  # a site of a flat table never loads DuckDB
 
+        self._cohorts.refreshes.check_finished(source, policy.omop_access(), allowance(policy.resources))
         with (
             self._cohorts.scratch() as scratch,
             opening.opened(source, allowance(policy.resources), scratch) as (engine, tables),

@@ -127,14 +127,18 @@ class WithPastCohorts:
 
 def _marks_of(cohort: StoredCohort) -> Callable[[str], list[Hashable]]:
     """Gives what a column says of each of its concepts, or its name if it has that in every design."""
-    meanings = _meanings(cohort.manifest.design)
+    design = cohort.manifest.design
+    meanings = _meanings(design)
 
     @cache
     def marks(column: str) -> list[Hashable]:
         if column not in meanings:
             return [column]
-        says, concepts = meanings[column]
-        return [(says, concept) for concept in cohort.members(concepts).tolist()]
+        says, name = meanings[column]
+        concepts: list[Hashable] = cohort.members(name).tolist()
+        if design.concepts[name].death:
+            concepts.append(columns.DIED)
+        return [(says, concept) for concept in concepts]
 
     return marks
 

@@ -7,6 +7,7 @@ from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.sections import as_set
 from fedeffect.study.roles import uses
 from fedeffect.study.spelling import unknown
 
@@ -16,7 +17,7 @@ _AT_BASELINE = ("cohort", "covariate", "modifier", "subgroup")
 def check_design_columns(question: Question) -> None:
     design = design_of(question)
     later = {*columns.AFTER_DAY_0, *design.outcomes, *map(columns.days_to, design.outcomes)}
-    earlier = {*columns.DEMOGRAPHICS, *map(design.flag, design.concepts), *design.lookbacks}
+    earlier = {*design.demographics, *map(design.flag, design.concepts), *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
     for role, column in uses(question):
         if column in later and role in _AT_BASELINE:
@@ -24,8 +25,15 @@ def check_design_columns(question: Question) -> None:
                 f"{column!r} is known only after day 0, so it cannot be used in the role {role!r}. Patients "
                 "whose follow-up is short are censored, and need no rule."
             )
+        if column in design.lookbacks and design.lookbacks[column].days[1] > 0 and role != "cohort":
+            raise StudyError(
+                f"The lookback {column!r} looks past day 0, so the treatment may have changed it. It can be "
+                f"used in `cohort`, but not in the role {role!r}."
+            )
+        if column == columns.STUDY_DAY and column not in earlier:
+            raise StudyError(f"{column!r} counts from the start of `study_period`, so give the design one.")
         if column not in later | earlier | {*design.rules}:
-            choices = [*columns.DEMOGRAPHICS, *design.concepts, *design.lookbacks, *(question.derived or ())]
+            choices = [*design.demographics, *design.concepts, *design.lookbacks, *(question.derived or ())]
             raise StudyError(f"{unknown('name', column, choices)} Define it under [concepts] or [lookbacks].")
     catalog = {name: [Offer("number")] for name in (*later, *earlier, *design.rules)}
     catalog[columns.SEX] = [Offer("text", columns.SEXES, complete=True)]
@@ -36,8 +44,9 @@ def unused_sets(question: Question) -> list[str]:
     """The concept sets from which the study reads nothing."""
     design = design_of(question)
     read = {column for _, column in uses(question)}
-    idle = (name for name in design.concepts if read.isdisjoint(design.columns_of(name)))
-    return [name for name in idle if name not in (*design.arms, *design.outcomes)]
+    named = (name for name in design.concepts if read.intersection(design.columns_of(name)))
+    used = design.with_settings([*named, *design.arms, *design.outcomes, *design.censoring])
+    return [name for name in design.concepts if name not in used]
 
 
 def without_others_sets(series: list[Study]) -> list[Study]:
@@ -47,7 +56,11 @@ def without_others_sets(series: list[Study]) -> list[Study]:
 
     def trimmed(study: Study) -> Study:
         dropped = used.intersection(unused_sets(study))
-        concepts = {name: each for name, each in (study.concepts or {}).items() if name not in dropped}
+        concepts = {
+            name: each
+            for name, each in (study.concepts or {}).items()
+            if dropped.isdisjoint((name, as_set(each).during))
+        }
         lookbacks = {
             name: each for name, each in (study.lookbacks or {}).items() if each.concepts in concepts
         }

@@ -7,6 +7,8 @@ SEX = "sex"
 INDEX_YEAR = "index_year"
 DEMOGRAPHICS = (AGE, SEX, INDEX_YEAR)
 SEXES = ("female", "male")
+STUDY_DAY = "study_day"
+"""The days from the first date of the study period to day 0, if there is such a period."""
 
 TREATED = "treated"
 DAYS_TO_TREATMENT = "days_to_treatment"

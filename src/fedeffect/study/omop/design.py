@@ -1,6 +1,7 @@
 """All in a study that decides the cohort which a site compiles for it."""
 
 import math
+from collections.abc import Iterable
 
 from msgspec import Struct
 
@@ -35,8 +36,21 @@ class Design(Struct, frozen=True):
 
     @property
     def landmark(self) -> int:
-        """An outcome up to this day is a prior one."""
-        return self.entry.landmark_days if self.entry else 0
+        """Time at risk starts after this day."""
+        return self.index.landmark_days or 0
+
+    @property
+    def censoring(self) -> tuple[str, ...]:
+        return self.index.censor_at or ()
+
+    @property
+    def qualified(self) -> list[str]:
+        """The concept sets whose records are not told by their concepts alone."""
+        return [name for name, each in self.concepts.items() if each.results or each.death or each.during]
+
+    @property
+    def demographics(self) -> tuple[str, ...]:
+        return (*columns.DEMOGRAPHICS, columns.STUDY_DAY) if self.index.study_period else columns.DEMOGRAPHICS
 
     @property
     def rules(self) -> tuple[str, ...]:
@@ -46,6 +60,15 @@ class Design(Struct, frozen=True):
             columns.IN_PERIOD: self.index.study_period is not None,
         }
         return tuple(rule for rule in columns.RULES if applies.get(rule, True))
+
+    def places(self, names: Iterable[str]) -> list[int]:
+        """The numbers by which queries know these concept sets, in rising order."""
+        wanted = set(names)
+        return [place for place, name in enumerate(self.concepts) if name in wanted]
+
+    def with_settings(self, names: Iterable[str]) -> set[str]:
+        """These concept sets, and those `during` which they count."""
+        return {each for name in names for each in (name, self.concepts[name].during) if each}
 
     def flag(self, name: str) -> str:
         """The column that says whether a concept set was recorded before day 0."""

@@ -8,8 +8,8 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
-from msgspec import UNSET
-from msgspec.structs import replace
+from msgspec import UNSET, UnsetType
+from msgspec.structs import astuple, replace
 
 from fedeffect.study.grammar import and_terms, as_term, renamed
 from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
@@ -56,8 +56,9 @@ def with_implied_keys(document: object) -> object:
         "treatment_time": None,
         "landmark": None,
     }
-    if isinstance(entry := document.get("entry"), dict):
-        timing |= {"treatment_time": columns.DAYS_TO_TREATMENT, "landmark": entry.get("landmark_days")}
+    index = document[designs[0]]
+    if isinstance(index, dict) and (designs == ["entry"] or index.get("landmark_days")):
+        timing |= {"treatment_time": columns.DAYS_TO_TREATMENT, "landmark": index.get("landmark_days")}
     implied = {"treatment": columns.TREATED, "outcome_type": "survival"}
     for prefix, given, wanted in (("", document, implied), ("follow_up.", follow_up, timing)):
         for key, value in wanted.items():
@@ -103,18 +104,27 @@ def _with_rules(design: Design, cohort: str | None) -> str:
 
 def _with_folded_sections(study: Study) -> Study:
     lookbacks = _by_folded_name("lookbacks", study.lookbacks or {})
+    concepts = _by_folded_name("concepts", study.concepts or {})
+    for name, each in concepts.items():
+        if isinstance(each, ConceptSet) and each.during:
+            concepts[name] = replace(each, during=fold(each.during))
     study = replace(
         study,
-        concepts=_by_folded_name("concepts", study.concepts or {}),
+        concepts=concepts,
         lookbacks={name: replace(each, concepts=fold(each.concepts)) for name, each in lookbacks.items()}
         or UNSET,
     )
     if users := study.new_users:
         users = replace(users, target=fold(users.target), comparator=fold(users.comparator))
-        return replace(study, new_users=users)
+        return replace(study, new_users=replace(users, censor_at=_folded_censoring(users)))
     entry = study.entry
     assert entry
-    return replace(study, entry=replace(entry, event=fold(entry.event), treatment=fold(entry.treatment)))
+    entry = replace(entry, event=fold(entry.event), treatment=fold(entry.treatment))
+    return replace(study, entry=replace(entry, censor_at=_folded_censoring(entry)))
+
+
+def _folded_censoring(index: NewUsers | Entry) -> tuple[str, ...] | UnsetType:
+    return tuple(sorted({fold(name) for name in index.censor_at or ()})) or UNSET
 
 
 def _by_folded_name(section: str, entries: Mapping[str, T]) -> dict[str, T]:
@@ -140,21 +150,35 @@ def _check_horizon(follow_up: FollowUp) -> None:
 def _check_concepts(design: Design) -> None:
     ids = 0
     for name, concepts in design.concepts.items():
-        included = (*concepts.include, *concepts.include_only)
-        if not included:
+        included = concepts.included
+        if not included and not concepts.death:
             raise StudyError(f"The concept set {name!r} includes no concept.")
+        if concepts.death == "during" and not concepts.during:
+            raise StudyError(f'The concept set {name!r} has death = "during", so it needs the key `during`.')
+        if concepts.death is True and concepts.during and not included:
+            raise StudyError(
+                f'In {name!r}, death = true counts any death. Write death = "during" to count only those '
+                f"during {concepts.during!r}."
+            )
         if 0 in included:
             raise StudyError(f"The concept set {name!r} lists 0, which stands for every unmapped record.")
-        ids += len(included) + len(concepts.exclude) + len(concepts.exclude_only)
+        ids += len(included) + len(concepts.exclude) + len(concepts.exclude_only) + len(concepts.results)
     if len(design.concepts) > MAX_CONCEPT_SETS or ids > MAX_CONCEPT_IDS:
         raise StudyError(
             f"[concepts] may have {MAX_CONCEPT_SETS:,} sets, with {MAX_CONCEPT_IDS:,} ids in all. It has "
             f"{len(design.concepts):,}, with {ids:,}."
         )
-    named = (*design.arms, *design.outcomes, *(each.concepts for each in design.lookbacks.values()))
-    for name in named:
+    settings = [each.during for each in design.concepts.values() if each.during is not None]
+    looked_at = [each.concepts for each in design.lookbacks.values()]
+    for name in (*design.arms, *design.outcomes, *design.censoring, *settings, *looked_at):
         if name not in design.concepts:
             raise StudyError(f"{unknown('concept set', name, design.concepts)} Define it under [concepts].")
+    for name in settings:
+        if design.concepts[name].during:
+            raise StudyError(f"Other sets count during {name!r}, so it cannot have a `during` of its own.")
+    for name in (*design.arms, *design.censoring, *settings):
+        if design.concepts[name].death:
+            raise StudyError(f"The concept set {name!r} holds death, so it can only be an outcome.")
 
 
 def _check_index(design: Design) -> None:
@@ -164,28 +188,33 @@ def _check_index(design: Design) -> None:
         raise StudyError(f"{design.arms[0]!r} and {design.arms[1]!r} must be different concept sets.")
     for name in {*design.arms} & {*design.outcomes}:
         raise StudyError(f"The concept set {name!r} defines the arms, so it cannot be an outcome.")
+    for name in {*design.arms} & {*design.censoring}:
+        raise StudyError(
+            f"The concept set {name!r} defines the arms, so `censor_at` cannot name it. To censor at a "
+            "switch, use [new_users.on_treatment]."
+        )
     if not 1 <= len(index.covariate_days) <= MAX_WINDOWS:
         raise StudyError(f"`covariate_days` must have 1 to {MAX_WINDOWS} windows.")
     for window in index.covariate_days:
-        _check_window("`covariate_days`", window)
+        _check_window("`covariate_days`", window, 0)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
     if design.landmark >= design.horizon:
-        raise StudyError("`entry.landmark_days` must be before the horizon.")
+        raise StudyError("`landmark_days` must be before the horizon.")
 
 
-def _listed(concepts: ConceptSet) -> list[set[int]]:
-    return [{*concepts.include}, {*concepts.include_only}, {*concepts.exclude}, {*concepts.exclude_only}]
+def _listed(concepts: ConceptSet) -> list[object]:
+    return [set(each) if isinstance(each, tuple) else each for each in astuple(concepts)]
 
 
-def _check_window(where: str, window: Window) -> None:
+def _check_window(where: str, window: Window, time_zero: int) -> None:
     first, last = window
     if first > last:
         raise StudyError(f"{where} has the window [{first}, {last}]. Write the earlier day first.")
-    if last > 0:
+    if last > time_zero:
         raise StudyError(
-            f"{where} looks at day {last}. Only what is known by day 0 may choose or describe patients, or "
-            "else the treatment and survival would decide who is studied."
+            f"{where} looks at day {last}. Only what is known by day {time_zero} may choose or describe "
+            "patients, or else the treatment and survival would decide who is studied."
         )
 
 
@@ -193,7 +222,7 @@ def _check_lookbacks(design: Design) -> None:
     if len(design.lookbacks) > MAX_LOOKBACKS:
         raise StudyError(f"[lookbacks] may have at most {MAX_LOOKBACKS} entries.")
     for name, lookback in design.lookbacks.items():
-        _check_window(f"The lookback {name!r}", lookback.days)
+        _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
         if (lookback.take == "latest") != (lookback.unit is not None):
             raise StudyError(
                 f'In the lookback {name!r}, take = "latest" and `unit` need each other. The unit is a '
@@ -205,7 +234,7 @@ def _check_lookbacks(design: Design) -> None:
 
 def _check_names(design: Design) -> None:
     """No two columns of the compiled table may have one name."""
-    names = Counter([*columns.DEMOGRAPHICS, *columns.AFTER_DAY_0, *columns.RULES, IDENTIFIER])
+    names = Counter([*design.demographics, *columns.AFTER_DAY_0, *columns.RULES, IDENTIFIER])
     names.update([*design.concepts, *design.lookbacks])
     for outcome in design.outcomes:
         names.update([columns.prior(outcome), columns.days_to(outcome)])

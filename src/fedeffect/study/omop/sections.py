@@ -7,7 +7,7 @@ import datetime
 from collections.abc import Callable
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
 
@@ -28,6 +28,16 @@ class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
     include_only: ConceptIds = ()
     exclude: ConceptIds = ()
     exclude_only: ConceptIds = ()
+    results: ConceptIds = ()
+    """A measurement or observation counts only if its `value_as_concept_id` is one of these."""
+    during: str | None = None
+    """Another set. A record counts only on a day that one of that set's records covers."""
+    death: bool | Literal["during"] = False
+    """Whether the patient's death counts as a record too: any death, or only one `during` that set."""
+
+    @property
+    def included(self) -> tuple[int, ...]:
+        return (*self.include, *self.include_only)
 
 
 def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
@@ -40,8 +50,18 @@ def set_in_words(concepts: ConceptSet, name: Callable[[int], str]) -> str:
         "{} alone": concepts.include_only,
         "less {}, with descendants": concepts.exclude,
         "less {} alone": concepts.exclude_only,
+        "a test only with the result {}": concepts.results,
     }
-    return "; ".join(wording.format(", ".join(map(name, ids))) for wording, ids in lists.items() if ids)
+    parts = [wording.format(", ".join(map(name, ids))) for wording, ids in lists.items() if ids]
+    if concepts.during and parts:
+        parts.append(f"only during {concepts.during}")
+    if concepts.death:
+        parts.append(f"or {death_in_words(concepts)}" if parts else death_in_words(concepts))
+    return "; ".join(parts)
+
+
+def death_in_words(concepts: ConceptSet) -> str:
+    return f"death during {concepts.during}" if concepts.death == "during" else "any death"
 
 
 class OnTreatment(_Section, frozen=True, kw_only=True):
@@ -57,6 +77,12 @@ class _Index(_Section, frozen=True, kw_only=True):
     prior_observation_days: Days = 365
     covariate_days: tuple[Window, ...] = ((-365, -1), (-30, -1))
     study_period: tuple[datetime.date, datetime.date] | None = None
+    washout_days: Days | UnsetType = UNSET
+    """A later record can be day 0 too, if it follows so many days without one."""
+    outcome_washout_days: Days | UnsetType = UNSET
+    """An outcome is a prior one only in so many days before the first day at risk."""
+    censor_at: tuple[str, ...] | UnsetType = UNSET
+    """Concept sets whose first record after day 0 ends follow-up."""
 
 
 class NewUsers(_Index, frozen=True, kw_only=True):
@@ -65,6 +91,7 @@ class NewUsers(_Index, frozen=True, kw_only=True):
     target: str
     comparator: str
     on_treatment: OnTreatment | None = None
+    landmark_days: Days | UnsetType = UNSET
 
 
 class Entry(_Index, frozen=True, kw_only=True):
@@ -80,6 +107,6 @@ class Lookback(_Section, frozen=True, kw_only=True):
 
     concepts: str
     days: Window = (-LONGEST_DAYS, -1)
-    take: Literal["any", "count", "latest"] = "any"
+    take: Literal["any", "count", "latest", "days"] = "any"
     unit: int | None = None
     """The concept of the unit in which the `latest` value must be recorded; 0 for none."""
