@@ -139,8 +139,8 @@ def _root_pehe(file: Path) -> float:
     sites = (seen[block * IHDP_BLOCK :][:IHDP_TRAINING] for block in range(3))
     study = {**_study("treatment", "outcome", "continuous", IHDP_COVARIATES), "modifiers": IHDP_COVARIATES}
     test = frame[IHDP_TRAINING:][:IHDP_TEST]
-    intervals = predictions(
-        _run(study, sites, RELAXED), pa.Table.from_pandas(test[IHDP_COVARIATES]), "site_00"
-    )
-    effects = np.array([interval.estimate if interval else np.nan for interval in intervals])
+    run = _run(study, sites, RELAXED)
+    intervals = predictions(run, pa.Table.from_pandas(test[IHDP_COVARIATES]), "site_00")
+    # A profile that is like too few of the study's patients gets no effect, so the headline stands in.
+    effects = np.array([(interval or run.estimate.effect).estimate for interval in intervals])
     return float(np.sqrt(np.mean((effects - (test["mu1"] - test["mu0"]).to_numpy()) ** 2)))
