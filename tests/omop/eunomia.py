@@ -15,6 +15,23 @@ GI_BLEED = {
 }
 """The study in The Book of OHDSI. It follows patients further, but every bleed comes within a year."""
 
+BY_ULCER = GI_BLEED | {
+    "concepts": GI_BLEED["concepts"] | {"peptic_ulcer": [4027663]},
+    "covariates": ["peptic_ulcer"],
+}
+BY_HISTORY = GI_BLEED | {
+    "new_users": GI_BLEED["new_users"] | {"covariate_days": [[-36500, -1], [-365, -1], [-30, -1]]}
+}
+AS_OHDSI = GI_BLEED | {
+    "new_users": GI_BLEED["new_users"] | {"covariate_days": [[-365, 0], [-30, 0]]},
+    "estimand": "overlap",
+}
+"""The book's windows take in day 0, and its stratified Cox model weighs patients much as "overlap" does."""
+
+PUBLISHED_RATIO = 1.13
+RATIO_IN_EVERYONE = 1.177
+"""With exact weights for an earlier peptic ulcer, which confounds. The crude hazard ratio is 1.35."""
+
 
 def unpacked(folder):
     if not ARCHIVE.exists():

@@ -113,16 +113,15 @@ def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_
             execute(server, f"CREATE VIEW part_{part}.{table.name} AS {rows}")
         source = {"postgres": server, "schema": f"part_{part}", "vocabulary_schema": "eunomia"}
         (sites / f"part_{part}.source.toml").write_text(tomli_w.dumps(source))
-    concepts = eunomia.GI_BLEED["concepts"] | {"peptic_ulcer": [4027663]}
-    adjusted = eunomia.GI_BLEED | {"concepts": concepts, "covariates": ["peptic_ulcer"]}
-    (tmp_path / "study.toml").write_text(tomli_w.dumps(adjusted))
-    new_users = eunomia.GI_BLEED["new_users"] | {"covariate_days": [[-36500, -1], [-365, -1], [-30, -1]]}
-    (tmp_path / "history.toml").write_text(tomli_w.dumps(eunomia.GI_BLEED | {"new_users": new_users}))
+    (tmp_path / "study.toml").write_text(tomli_w.dumps(eunomia.BY_ULCER))
+    (tmp_path / "history.toml").write_text(tomli_w.dumps(eunomia.BY_HISTORY))
     with Network(sites, tmp_path / "home") as network:
         by_history = network.json("submit", tmp_path / "history.toml", "--wait")
         totals = network.json("dry-run", tmp_path / "study.toml")["totals"]
         result = network.json("submit", tmp_path / "study.toml", "--wait")
     assert (totals["treated"], totals["control"], totals["events"]) == pytest.approx((1800, 830, 479), abs=40)
     assert [site["status"] for site in result["sites"]] == ["included"] * 4
-    assert result["estimands"]["hazard_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)  # crude: 1.35
-    assert by_history["estimands"]["hazard_ratio"]["estimate"] == pytest.approx(1.13, abs=0.1)
+    # Each has one draw of noise, of about 0.035. test_eunomia.py holds several draws to closer limits.
+    ratios = [each["estimands"]["hazard_ratio"] for each in (result, by_history)]
+    assert all(ratio["low"] < eunomia.PUBLISHED_RATIO < ratio["high"] for ratio in ratios)
+    assert sum(ratio["estimate"] for ratio in ratios) / 2 == pytest.approx(eunomia.RATIO_IN_EVERYONE, abs=0.1)

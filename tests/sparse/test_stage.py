@@ -8,9 +8,9 @@ from scipy import sparse
 from scipy.special import expit
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.data.omop.history import concept_hashes
 from fedeffect.disclosure.sums import total_of
 from fedeffect.exact.message import Message
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse import history
 from fedeffect.learner.site.sparse.answers import answer

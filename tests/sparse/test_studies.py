@@ -1,10 +1,14 @@
 """Whole studies of OMOP tables, in which nobody names what confounds."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.local import inprocess
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.cohort.concept_counts import ConceptCount, ConceptCounts
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
 
@@ -91,11 +95,20 @@ def test_a_small_cohorts_interval_allows_for_the_codes_that_it_could_not_learn(t
     assert 1.3 * above < below < 2.5 * above
 
 
-def test_a_code_that_decides_the_treatment_fails_the_check_of_balance(tmp_path):
+def test_a_code_that_decides_the_treatment_fails_the_check_of_balance(tmp_path, monkeypatch):
+    common = tuple(ConceptCount(int(code), f"Code {code}", "Condition", 100) for code in CODES[::2])
+    counts = ConceptCounts(concepts=common, sampled=None, raised_by=0, unlisted=None)
+    monkeypatch.setattr(
+        inprocess, "RegisteredSite", partial(inprocess.RegisteredSite, concepts=lambda: counts)
+    )
     estimate = estimate_of(tmp_path, (2000, 2000), decisive=True)
     check = check_of(estimate, "history_balance")
     assert check.verdict == "fail" and check.sentence in estimate.warnings
     assert estimate.history.after.imbalanced == 1
+    worst, *others = estimate.history.worst
+    assert (worst.concept, worst.days, worst.after) == (1000, (-365, -1), estimate.history.after.largest)
+    assert "'Code 1000' (concept 1000) in days -365 to -1" in check.sentence
+    assert len(others) == 9 and all(flag.concept in CODES[::2] for flag in others)
 
 
 def test_a_cohort_too_small_for_any_flag_says_what_it_is_adjusted_for(tmp_path):

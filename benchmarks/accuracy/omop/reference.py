@@ -11,7 +11,7 @@ from sklearn.metrics import log_loss
 
 from benchmarks.outside_worlds.flat import HORIZON
 from benchmarks.outside_worlds.reference import hazard_ratio
-from fedeffect.data.omop.history import concept_hashes
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import Cells
 
@@ -31,12 +31,12 @@ def pooled(draw):
             rows[name].to_numpy()[at_risk].astype(int)
             for name in (columns.days_to(outcome), outcome, columns.DIED, columns.TREATED)
         )
-        arms = [_Arm(days[k], event[k], died[k], weights[at_risk][k]) for k in (treated == 0, treated == 1)]
+        arms = [Arm(days[k], event[k], died[k], weights[at_risk][k]) for k in (treated == 0, treated == 1)]
         control, exposed = (arm.risk() for arm in arms)
         found[outcome, "control"] = control
         found[outcome, "treated"] = exposed
         found[outcome, "difference"] = exposed[0] - control[0], np.hypot(exposed[1], control[1])
-        found[outcome, "hazard_ratio"] = _cox(arms)
+        found[outcome, "hazard_ratio"] = cox(arms)
     return found
 
 
@@ -81,7 +81,7 @@ def _propensity(rows, flags):
     return fit(min(losses, key=losses.get), slice(None)).predict_proba(design)[:, 1]
 
 
-class _Arm:
+class Arm:
     def __init__(self, days, event, died, weights):
         self.days = days
         self.event = event
@@ -108,7 +108,7 @@ class _Arm:
         return risks[-1], np.linalg.norm(influence)
 
 
-def _cox(arms):
+def cox(arms):
     control, treated = arms
     ratio = hazard_ratio([arm.events for arm in arms], [arm.at_risk for arm in arms])
     exposed = control.at_risk + ratio * treated.at_risk

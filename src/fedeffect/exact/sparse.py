@@ -7,8 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.random import GOLDEN, Keys, mix
 
 Whole = NDArray[np.int64]
+
+
+def concept_hashes(concepts: Whole) -> Keys:
+    """A concept's cell is the first bits of its hash."""
+    return mix(concepts.astype(np.uint64), int(GOLDEN))
 
 
 @dataclass(frozen=True)

@@ -35,6 +35,7 @@ class _Standing(msgspec.Struct, frozen=True):
     source_columns: tuple[SourceColumn, ...] = ()
     dated: tuple[int, ...] = ()
     outcome_in_tables: Number | None = None
+    concept_names: tuple[tuple[int, str], ...] = ()
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -58,6 +59,10 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     sources = map(chosen.source, profile_sources(question))
     standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
     standing = replace(standing, dated=dated)
+    if question.is_omop:
+        standing = replace(
+            standing, concept_names=tuple(registered.chosen_by(question).concept_names().items())
+        )
     if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
         assert isinstance(whole.column, Number)
         standing = replace(standing, outcome_in_tables=whole.column)
@@ -85,7 +90,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     unheard = sum(site.rows for site in standing.unheard) * rows / (rows + outside)
     if header.question.is_omop:  # its table is only those who have a day 0
         unheard = len(standing.unheard) * rows / max(len(sizes), 1)
-    return pooled.begin(header, sizes, unheard, (treated + 1) / (rows + 2))
+    return pooled.begin(header, sizes, unheard, (treated + 1) / (rows + 2), standing.concept_names)
 
 
 def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict[str, int]]:

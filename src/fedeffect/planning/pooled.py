@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.learner.planning.sparse import pipeline as sparse
+from fedeffect.learner.planning.sparse.naming import named
 from fedeffect.learner.planning.stages import pipeline
 from fedeffect.messages import pooled
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
@@ -35,6 +36,7 @@ class _Memory:
     sizes: dict[str, int]
     unheard_rows: float  # that the sites which missed Profile are thought to have in the cohort
     groups: tuple[tuple[str, ...], ...]
+    concept_names: tuple[tuple[int, str], ...]  # until the sparse model has taken what it needs
     sparse_model: SparseModel | None = None
     screening: sparse.State | None = None
     learning: pipeline.State | None = None
@@ -45,9 +47,15 @@ class _Memory:
         return Message({**message.meta, **model.meta}, {**message.arrays, **model.arrays})
 
 
-def begin(header: Header, sizes: Mapping[str, int], unheard_rows: float, treated_share: float) -> Step:
+def begin(
+    header: Header,
+    sizes: Mapping[str, int],
+    unheard_rows: float,
+    treated_share: float,
+    concept_names: tuple[tuple[int, str], ...],
+) -> Step:
     groups = groups_of(sizes, min(treated_share, 1 - treated_share))
-    memory = _Memory(dict(sizes), unheard_rows, tuple(groups))
+    memory = _Memory(dict(sizes), unheard_rows, tuple(groups), concept_names)
     if not header.question.is_omop:
         return _step(header, memory, pipeline.begin(_problem(header), sizes))
     windows = len(design_of(header.question).index.covariate_days)
@@ -91,9 +99,9 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
         memo = to_message(dataclasses.replace(memory, screening=state), _MEMO)
         header = replace(header, step="learn", groups=state.batches(memory.groups))
         return Step("learn", header.request(state.request.message()), memo=memo)
-    model = state if len(state.checked) else None
+    model = named(state, dict(memory.concept_names)) if len(state.checked) else None
     problem = with_scores(_problem(header)) if model else _problem(header)
-    memory = dataclasses.replace(memory, sparse_model=model, screening=None)
+    memory = dataclasses.replace(memory, concept_names=(), sparse_model=model, screening=None)
     return _step(header, memory, pipeline.begin(problem, memory.sizes))
 
 

@@ -238,6 +238,16 @@ class FlagBalance(msgspec.Struct, frozen=True):
     """How many pass the limit by more than chance and noise explain."""
 
 
+class NamedBalance(msgspec.Struct, frozen=True):
+    """The standardised differences of one concept in one window of `days`, treated minus control."""
+
+    concept: int
+    name: str
+    days: tuple[int, int]
+    before: float
+    after: float
+
+
 class HistoryBalance(msgspec.Struct, frozen=True):
     """The adjustment for the concepts in patients' histories. A flag is a concept in one window."""
 
@@ -247,6 +257,8 @@ class HistoryBalance(msgspec.Struct, frozen=True):
     """Those that the propensity model uses."""
     before: FlagBalance
     after: FlagBalance
+    worst: tuple[NamedBalance, ...] = ()
+    """Of the common concepts that most affect the choice of treatment, the worst balanced after weighting."""
 
 
 class Overlap(msgspec.Struct, frozen=True):

@@ -5,7 +5,13 @@ import math
 import numpy as np
 
 from fedeffect.combining.estimate.diagnostics import critical, verdict
-from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic, FlagBalance, HistoryBalance
+from fedeffect.combining.estimate.types import (
+    BALANCE_LIMIT,
+    Diagnostic,
+    FlagBalance,
+    HistoryBalance,
+    NamedBalance,
+)
 from fedeffect.combining.totals.diagnostics import effective_rows
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import Floats, total
@@ -14,11 +20,14 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.score import sealed
+from fedeffect.study.model import Question
+from fedeffect.study.omop.design import design_of
 
+_MOST_NAMED = 10
 _MOST_SHARE = 0.99  # a noisy share near 1 would give a flag no spread
 
 
-def balance(reading: Reading, model: SparseModel) -> HistoryBalance:
+def balance(reading: Reading, model: SparseModel, question: Question) -> HistoryBalance:
     contrasts = reading.totals.part(NAME)
     means = reading.totals.part("means 0.0")
     assert contrasts and means  # they open together
@@ -30,7 +39,16 @@ def balance(reading: Reading, model: SparseModel) -> HistoryBalance:
     noise = (contrasts.variances[:, :-1] + shares * shares * contrasts.variances[:, -1:]) / (units * units)
     before = _described(differences[0], noise[0], reading.rows)
     after = _described(differences[1], noise[1], effective_rows(reading))
-    return HistoryBalance(len(shares), int(np.count_nonzero(model.coefficients[TREATMENT])), before, after)
+    windows = design_of(question).index.covariate_days
+    worst = [
+        NamedBalance(
+            concept, name, windows[model.checked[place] % len(windows)], *differences[:, place].tolist()
+        )
+        for place, concept, name in model.named
+    ]
+    worst.sort(key=lambda flag: -abs(flag.after))
+    selected = int(np.count_nonzero(model.coefficients[TREATMENT]))
+    return HistoryBalance(len(shares), selected, before, after, tuple(worst[:_MOST_NAMED]))
 
 
 def _described(differences: Floats, noise: Floats, rows: Floats) -> FlagBalance:
@@ -49,6 +67,10 @@ def diagnostic(history: HistoryBalance) -> Diagnostic:
         f"usually differ by {before.usual:.3f} standard deviations before weighting and {after.usual:.3f} "
         f"after. The most, with its noise, is {before.largest:.3f} before and {after.largest:.3f} after."
     )
+    if after.imbalanced and history.worst and abs(history.worst[0].after) == after.largest:
+        worst = history.worst[0]
+        first, last = worst.days
+        finding += f" That is for {worst.name!r} (concept {worst.concept}) in days {first} to {last}."
     consequence = (
         f"In {after.imbalanced:,} of them the difference passes {BALANCE_LIMIT} by more than chance "
         "explains. A concept that almost decides the treatment cannot be balanced: narrow the cohort, or set "

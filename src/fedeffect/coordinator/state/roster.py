@@ -114,7 +114,7 @@ def standing_of(member: SiteMembership) -> RegisteredSite:
         return found.description if found else None
 
     columns = None if _lacks_profile(member) else member.profile.keys()
-    return RegisteredSite(member.rows, columns, description, profile)
+    return RegisteredSite(member.rows, columns, description, profile, member.concept_counts)
 
 
 def _lacks_profile(member: SiteMembership) -> bool:

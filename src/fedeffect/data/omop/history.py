@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.random import GOLDEN, Keys, mix
 from fedeffect.exact.sparse import SparseFlags
+from fedeffect.exact.sparse import concept_hashes as concept_hashes
 from fedeffect.study.omop.events import Cells, Rows
 from fedeffect.support import checked, checkpoints
 from fedeffect.support.caching import cached_property
@@ -25,10 +25,6 @@ _COUNTED_ROWS = 4096  # at a time
 
 Words = NDArray[np.int64]
 """A row in the high half, and an entry in the low half."""
-
-
-def concept_hashes(concepts: NDArray[np.int64]) -> Keys:
-    return mix(concepts.astype(np.uint64), int(GOLDEN))
 
 
 class StoredHistory:

@@ -12,6 +12,7 @@ from cachetools import LRUCache
 from msgspec import UNSET
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
+from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from fedeffect.messages.cohort.conventions import Recorded
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
@@ -28,6 +29,7 @@ thresholds on covariates must keep, since those leave it only some of the codes.
 journal/standing-encoding.md."""
 
 _MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
+_MOST_NAMING = 3
 _CHOICES_KEPT = 8
 """A cache's size: how many studies' choices of sites are remembered."""
 _CHOOSING = threading.Lock()  # several analysts' studies are planned at once
@@ -42,6 +44,7 @@ class RegisteredSite:
     """The columns that it offers, or None if it registered no profile."""
     description: Callable[[str], Description | None]
     profile: Callable[[str], ColumnProfile | None]
+    concepts: Callable[[], ConceptCounts | None] | None = None
 
     def profiles(self, columns: Collection[str]) -> dict[str, ColumnProfile]:
         return {name: found for name in columns if (found := self.profile(name))}
@@ -85,6 +88,12 @@ class RegisteredSites:
     def descriptions(self, column: str) -> dict[str, Description]:
         """Each site's description of the column, with the largest site first."""
         return {name: found for name, site in self.sites.items() if (found := site.description(column))}
+
+    def concept_names(self) -> dict[int, str]:
+        """Of the concepts that the largest sites have registered as common, with the commonest first."""
+        registered = (site.concepts() for site in [*self.sites.values()][:_MOST_NAMING] if site.concepts)
+        concepts = [concept for counts in registered if counts for concept in counts.concepts]
+        return {each.id: each.name for each in sorted(concepts, key=lambda each: -each.patients)}
 
     def recorded(self, column: str) -> Recorded | None:
         if column not in self._recorded:

@@ -1,6 +1,7 @@
 """The final sparse model, which gives the dense learner more covariates: its scores, and the breadth."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +18,12 @@ from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, sparse_m
 from fedeffect.messages.learner.stages.problem import Problem
 
 _KEY = "sparse_model"
+
+
+class NamedFlag(NamedTuple):
+    place: int  # among those that are checked
+    concept: int
+    name: str
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,6 +43,7 @@ class SparseModel:
     """The sum of e (1 - e) over the rows that were fitted, for their propensities e."""
     optimism: float = 0.0
     """The slope that chance alone gives the propensity's score on those rows."""
+    named: tuple[NamedFlag, ...] = ()
 
     def message(self) -> Message:
         return to_message(self, _KEY)
