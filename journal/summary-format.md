@@ -102,6 +102,10 @@ a continuous outcome, the standard error varied by 21% about its exact 0.056. I 
 numerators and denominators. Their noise assumed that a patient moves a denominator as far as a weight can, but a doubly robust score's denominator only counts her rows. With that bound
 the standard error varies by 7%, over 16 draws.
 
+A subgroup of 1,300 patients with stays four times the usual had an arm's interval as narrow as 0.63 of its exact width. Its sum of squares had noise of half its size, and was
+drawn towards a guess that assumed the usual spread. That guess was itself as noisy, since the squared weights had the noise of the outcome's bounds. They now have a
+risk's, and the guess adds the square of the arm's distance from the usual mean. Over 12 draws, the widths went from 0.63 to 1.28 times the exact one, to 0.91 to 1.32.
+
 ## Table 1
 
 A site that had a covariate in other units moved the network's mean. It now counts as blank there, so every column has a term for blanks. A number was capped at eight standard

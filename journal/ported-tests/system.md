@@ -12,4 +12,5 @@
 | `test_stroke_trial.py` | All 36 countries must contribute, where 31 or 32 did | Small ones seal |
 | `test_open_coverage.py` | No longer an expected failure | Small sites with one arm now contribute |
 | `test_a_near_repeat_computes_only_its_scores...` | The Census is computed again too | It counts the subgroups |
+| `test_a_small_subgroups_effect_does_not_pass_for_a_modifiers` | It is an expected failure again, as in 0.4.0 | It had passed by luck. Over 24 seeds the profile inside the subgroup covered in 21, since it is drawn towards the others |
 | The check `sites_log_what_they_sent` | In a run that changes the coordinators, a round may have one sealed summary and one unsealed | The new coordinators cannot open the first, and a site may not seal to them until its hospital agrees. The other choices were to lose the site or to stall the study. The new check `sites_keep_sealing` fails any other unsealed site |

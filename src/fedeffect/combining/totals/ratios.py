@@ -165,8 +165,8 @@ def _guess(part: Noisy, values: Floats, known: Expectations) -> Floats:
     """Each arm's sum of squares if the outcome had nothing to do with the weights."""
     denominators = part.values[sealed.DENOMINATORS]
     squared_weights = np.maximum(part.values[sealed.SQUARED_WEIGHTS], denominators * known.usual_weight / 2)
-    if known.spread is not None:
-        return squared_weights * (known.spread * known.spread)
+    if known.spread is not None:  # costs and stays vary more among patients whose mean is far from the usual
+        return squared_weights * (known.spread * known.spread + np.square(values - known.centre))
     least = known.usual_weight / denominators
     if known.is_rate:
         events = np.maximum(values, least)

@@ -310,7 +310,8 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * measure.what.spread]))
     products = [max(furthest[i] * sizes[j], furthest[j] * sizes[i]) / FURTHEST for i, j in PAIRS]
     difference = (deviations * sizes)[NUMERATORS].max()
-    squared_weights = measure.noise * np.maximum(measure.furthest, 2 * in_cluster)
+    weights = measure.rows_noise if has_model else measure.noise
+    squared_weights = weights * np.maximum(FURTHEST * weights, 2 * in_cluster)
     return np.concatenate([deviations, products, [difference], squared_weights])
 
 

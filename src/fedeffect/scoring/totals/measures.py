@@ -36,7 +36,8 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> W
     recorded = replace(rows, weights=rows.weights * share * outcome.recorded, retention=None)
     weights = recorded.limited(measure.furthest, outcome.residual).weights
     scores = members * outcome.means + rows.arms * (weights * outcome.residual)
-    return ratio_sums(rows, np.stack([members, members]), scores, weights)
+    described = replace(recorded, weights=weights).limited(FURTHEST * measure.rows_noise).weights
+    return ratio_sums(rows, np.stack([members, members]), scores, described)
 
 
 def weighted_means(rows: WeightedRows, values: Floats) -> Whole:
