@@ -18,8 +18,8 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import linalg, lines, maths, native, whole
 from fedeffect.exact.logistic import logistic_errors
 from fedeffect.exact.rows import look_up
+from fedeffect.messages.learner.fourier import transform
 from fedeffect.messages.learner.problem import Covariate
-from fedeffect.messages.learner.stages.fourier import transform
 from fedeffect.messages.learner.terms import DesignColumns
 
 ROWS, FEATURES, MODELS = 2048, 4000, 3

@@ -1,6 +1,6 @@
 # Noise in the fitting rounds
 
-`messages/learner/stages/request.py` sets the noise.
+`messages/learner/request.py` sets the noise.
 
 ## The problem
 

@@ -31,8 +31,8 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import OUTCOME
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed

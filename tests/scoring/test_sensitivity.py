@@ -10,8 +10,8 @@ from msgspec import ValidationError, structs
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.request import Request
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.request import Request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of, with_header
 from fedeffect.messages.score.plan import FURTHEST

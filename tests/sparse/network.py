@@ -15,7 +15,7 @@ from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse.answers import answer
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate, Model
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.regressions import Problem
 
 MODELS = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)
 PROBLEM = Problem((Covariate(),), MODELS, None, 0, "ate")

@@ -17,7 +17,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Codes
 from fedeffect.messages.learner.problem import Model
-from fedeffect.messages.learner.regressions import CENSORED
+from fedeffect.messages.learner.regressions import CENSORED, EVENT
 from fedeffect.study.conditions import Mask
 
 Places = NDArray[np.intp]
@@ -90,7 +90,7 @@ class Block:
             "observed": self.known,
             **dict.fromkeys(CENSORED, self.ending == Ending.CENSORED),
             "competing": self.ending == Ending.COMPETING,
-            "lived": self.outcome,
+            EVENT: self.outcome,
         }
         leading = [special[model.name] for model in models if model.name in special]
         blank = np.isnan(self.proxies)

@@ -15,14 +15,14 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.protect import protect
 from fedeffect.disclosure.sums import protected, total_of
 from fedeffect.exact.message import Message, canonical_json
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.site.stages.answers import answer
-from fedeffect.learner.site.stages.open_parts import open_part
-from fedeffect.learner.site.stages.site_fit import SiteModels, fit_site
+from fedeffect.learner.planning import pipeline
+from fedeffect.learner.site.answers import answer
+from fedeffect.learner.site.open_parts import open_part
+from fedeffect.learner.site.site_fit import SiteModels, fit_site
 from fedeffect.local.inprocess import standing_of
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import Problem, problem_of
-from fedeffect.messages.learner.stages.request import Request
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import Problem, problem_of
+from fedeffect.messages.learner.request import Request
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.messages.sums import Total, Vector

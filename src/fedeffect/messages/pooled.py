@@ -12,10 +12,10 @@ import numpy as np
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.request import Request
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.balance import balance_part
 from fedeffect.messages.learner.sparse.model import SparseModel
-from fedeffect.messages.learner.stages.request import Request
 from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import Header, header_of
 from fedeffect.messages.score.census import census_layout

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.learner.planning import pipeline
 from fedeffect.learner.planning.sparse import pipeline as sparse
 from fedeffect.learner.planning.sparse.naming import named
-from fedeffect.learner.planning.stages import pipeline
 from fedeffect.messages import pooled
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import Problem, problem_of
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import Header, header_of
 from fedeffect.planning.groups import groups_of

@@ -19,18 +19,18 @@ from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.site import answers as learning
+from fedeffect.learner.site.open_parts import open_part
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.doubts import WithDoubts
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.scores import Scored
-from fedeffect.learner.site.stages import answers as learning
-from fedeffect.learner.site.stages.open_parts import open_part
-from fedeffect.learner.site.stages.site_fit import fit_site
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
-from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of, with_header

@@ -7,13 +7,13 @@ from scipy.special import expit
 
 from fedeffect.cohort.model_rows import LOTS, ModelRows
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.site.stages.open_parts import open_part
-from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.learner.planning import pipeline
+from fedeffect.learner.site.open_parts import open_part
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.local.learning import learn
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.protocol import Limits
 from tests.estimation.learner.studies import Site
 

@@ -8,9 +8,9 @@ from scipy.special import expit
 
 from fedeffect.cohort.model_rows import ModelRows, dense_fields
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate, Model
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.protocol import Limits
 
 GUIDES = Model("treatment", "logistic", guides=True), Model("outcome", "logistic", by_arm=True, guides=True)

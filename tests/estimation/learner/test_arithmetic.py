@@ -7,13 +7,13 @@ import pytest
 from scipy.optimize import minimize
 from scipy.special import expit
 
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.planning.stages.stepwise import Stepwise
-from fedeffect.learner.site.stages.answers import answer
-from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.learner.planning import pipeline
+from fedeffect.learner.planning.stepwise import Stepwise
+from fedeffect.learner.site.answers import answer
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.local.learning import learn
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.request import square
+from fedeffect.messages.learner import fourier
+from fedeffect.messages.learner.request import square
 from fedeffect.messages.learner.terms import DesignColumns
 from tests.estimation.learner import studies
 

@@ -11,11 +11,10 @@ from fedeffect.cohort.model_rows import dense_fields
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message, sha256
-from fedeffect.learner.planning import neural_averaging
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.site.stages import open_parts
+from fedeffect.learner.planning import neural_averaging, pipeline
+from fedeffect.learner.site import open_parts
 from fedeffect.messages.learner.problem import Covariate
-from fedeffect.messages.learner.stages.request import PROPOSAL
+from fedeffect.messages.learner.request import PROPOSAL
 from fedeffect.messages.learner.terms import Atom, column, pack, unit
 from fedeffect.messages.protocol import Limits
 from tests.estimation.learner.network import (

@@ -5,10 +5,10 @@ import pytest
 
 from fedeffect.exact.features import Shape
 from fedeffect.exact.message import Message
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.planning import pipeline
+from fedeffect.learner.search.fit_sample import FitSample
+from fedeffect.learner.site.open_parts import open_part
 from fedeffect.learner.site.small_cells import view
-from fedeffect.learner.site.stages.open_parts import open_part
 from fedeffect.local.learning import learn
 from fedeffect.messages.learner.terms import REACH, Atom, DesignColumns, column, opposite, product, unpack
 from fedeffect.messages.protocol import Limits

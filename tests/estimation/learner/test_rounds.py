@@ -11,10 +11,10 @@ from scipy.stats import ncx2
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact import native
-from fedeffect.learner.planning.stages import pipeline
-from fedeffect.learner.site.stages import passes
-from fedeffect.learner.site.stages.answers import answer
-from fedeffect.learner.site.stages.site_fit import fit_site
+from fedeffect.learner.planning import pipeline
+from fedeffect.learner.site import passes
+from fedeffect.learner.site.answers import answer
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.local.learning import fitted_network, learn
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.problem import Covariate, Model

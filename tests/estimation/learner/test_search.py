@@ -12,11 +12,11 @@ from fedeffect.exact.features import Shape
 from fedeffect.exact.random import Stream
 from fedeffect.learner.search.choose import renew
 from fedeffect.learner.search.cross_tables import residual_sums
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.learner.search.grow import additive, by_relevance, grow
 from fedeffect.learner.search.narrowing import narrowed
 from fedeffect.learner.search.offers import Scope
-from fedeffect.learner.site.fit_sample import FitSample
-from fedeffect.learner.site.stages import site_fit
+from fedeffect.learner.site import site_fit
 from fedeffect.messages.learner.fixed_terms import ladder_terms
 from fedeffect.messages.learner.problem import CODE_UNIT, Covariate
 from fedeffect.messages.learner.terms import (

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.messages.learner.problem import BLANK, Covariate, Model
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.regressions import Problem
 from tests.estimation.learner import network
 from tests.estimation.learner.network import (
     COVARIATES,

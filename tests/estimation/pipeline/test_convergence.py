@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.learner.site import newton
-from fedeffect.learner.site.stages.open_parts import open_part
+from fedeffect.learner.search import newton
+from fedeffect.learner.site.open_parts import open_part
 from fedeffect.messages.protocol import Limits
 from tests.estimation.learner.network import call_for_proposals, make_site, predictions, problem, share
 from tests.estimation.pipeline.bedside import NUMBERS, network, studied

@@ -10,7 +10,7 @@ from fedeffect.cohort.flat import encoded, packing
 from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.site.stages import site_fit
+from fedeffect.learner.site import site_fit
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.site import answers

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.models import SharedModels
 from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.models import SharedModels
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 
 

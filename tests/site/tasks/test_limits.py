@@ -11,7 +11,7 @@ import pytest
 from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.identity.addresses import HomeError
-from fedeffect.learner.site.likelihood import Gram
+from fedeffect.learner.search.likelihood import Gram
 from fedeffect.planning.planner import first_step
 from fedeffect.site.events import Events
 from fedeffect.study.grammar import parse_condition

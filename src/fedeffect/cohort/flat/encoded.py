@@ -27,7 +27,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.rows import spread_bits
 from fedeffect.messages.cohort.encoding import Codes, Encoding
-from fedeffect.messages.learner.regressions import problem
+from fedeffect.messages.learner.regressions import problem_of
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.request import Header
@@ -68,7 +68,7 @@ class EncodedCohort:
         self.is_rescaled = bool(note.encoder.own)
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
         """Names all that the site has changed in the network's encoding."""
-        self.models = problem(question, encoding).models
+        self.models = problem_of(question, encoding, question.whom).models
         self.question, self.limits = question, limits
         self._columns = columns = (
             packer.columns if packer else CovariateCodes(coders(note.encoder), table, workspace)

@@ -20,7 +20,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.random import hash64, mix
 from fedeffect.exact.rows import Bytes, count_bits, take_bits, unpack
 from fedeffect.messages.cohort.encoding import Category
-from fedeffect.messages.learner.stages.request import SITE_ROWS
+from fedeffect.messages.learner.request import SITE_ROWS
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table

@@ -15,10 +15,10 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.totals.diagnostics import effective_rows
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.balance import NAME, arm_scales
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
-from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.score import sealed
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import design_of

@@ -17,7 +17,7 @@ from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.cohort.conventions import REVERSED, site_mark
-from fedeffect.messages.learner.stages.problem import OUTCOME, TREATMENT
+from fedeffect.messages.learner.regressions import OUTCOME, TREATMENT
 from fedeffect.messages.request import Header
 from fedeffect.messages.score.traits import PREDICTORS, patients_read
 from fedeffect.messages.sums import Total

@@ -16,9 +16,9 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.messages.cohort.encoding import Category
 from fedeffect.messages.gaps import Gap
 from fedeffect.messages.learner.linear import Linear
+from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.learner.regressions import CENSORED
-from fedeffect.messages.learner.stages.models import SharedModels
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.table_terms import TableColumn, table_columns
 

@@ -1,1 +1,1 @@
-"""The coordinator's half of the Map and Fit rounds: one feature map, and one pooled fit."""
+"""The coordinator's half of the learner. `pipeline.py` is the way in."""

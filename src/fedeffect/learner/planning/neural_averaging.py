@@ -18,7 +18,7 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.learner.planning.sizing import ranked_sites
 from fedeffect.messages.learner.neural_features import Deep, TrainingSchedule
 from fedeffect.messages.learner.neural_network import initial
-from fedeffect.messages.learner.problem import NuisanceProblem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns, Term, directions_of
 
 _UNITS = (48, 24)  # in each hidden layer
@@ -32,7 +32,7 @@ _OUTLIER_RATIO = 3  # times the median site's squared distance from the median w
 
 
 def start(
-    problem: NuisanceProblem, sizes: Mapping[str, int], proposals: Sequence[Sequence[tuple[Term, int]]]
+    problem: Problem, sizes: Mapping[str, int], proposals: Sequence[Sequence[tuple[Term, int]]]
 ) -> Deep | None:
     """An untrained network, if half of the sites' searches ended with faint terms along directions.
 
@@ -51,7 +51,7 @@ def start(
     return Deep(schedule, weights, weights)
 
 
-def trainers(problem: NuisanceProblem, sizes: Mapping[str, int], turn: int) -> tuple[str, ...]:
+def trainers(problem: Problem, sizes: Mapping[str, int], turn: int) -> tuple[str, ...]:
     """The sites that train in this turn. Where many are large enough, a hash rotates the turns among them."""
     ranked = ranked_sites(problem, sizes, _TURN_ROWS, f"turn {turn}")[:_TRAINERS]
     return tuple(site for site in ranked if 4 * sizes[site] >= min(sizes[ranked[0]], _TURN_ROWS))

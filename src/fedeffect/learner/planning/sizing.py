@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from fedeffect.exact.random import hash64
 from fedeffect.messages.learner.plan import SEARCH_ROWS
-from fedeffect.messages.learner.problem import NuisanceProblem
+from fedeffect.messages.learner.regressions import Problem
 
 _NETWORK_SEARCH_ROWS = 2_400_000
 """Over all the searching sites. Six of 400,000 rows did better than eight of 200,000:
@@ -15,7 +15,7 @@ _SPARED, _SPARED_THE_SEARCH = 0.25, 0.6
 The second was chosen to even out the load in a burst of studies (journal/harsh-week.md)."""
 
 
-def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple[str, ...]:
+def searching_sites(problem: Problem, sizes: Mapping[str, int]) -> tuple[str, ...]:
     """Several large sites, so that none shapes the models alone."""
     ranked = ranked_sites(problem, sizes, SEARCH_ROWS, "search", _SPARED_THE_SEARCH)
     best = min(max(sizes.values(), default=1), SEARCH_ROWS)
@@ -24,7 +24,7 @@ def searching_sites(problem: NuisanceProblem, sizes: Mapping[str, int]) -> tuple
 
 
 def ranked_sites(
-    problem: NuisanceProblem, sizes: Mapping[str, int], enough: int, task: str, spared: float = _SPARED
+    problem: Problem, sizes: Mapping[str, int], enough: int, task: str, spared: float = _SPARED
 ) -> list[str]:
     """The sites in the order in which to ask them: largest first, up to `enough` rows.
 

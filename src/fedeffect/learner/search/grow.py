@@ -19,13 +19,13 @@ from fedeffect.exact.maths import total
 from fedeffect.exact.random import Stream
 from fedeffect.learner.search.choose import Selected, renew
 from fedeffect.learner.search.directions import discover
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.learner.search.narrowing import narrowed
 from fedeffect.learner.search.offers import Scope
 from fedeffect.learner.search.points_scores import with_score
 from fedeffect.learner.search.refine import refine
 from fedeffect.learner.search.screen import functions_of
 from fedeffect.learner.search.state import State, mean_squares, means
-from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.messages.learner.fixed_terms import linear_terms
 from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.learner.terms import DesignColumns, MapCapacity, Term, directions_of

@@ -14,12 +14,13 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.search.choose import renew
+from fedeffect.learner.search.fit_sample import BLOCK_ROWS, FitSample
 from fedeffect.learner.search.grow import additive, by_relevance, stages
 from fedeffect.learner.search.offers import Scope
-from fedeffect.learner.site.fit_sample import BLOCK_ROWS, FitSample
 from fedeffect.messages.learner.fixed_terms import ladder_terms
 from fedeffect.messages.learner.plan import search_rows
-from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate, NuisanceProblem
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import LONGEST_RULE, DesignColumns, MapCapacity, Term, column
 
 _TRIAL_ROWS = 131_072  # 40,000 were too few to find a site's own rules: journal/term-search.md
@@ -38,7 +39,7 @@ def _extended(predictors: Callable[[ModelRows], Floats], centres: Floats, rows: 
 
 def terms_beyond(
     predictors: Callable[[ModelRows], Floats],
-    problem: NuisanceProblem,
+    problem: Problem,
     cohort: Cohort,
 ) -> tuple[Term, ...]:
     """The terms that the site's rows show, once the guiding models' predictors are allowed for."""

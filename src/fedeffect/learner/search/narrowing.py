@@ -14,8 +14,8 @@ from fedeffect.cohort.model_rows import ModelRows, Recoded
 from fedeffect.exact.features import FULL_SCALE, NUMBER
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.rows import Shorts
+from fedeffect.learner.search.fit_sample import BLOCK_ROWS, FitSample
 from fedeffect.learner.search.state import State, means
-from fedeffect.learner.site.fit_sample import BLOCK_ROWS, FitSample
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.problem import CODE_LIMIT
 from fedeffect.messages.learner.terms import REACH, Term, column, line

@@ -12,10 +12,10 @@ from fedeffect.exact.features import Shape
 from fedeffect.learner.search.choose import Selected, renew
 from fedeffect.learner.search.cuts import sharpen
 from fedeffect.learner.search.directions import Space, summed
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.learner.search.offers import Scope
 from fedeffect.learner.search.refine import refine
 from fedeffect.learner.search.state import State
-from fedeffect.learner.site.fit_sample import FitSample
 from fedeffect.messages.learner.problem import CODE_UNIT
 from fedeffect.messages.learner.terms import (
     MOST_MIXED,

@@ -19,9 +19,9 @@ from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.regression import whole_residuals
 from fedeffect.learner.search.directions import FAINT, Space
+from fedeffect.learner.search.fit_sample import FitBlock
+from fedeffect.learner.search.likelihood import Gram, Likelihood, weigh
 from fedeffect.learner.search.state import State
-from fedeffect.learner.site.fit_sample import FitBlock
-from fedeffect.learner.site.likelihood import Gram, Likelihood, weigh
 from fedeffect.messages.learner.linear import Features, Linear
 from fedeffect.messages.learner.problem import CODE_UNIT
 from fedeffect.messages.learner.quadratic import factorise

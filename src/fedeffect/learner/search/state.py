@@ -10,9 +10,9 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import whole
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.regression import LOSS_UNIT, whole_residuals
-from fedeffect.learner.site.fit_sample import FitBlock, FitSample, Result
-from fedeffect.learner.site.likelihood import Likelihood
-from fedeffect.learner.site.newton import Fit, fit
+from fedeffect.learner.search.fit_sample import FitBlock, FitSample, Result
+from fedeffect.learner.search.likelihood import Likelihood
+from fedeffect.learner.search.newton import Fit, fit
 from fedeffect.messages.learner.fixed_terms import prior_of, used_by
 from fedeffect.messages.learner.linear import Features, Index, Linear
 from fedeffect.messages.learner.problem import Model

@@ -1,1 +1,1 @@
-"""Fitting the nuisance models at a site: its share of the pooled fit, and its own cross-fitted correction."""
+"""A site's half of the learner. `answers.py` serves the rounds, and `site_fit.py` the scores."""

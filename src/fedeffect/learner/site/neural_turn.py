@@ -13,13 +13,13 @@ from fedeffect.disclosure.draft import Draft, PartSize, fits
 from fedeffect.exact import layers
 from fedeffect.exact.layers import Singles
 from fedeffect.exact.message import Message
-from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.learner.site.neural_training import Batch, Trainer
 from fedeffect.learner.site.small_cells import view, without_rare_levels
 from fedeffect.learner.site.thinning import with_decoys
 from fedeffect.messages.learner.neural_features import Deep, Reader, TrainingSchedule
 from fedeffect.messages.learner.neural_network import BATCH_ROWS, NeuralNetwork
-from fedeffect.messages.learner.problem import NuisanceProblem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns, Term, product
 from fedeffect.messages.protocol import Limits
 
@@ -37,7 +37,7 @@ class _Run:
     known: NDArray[np.bool_]
 
 
-def take_turn(problem: NuisanceProblem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
+def take_turn(problem: Problem, deep: Deep, cohort: Cohort, limits: Limits) -> Draft:
     """The weights after this site's steps, or zeros if it has too few rows to send them."""
     schedule, columns = deep.schedule, DesignColumns(problem.covariates)
     guides = problem.guides
@@ -80,7 +80,7 @@ def take_turn(problem: NuisanceProblem, deep: Deep, cohort: Cohort, limits: Limi
 
 
 def _runs(
-    sample: FitSample, reader: Reader, schedule: TrainingSchedule, problem: NuisanceProblem, limits: Limits
+    sample: FitSample, reader: Reader, schedule: TrainingSchedule, problem: Problem, limits: Limits
 ) -> Iterator[_Run]:
     """Cycles through the cohort from where the last turn ended. A run that will come again is cached."""
     cohort, models = sample.cohort, list(sample.models)

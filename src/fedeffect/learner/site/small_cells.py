@@ -18,7 +18,7 @@ from fedeffect.cohort.model_rows import ModelRows, Recoded
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import Shape
 from fedeffect.exact.rows import Shorts, Words, look_up, pack, pair_counts
-from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.problem import Covariate
 from fedeffect.messages.learner.terms import REACH, DesignColumns, Map, Term

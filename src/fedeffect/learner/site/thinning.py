@@ -6,7 +6,8 @@ import numpy as np
 
 from fedeffect.cohort.model_rows import Derived, ModelRows
 from fedeffect.disclosure.thinning import is_kept
-from fedeffect.messages.learner.problem import ROWS_TO_SEND_TAILS, TAIL_UNIT, NuisanceProblem
+from fedeffect.messages.learner.problem import ROWS_TO_SEND_TAILS, TAIL_UNIT
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.protocol import Limits
 
 _LARGEST_LABEL = 6.0
@@ -29,7 +30,7 @@ class Thinned(Derived):
 
     share: float
     limits: Limits
-    problem: NuisanceProblem
+    problem: Problem
 
     def read(self, start: int, stop: int) -> ModelRows:
         rows = self.cohort.read(start, stop)
@@ -43,9 +44,7 @@ class Thinned(Derived):
         return replace(rows, known=known, labels=rows.labels.clip(-_LARGEST_LABEL, _LARGEST_LABEL))
 
 
-def with_decoys(
-    rows: ModelRows, start: int, cohort_rows: int, problem: NuisanceProblem, limits: Limits
-) -> ModelRows:
+def with_decoys(rows: ModelRows, start: int, cohort_rows: int, problem: Problem, limits: Limits) -> ModelRows:
     """Reverses the binary labels of a few secret rows, so that a neural network singles out no event."""
     places = np.arange(start, start + len(rows.first))
     decoys = np.flatnonzero(~is_kept(places, 1 - _DECOYS / cohort_rows, limits, ["decoy", problem.seed]))

@@ -1,1 +1,1 @@
-"""The nuisance models as the Map and Fit rounds exchange them: feature maps, coefficients and curvature."""
+"""What both ends of the learner's rounds agree on: the shared models, the requests and their sums."""

@@ -3,7 +3,7 @@
 Constants that name no source are judgements, with no recorded tuning.
 """
 
-from fedeffect.messages.learner.problem import NuisanceProblem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import LONGEST_RULE, MOST_ATOMS, DesignColumns, MapCapacity
 from fedeffect.messages.protocol import Limits
 
@@ -17,7 +17,7 @@ _MOST_UNITS, _LEAST_DEEP_ENTRIES = 48, 8_000
 _ROWS_PER_DIRECTION = 1000  # rows that a smaller site needs for each direction that it proposes
 
 
-def search_rows(problem: NuisanceProblem) -> int:
+def search_rows(problem: Problem) -> int:
     """The most rows on which a site searches for terms. It reads them dozens of times."""
     return min(SEARCH_ROWS, _SEARCH_CODES // max(len(problem.covariates), 1))
 

@@ -46,20 +46,3 @@ class Model(msgspec.Struct, frozen=True):
     link: Literal["logistic", "identity", "log"]
     by_arm: bool = False
     guides: bool = False
-
-
-class NuisanceProblem(msgspec.Struct, frozen=True):
-    """Everything that the learner needs to know of a study. `features` None lets it choose.
-
-    The seed also picks the sites that do the heavier work, so it should differ between questions.
-    """
-
-    covariates: tuple[Covariate, ...]
-    models: tuple[Model, ...]
-    features: int | None
-    seed: int
-
-    @property
-    def guides(self) -> tuple[int, ...]:
-        """The places of the models that guide the map."""
-        return tuple(m for m, model in enumerate(self.models) if model.guides)

@@ -1,16 +1,52 @@
 """Which regressions a study's scores need, given its question and its encoding."""
 
+import msgspec
+
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import hash64
 from fedeffect.messages.cohort.encoding import Encoding
-from fedeffect.messages.learner.problem import Covariate, Model, NuisanceProblem
+from fedeffect.messages.learner.problem import Covariate, Model
 from fedeffect.messages.proximal.measures import Measures
-from fedeffect.study.model import Question
+from fedeffect.study.conditions import Mask
+from fedeffect.study.model import Estimand, Question
+
+TREATMENT, OUTCOME = 0, 1
+GUIDES = slice(0, 2)
+"""The places of the two models for which terms are sought. The others use the same terms."""
+
+EVENT = "event"
+"""The model of the event's hazard. The cohort's label in its place is the time at risk."""
+
 
 CENSORED = ("censored controls", "censored treated")
 """Each arm has a model of censoring to itself, since what biases an effect is how the arms' losses differ."""
 
 
-def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
+class Problem(msgspec.Struct, frozen=True):
+    """Everything that the learner needs to know of a study. `features` None lets it choose.
+
+    The seed also picks the sites that do the heavier work, so it should differ between questions.
+    """
+
+    covariates: tuple[Covariate, ...]
+    models: tuple[Model, ...]
+    features: int | None
+    seed: int
+    estimand: Estimand
+    trim: tuple[float, float] | None = None
+
+    @property
+    def guides(self) -> tuple[int, ...]:
+        """The places of the models that guide the map."""
+        return tuple(m for m, model in enumerate(self.models) if model.guides)
+
+
+def is_kept(trim: tuple[float, float] | None, propensity: Floats) -> Mask:
+    low, high = trim or (0.0, 1.0)
+    return (propensity >= low) & (propensity <= high)
+
+
+def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Problem:
     """The regressions that the scores need. A site's `Block.labelled` gives their labels, in this order."""
     continuous = question.outcome_type == "continuous"
     models = [
@@ -24,8 +60,8 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     ]
     if question.follow_up:
         models += [Model(name, "log") for name in CENSORED]
-        models += [Model("competing", "logistic", by_arm=True)] * bool(question.follow_up.competing)
-        models += [Model("lived", "logistic", by_arm=True)]
+        models += [Model("competing", "log", by_arm=True)] * bool(question.follow_up.competing)
+        models += [Model(EVENT, "log", by_arm=True)]
     elif encoding.outcome.unknown:
         models += [Model("observed", "logistic", by_arm=True)]
     models += [Model(f"control {index}", "logistic") for index in range(len(question.negative_controls))]
@@ -34,4 +70,4 @@ def problem(question: Question, encoding: Encoding) -> NuisanceProblem:
     covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
     covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
-    return NuisanceProblem(covariates, tuple(models), question.features, seed)
+    return Problem(covariates, tuple(models), question.features, seed, estimand, question.trim or None)

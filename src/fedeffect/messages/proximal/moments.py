@@ -12,7 +12,7 @@ import numpy as np
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
-from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.proximal.terms import CONSTANT, KINDS, Terms
 from fedeffect.messages.request import header_of

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fedeffect.exact.message import Message
-from fedeffect.messages.learner.stages.problem import OUTCOME
+from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.score.plan import SAMPLING_SHARE
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sealed import Protection

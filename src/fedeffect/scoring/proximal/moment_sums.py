@@ -9,7 +9,7 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
-from fedeffect.messages.learner.stages.request import SITE_ROWS
+from fedeffect.messages.learner.request import SITE_ROWS
 from fedeffect.messages.proximal.moments import HEAVIEST, Moments
 from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.messages.score.plan import FURTHEST

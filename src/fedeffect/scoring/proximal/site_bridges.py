@@ -14,7 +14,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.bias_rule import further_move
-from fedeffect.messages.learner.stages.models import SharedModels
+from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.messages.proximal import bridges
 from fedeffect.messages.proximal.bridges import Bridges

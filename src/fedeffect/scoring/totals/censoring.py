@@ -18,7 +18,7 @@ import numpy as np
 from fedeffect.cohort.rows import Block, Cohort, Ending
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.interface import SiteFit
-from fedeffect.messages.learner.stages.problem import EVENT
+from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score.plan import FINE_EDGES, ScorePlan
 from fedeffect.scoring.score import hazards
 from fedeffect.scoring.score.hazards import CELLS, Hazard

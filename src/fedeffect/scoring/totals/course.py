@@ -5,7 +5,7 @@ import numpy as np
 from fedeffect.cohort.rows import Cohort, Ending
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import SiteFit
-from fedeffect.messages.learner.stages.problem import EVENT
+from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval, shares_lived

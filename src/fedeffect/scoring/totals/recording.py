@@ -13,11 +13,11 @@ from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats, expit, floats
-from fedeffect.learner.site.stages.own_effects import OwnColumns, Regression, newton
-from fedeffect.learner.site.stages.passes import Sample
+from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
+from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
-from fedeffect.messages.learner.stages.models import Basis
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.models import Basis
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 
 _FIT_ROWS = 1 << 16

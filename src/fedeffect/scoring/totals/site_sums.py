@@ -11,7 +11,7 @@ from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
-from fedeffect.messages.learner.stages.problem import is_kept
+from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures

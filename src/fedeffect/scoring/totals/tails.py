@@ -10,7 +10,7 @@ from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.exact.maths import Floats
 from fedeffect.learner.interface import SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
-from fedeffect.messages.learner.stages.problem import is_kept
+from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import PopulationPlan, ScorePlan
 from fedeffect.scoring.totals import table

@@ -5,12 +5,12 @@ import numpy as np
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.random import mix
-from fedeffect.learner.site.fit_sample import codes_of
-from fedeffect.learner.site.stages.own_effects import mean_of
+from fedeffect.learner.search.fit_sample import codes_of
+from fedeffect.learner.site.own_effects import mean_of
 from fedeffect.messages.cohort.encoding import Encoding, Number
 from fedeffect.messages.learner.linear import Linear
-from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
+from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
 from fedeffect.messages.score.traits import BUCKETS, COLUMNS, PREDICTORS, traits_layout
 from fedeffect.messages.sums import Vector
 

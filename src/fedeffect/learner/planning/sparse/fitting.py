@@ -8,9 +8,9 @@ import numpy as np
 from fedeffect.exact.maths import Floats
 from fedeffect.learner.planning.sparse.descent import Descent, Measured
 from fedeffect.learner.planning.sparse.penalty import chosen_penalty
-from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, Request
-from fedeffect.messages.learner.stages.problem import TREATMENT
 
 _STRIDE = 5.0  # as a multiple of the usual change in a patient's chance
 _LEAST_STRIDE = 0.125

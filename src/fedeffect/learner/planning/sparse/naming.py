@@ -9,9 +9,9 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.exact.sparse import concept_hashes
+from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.model import NamedFlag, SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
-from fedeffect.messages.learner.stages.problem import TREATMENT
 
 _MOST_NAMED = 100
 

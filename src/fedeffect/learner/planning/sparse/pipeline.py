@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.sparse import vetting
 from fedeffect.learner.planning.sparse.fitting import Fit, stepped
-from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import (
@@ -22,7 +23,6 @@ from fedeffect.messages.learner.sparse.request import (
     Request,
     sparse_models,
 )
-from fedeffect.messages.learner.stages.problem import TREATMENT, Problem
 from fedeffect.messages.sums import Total
 
 STEPS = 10

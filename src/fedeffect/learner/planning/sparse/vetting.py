@@ -10,9 +10,9 @@ import numpy as np
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.learner.planning.stages.trust import median
+from fedeffect.learner.planning.trust import median
+from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT, Request
-from fedeffect.messages.learner.stages.problem import TREATMENT
 from fedeffect.messages.sums import Total
 
 _BEYOND_NOISE = 6.0

@@ -11,10 +11,10 @@ from fedeffect.cohort.flat.spill import Fields, Spill
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
 from fedeffect.learner.site.sparse.targets import target_of
-from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_bands
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,

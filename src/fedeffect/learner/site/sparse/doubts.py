@@ -11,13 +11,13 @@ import numpy as np
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.exact.maths import Floats, expit, logit
 from fedeffect.learner.interface import Fitted
-from fedeffect.learner.site.stages.passes import Sample
-from fedeffect.learner.site.stages.predictions import Predictions
-from fedeffect.learner.site.stages.site_fit import SiteModels, removed_bias
+from fedeffect.learner.site.passes import Sample
+from fedeffect.learner.site.predictions import Predictions
+from fedeffect.learner.site.site_fit import SiteModels, removed_bias
 from fedeffect.messages.learner.bias_rule import unlearned_share
 from fedeffect.messages.learner.problem import CODE_UNIT
+from fedeffect.messages.learner.regressions import GUIDES, TREATMENT
 from fedeffect.messages.learner.sparse.model import SparseModel
-from fedeffect.messages.learner.stages.problem import GUIDES, TREATMENT
 
 _MOST_CHANCE = 1.0
 """In a patient's log odds. More comes from a strong code, whose lack of overlap is real."""

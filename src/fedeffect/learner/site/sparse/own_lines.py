@@ -10,14 +10,14 @@ import numpy as np
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, expit, total
+from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
+from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.sparse.targets import Target
-from fedeffect.learner.site.stages.own_effects import OwnColumns, Regression, newton
-from fedeffect.learner.site.stages.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
+from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.quadratic import factorise
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.sparse.request import MOST_SCORE
-from fedeffect.messages.learner.stages.models import Basis
-from fedeffect.messages.learner.stages.problem import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 
 _INTERCEPT_PRECISION = 0.01

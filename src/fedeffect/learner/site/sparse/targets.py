@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.exact.maths import Floats, logit
-from fedeffect.learner.site.stages.passes import Sample
+from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.linear import Index
-from fedeffect.messages.learner.stages.problem import TREATMENT
+from fedeffect.messages.learner.regressions import TREATMENT
 
 _LEAST_CHANCE = 1e-4
 

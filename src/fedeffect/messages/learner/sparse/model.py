@@ -13,9 +13,9 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.exact.sparse import SparseFlags
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.sparse.columns import Histories, breadth
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, sparse_models
-from fedeffect.messages.learner.stages.problem import Problem
 
 _KEY = "sparse_model"
 

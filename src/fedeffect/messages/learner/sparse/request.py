@@ -14,9 +14,8 @@ from numpy.typing import NDArray
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
-from fedeffect.messages.learner.regressions import CENSORED
+from fedeffect.messages.learner.regressions import CENSORED, TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
-from fedeffect.messages.learner.stages.problem import TREATMENT, Problem
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property

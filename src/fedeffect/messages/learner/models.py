@@ -16,12 +16,12 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Stream
 from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.messages.learner import fourier
 from fedeffect.messages.learner.fixed_terms import ladder_terms, linear_terms
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.neural_features import Deep, DeepColumns
 from fedeffect.messages.learner.problem import CODE_UNIT
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.problem import Problem
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import REACH, DesignColumns, Map, Term, gain, wide_atoms
 from fedeffect.support.caching import cached_property
 

@@ -15,9 +15,9 @@ from numpy.typing import ArrayLike
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT
-from fedeffect.messages.learner.stages.survey import FREQUENCIES, Survey, survey_of
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT
+from fedeffect.messages.learner.survey import FREQUENCIES, Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part

@@ -11,7 +11,7 @@ import numpy as np
 from fedeffect.exact import linalg
 from fedeffect.exact.linalg import dot, matvec
 from fedeffect.exact.maths import Floats
-from fedeffect.learner.site.likelihood import Likelihood
+from fedeffect.learner.search.likelihood import Likelihood
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.quadratic import Prior, Quadratic
 

@@ -10,12 +10,12 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, exp, expit, log, total
-from fedeffect.learner.site.stages.passes import Sample, rounded
+from fedeffect.learner.site.passes import Sample, rounded
 from fedeffect.messages.learner.linear import Features, Linear
+from fedeffect.messages.learner.models import Basis, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
-from fedeffect.messages.learner.stages.models import Basis, SharedModels
-from fedeffect.messages.learner.stages.problem import TREATMENT
-from fedeffect.messages.learner.stages.request import LARGEST_RESIDUAL, residual_scales
+from fedeffect.messages.learner.regressions import TREATMENT
+from fedeffect.messages.learner.request import LARGEST_RESIDUAL, residual_scales
 from fedeffect.messages.learner.terms import Term
 from fedeffect.support.caching import cached_property
 

@@ -20,17 +20,16 @@ import numpy as np
 from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
-from fedeffect.learner.planning import neural_averaging
+from fedeffect.learner.planning import neural_averaging, newton, variation
+from fedeffect.learner.planning.balancing import Solver
+from fedeffect.learner.planning.offers import offers_of
 from fedeffect.learner.planning.proposals import merge
 from fedeffect.learner.planning.sizing import searching_sites
-from fedeffect.learner.planning.stages import newton, variation
-from fedeffect.learner.planning.stages.balancing import Solver
-from fedeffect.learner.planning.stages.offers import offers_of
-from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.neural_features import Deep, DeepColumns
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import Problem
-from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, Stage
+from fedeffect.messages.learner.regressions import Problem
+from fedeffect.messages.learner.request import SITE_ROWS, Request, Stage
 from fedeffect.messages.learner.terms import DesignColumns, Term, unpack
 from fedeffect.messages.sums import ARMS, Total
 

@@ -11,14 +11,14 @@ from fedeffect.disclosure.draft import Draft, PartSize
 from fedeffect.disclosure.thinning import IN_SHAPES
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Stream
+from fedeffect.learner.search.fit_sample import FitSample
 from fedeffect.learner.search.grow import grow
-from fedeffect.learner.site.fit_sample import FitSample
+from fedeffect.learner.search.newton import NotConverged
 from fedeffect.learner.site.neural_turn import take_turn
-from fedeffect.learner.site.newton import NotConverged
 from fedeffect.learner.site.small_cells import view
 from fedeffect.learner.site.thinning import Thinned
 from fedeffect.messages.learner.plan import search_room, search_rows
-from fedeffect.messages.learner.stages.request import PROPOSAL, Request
+from fedeffect.messages.learner.request import PROPOSAL, Request
 from fedeffect.messages.learner.terms import MapCapacity, pack
 from fedeffect.messages.protocol import Limits
 

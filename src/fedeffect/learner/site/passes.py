@@ -20,10 +20,10 @@ from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
-from fedeffect.learner.site.fit_sample import FitSample, codes_of
+from fedeffect.learner.search.fit_sample import FitSample, codes_of
 from fedeffect.messages.learner.linear import Features, Linear
-from fedeffect.messages.learner.stages.models import Basis
-from fedeffect.messages.learner.stages.problem import EVENT, OUTCOME, Problem
+from fedeffect.messages.learner.models import Basis
+from fedeffect.messages.learner.regressions import EVENT, OUTCOME, Problem
 
 Result = TypeVar("Result")
 

@@ -11,11 +11,11 @@ import numpy as np
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats
-from fedeffect.learner.site.stages.own_effects import OwnDesign
-from fedeffect.learner.site.stages.passes import Sample, in_arm
-from fedeffect.learner.site.stages.predictions import Predictions
+from fedeffect.learner.site.own_effects import OwnDesign
+from fedeffect.learner.site.passes import Sample, in_arm
+from fedeffect.learner.site.predictions import Predictions
 from fedeffect.messages.learner.quadratic import factorise
-from fedeffect.messages.learner.stages.problem import OUTCOME
+from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.support.caching import cached_property
 
 _LOOSER = 10  # balancing allows a site's own effects this many times their fitted variance

@@ -6,11 +6,11 @@ import numpy as np
 
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
-from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, mean_of, variance_of
-from fedeffect.learner.site.stages.passes import Sample, in_arm
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.models import SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME, TREATMENT, is_kept
+from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, mean_of, variance_of
+from fedeffect.learner.site.passes import Sample, in_arm
+from fedeffect.messages.learner import fourier
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT, is_kept
 from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 

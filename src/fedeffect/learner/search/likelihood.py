@@ -21,7 +21,7 @@ from fedeffect.exact.layers import Singles
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.regression import LOGISTIC_UNIT, LOSS_UNIT, PLAIN_UNIT
-from fedeffect.learner.site.fit_sample import FitBlock, FitSample, Result
+from fedeffect.learner.search.fit_sample import FitBlock, FitSample, Result
 from fedeffect.messages.learner.linear import Features, Index, Linear
 from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.learner.terms import Map

@@ -12,10 +12,10 @@ import numpy as np
 from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.random import Stream
+from fedeffect.messages.learner import fourier
 from fedeffect.messages.learner.linear import Index
+from fedeffect.messages.learner.models import Basis, SharedModels
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.models import Basis, SharedModels
 from fedeffect.messages.learner.terms import MOST_ATOMS, Atom, Term, column, opposite
 from fedeffect.support.caching import cached_property
 

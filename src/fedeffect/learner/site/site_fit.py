@@ -9,19 +9,18 @@ import numpy as np
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.exact.maths import Floats, total
 from fedeffect.learner.interface import Fitted
+from fedeffect.learner.search.fit_sample import codes_of
 from fedeffect.learner.search.local import terms_beyond
-from fedeffect.learner.site.fit_sample import codes_of
-from fedeffect.learner.site.newton import NotConverged
-from fedeffect.learner.site.stages.balancing import Balancing, corrected, shared_functions
-from fedeffect.learner.site.stages.own_effects import OwnDesign, OwnFit, fit_own, mean_of
-from fedeffect.learner.site.stages.passes import Sample
-from fedeffect.learner.site.stages.predictions import Predictions, tilt
+from fedeffect.learner.search.newton import NotConverged
+from fedeffect.learner.site.balancing import Balancing, corrected, shared_functions
+from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own, mean_of
+from fedeffect.learner.site.passes import Sample
+from fedeffect.learner.site.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
-from fedeffect.messages.learner.regressions import CENSORED
-from fedeffect.messages.learner.stages.models import LEADING, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
-from fedeffect.messages.learner.stages.request import SITE_ROWS
+from fedeffect.messages.learner.models import LEADING, SharedModels
+from fedeffect.messages.learner.regressions import CENSORED, GUIDES, OUTCOME
+from fedeffect.messages.learner.request import SITE_ROWS
 from fedeffect.messages.learner.terms import Term
 
 _ROWS_TO_SEARCH = 1000

@@ -8,13 +8,13 @@ from numpy.typing import NDArray
 from fedeffect.exact import linalg
 from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.learner.planning.stages.stepwise import Stepwise
-from fedeffect.learner.planning.stages.trust import Groups, agreement
+from fedeffect.learner.planning.stepwise import Stepwise
+from fedeffect.learner.planning.trust import Groups, agreement
 from fedeffect.messages.learner.bias_rule import least_strong
+from fedeffect.messages.learner.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
-from fedeffect.messages.learner.stages.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
-from fedeffect.messages.learner.stages.request import square
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
+from fedeffect.messages.learner.request import square
 from fedeffect.messages.learner.terms import Term
 
 KEEP = 10.0

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.exact.maths import Floats, total
-from fedeffect.learner.planning.stages.trust import Groups
-from fedeffect.messages.learner.stages.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
 
 _INTERCEPTS, _SLOPES, _MULTIPLES = 0.25, 0.005, 0.02
 """The usual variance between sites of an intercept, a slope, and the multiple of the shared predictor."""

@@ -15,14 +15,14 @@ from fedeffect.exact.features import FULL_SCALE, NUMBER
 from fedeffect.exact.maths import Floats, expit, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
-from fedeffect.learner.planning.stages.newton import noise_ridge, positive_factor
-from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.learner.planning.newton import noise_ridge, positive_factor
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner import fourier
 from fedeffect.messages.learner.linear import Linear
+from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
-from fedeffect.messages.learner.stages.request import square, usual_weight
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
+from fedeffect.messages.learner.request import square, usual_weight
 
 _PRIOR = 4.0
 """The variance of the functions that the weights balance, in log odds or the outcome's variances."""

@@ -8,12 +8,12 @@ import numpy as np
 from fedeffect.exact import linalg
 from fedeffect.exact.features import WEIGHT_BUDGET, WEIGHT_UNIT, Shape
 from fedeffect.exact.maths import Floats, cos, exp, floats, sin, total
-from fedeffect.learner.planning.stages.trust import Groups
+from fedeffect.learner.planning.trust import Groups
+from fedeffect.messages.learner import fourier
+from fedeffect.messages.learner.models import FIRST_LINE, SharedModels
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
-from fedeffect.messages.learner.stages import fourier
-from fedeffect.messages.learner.stages.models import FIRST_LINE, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES
-from fedeffect.messages.learner.stages.survey import Histograms, Survey, step
+from fedeffect.messages.learner.regressions import GUIDES
+from fedeffect.messages.learner.survey import Histograms, Survey, step
 from fedeffect.messages.learner.terms import REACH, Atom, Term, column, is_cut, opposite, product
 
 _OFFER = 7.0  # the least chi-squared, added over both guides

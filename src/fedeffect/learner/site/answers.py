@@ -10,15 +10,15 @@ from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, total
-from fedeffect.learner.site.stages.balancing import Balancing
-from fedeffect.learner.site.stages.own_effects import OwnColumns, OwnDesign, OwnFit, fit_own
-from fedeffect.learner.site.stages.passes import Sample, rounded
-from fedeffect.learner.site.stages.predictions import Predictions
+from fedeffect.learner.site.balancing import Balancing
+from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, OwnFit, fit_own
+from fedeffect.learner.site.passes import Sample, rounded
+from fedeffect.learner.site.predictions import Predictions
+from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
-from fedeffect.messages.learner.stages.models import FIRST_LINE, INTERCEPT, SharedModels
-from fedeffect.messages.learner.stages.problem import GUIDES, OUTCOME
-from fedeffect.messages.learner.stages.request import SITE_ROWS, Request, triangle
-from fedeffect.messages.learner.stages.survey import Survey
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
+from fedeffect.messages.learner.request import SITE_ROWS, Request, triangle
+from fedeffect.messages.learner.survey import Survey
 from fedeffect.messages.sums import Vector
 
 Sums = dict[str, Floats]
