@@ -20,7 +20,7 @@ from fedeffect.wire.api import SERIES_PREFIX
 from fedeffect.wire.study_api import Member, Series
 
 _PLOT_WIDTH = 21
-_WIDTH_WITHOUT_RATIOS = 96
+_FIGURES_WIDTH = 84  # of a comparison, without its names and ratios
 _RATIO_WIDTH = 24
 _OUTCOME_WIDTH = 30  # of a heat map's first column
 
@@ -70,9 +70,10 @@ def _comparison(members: Sequence[Member], heading: str) -> Table:
     places, ends = wording.decimals(*effects), [0.0]
     ends += [end for each in effects if each for end in (each.low, each.high) if end is not None]
     ratios = compare.ratios(members)
-    room = max(console().width - _WIDTH_WITHOUT_RATIOS, 0) // _RATIO_WIDTH
+    names_width = max(len(member.name) for member in members)
+    room = max(console().width - names_width - _FIGURES_WIDTH, 0) // _RATIO_WIDTH
     shown = list(ratios)[max(len(ratios) - room, 0) :]
-    has_plot = bool(shown) or "Hazard ratio" not in ratios  # in a narrow terminal, that takes its place
+    has_plot = bool(shown) or "Hazard ratio" not in ratios  # where room is short, that takes its place
     if not has_plot:
         shown = ["Hazard ratio"]
     rows: list[list[Cell]] = []
