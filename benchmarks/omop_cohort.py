@@ -15,10 +15,12 @@ from fedeffect.study.parse import read_study
 
 STAGES = (
     (vocabulary, "resolve"),
+    (compiler, "find_matches"),
     (compiler, "find_patients"),
     (records, "gather"),
     (compiler, "_write_sparse"),
     (compiler, "write_history"),
+    (records, "outcome_patients"),
     (compiler, "compile_cohort"),
 )
 

@@ -144,3 +144,13 @@ def test_a_query_that_nobody_wants_is_stopped(tmp_path):
         with checkpoints.watched(give_up, float), pytest.raises(TimeoutError):
             running.rows("SELECT sum(hash(range)) FROM range(1000000000000)")
         assert running.rows("SELECT 1") == [(1,)]
+
+
+def test_records_that_go_to_disk_keep_to_its_limit_and_leave_nothing_behind(tmp_path):
+    with (
+        pytest.raises(TableError, match="disk_mb"),
+        engine(Allowance(disk_mb=4), tmp_path / "spill") as running,
+    ):
+        running.attach_bulk(1 << 40)
+        running.run("CREATE TABLE bulk.noise AS SELECT hash(range) FROM range(100000000)")
+    assert not [*tmp_path.iterdir()]

@@ -3,9 +3,10 @@
 Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in tables or as parameters.
 """
 
+import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -23,13 +24,34 @@ T = TypeVar("T")
 UNREADABLE = "Unreadable: "
 """Begins the errors that queries raise themselves, which quote no patient's value."""
 
+_BULK = "bulk.duckdb"
+_NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
 
 
 class Engine:
-    def __init__(self, connection: duckdb.DuckDBPyConnection, runner: ThreadPoolExecutor) -> None:
+    def __init__(
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        runner: ThreadPoolExecutor,
+        allowance: Allowance,
+        spill: Path,
+    ) -> None:
         self._connection = connection
         self._runner = runner
+        self._allowance = allowance
+        self._spill = spill
+
+    def attach_bulk(self, plain_bytes: int) -> None:
+        """Makes the database `bulk`, for rows that are written once and read often.
+
+        If they would not fit in memory it is a compressed file, which is a third of what they would spill.
+        """
+        where = ":memory:"
+        if plain_bytes > self._allowance.memory_mb << 20:
+            self._spill.mkdir(exist_ok=True)
+            where = str(self._spill / _BULK)
+        self.run(f"ATTACH {quoted(where)} AS bulk")
 
     def run(self, query: str, **parameters: object) -> None:
         self.watched(lambda: self._connection.execute(query, parameters))
@@ -71,11 +93,18 @@ class Engine:
         try:
             while not wait([result], _LOOK_EVERY_S).done:
                 checkpoints.check()
+                self._check_disk()
         finally:
             while not result.done():
                 (interrupt or self._connection.interrupt)()
                 wait([result], _LOOK_EVERY_S)
         return result.result()
+
+    def _check_disk(self) -> None:
+        """DuckDB's own limit does not count the file of `bulk`."""
+        with suppress(FileNotFoundError):
+            if sum(file.stat().st_size for file in self._spill.iterdir()) > self._allowance.disk_mb << 20:
+                raise TableError(_NO_DISK)
 
 
 @contextmanager
@@ -92,16 +121,26 @@ def engine(allowance: Allowance, spill: Path, readable: Iterable[Path] = ()) -> 
         "python_enable_replacements": False,
         "preserve_insertion_order": False,
     }
-    with duckdb.connect(config=settings) as connection, ThreadPoolExecutor(1) as runner:
+    with _cleared(spill), duckdb.connect(config=settings) as connection, ThreadPoolExecutor(1) as runner:
         connection.execute("SET allowed_directories = ?", [[str(each) for each in (spill, *readable)]])
         connection.execute(
             "SET enable_progress_bar = false; SET TimeZone = 'UTC'; SET enable_external_file_cache = false; "
             "SET enable_external_access = false; SET lock_configuration = true"
         )
         try:
-            yield Engine(connection, runner)
+            yield Engine(connection, runner, allowance, spill)
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             raise _explained(error) from None
+
+
+@contextmanager
+def _cleared(spill: Path) -> Iterator[None]:
+    """DuckDB removes only what it has spilled itself."""
+    try:
+        yield
+    finally:
+        if (spill / _BULK).exists():
+            shutil.rmtree(spill)
 
 
 def quoted(text: str) -> str:
@@ -117,7 +156,7 @@ def _explained(error: Exception) -> Exception:
     """DuckDB's own words may quote a row. Once a result is streaming, they come in Arrow's errors."""
     words = str(error)
     if "max_temp_directory_size" in words:
-        return TableError("The cohort needs more disk than `resources.disk_mb` in policy.toml allows.")
+        return TableError(_NO_DISK)
     if "Out of Memory Error" in words:
         return checkpoints.OverLimit()
     if isinstance(error, OSError) and error.errno:

@@ -25,6 +25,7 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
+_PATIENT_BYTES = 4096  # about 140 rows of `records`, before they are compressed
 _COHORT = Among("person", "SELECT person FROM cohort", EXPOSED)
 _TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
@@ -40,11 +41,14 @@ class Entries(NamedTuple):
 
 def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access) -> None:
     """A window keeps to the observation period of day 0. A concept set's records count wherever they are."""
+    [(patients,)] = engine.rows("SELECT count(*) FROM cohort")
+    engine.attach_bulk(patients * _PATIENT_BYTES)
     engine.run(
-        """CREATE TEMP TABLE records (
+        """CREATE TABLE bulk.records (
             row INTEGER, concept BIGINT, day INTEGER, windows UTINYINT, domain UTINYINT,
             value FLOAT, unit BIGINT
-        )"""
+        );
+        CREATE TEMP VIEW records AS FROM bulk.records"""
     )
     bits = [
         f"CASE WHEN after BETWEEN greatest({first:d}, observed_from) AND {last:d} THEN {1 << at} ELSE 0 END"
@@ -55,7 +59,7 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
         table = cdm.EVENTS[domain]
         windows = " + ".join(bits) if domain in HISTORY_DOMAINS else "0"
         engine.run(
-            f"""INSERT INTO records
+            f"""INSERT INTO bulk.records
             SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain,
                 {value_and_unit(table)}
             FROM {tables.read(table, _COHORT)} JOIN cohort USING (person)
