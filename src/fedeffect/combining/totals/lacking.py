@@ -29,7 +29,7 @@ _IN_FULL = 0.35
 one."""
 _MOST_LEARNED = 2.0  # times the part of a bias that is left in the gap
 _SURE, _LIKELY = 0.95, 0.8
-_OFF_CENTRE, _FAR_OFF_CENTRE = 1.5, 6.0
+_OFF_CENTRE, _FAR_OFF_CENTRE = 1.5, 3.0
 """Sites are set aside if they are surely biased and move the headline by the first of these many standard
 errors, or if they are likely to be and move it by the second."""
 _LITTLE = 0.02  # of the outcome's standard deviation. No site is set aside over a smaller bias
