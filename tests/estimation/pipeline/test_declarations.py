@@ -231,3 +231,12 @@ def test_rows_that_are_intervals_of_one_follow_up_are_refused():
 def test_a_patients_separate_episodes_raise_no_question():
     sites = {name: own | {"patient_id": np.arange(1500) // 3} for name, own in network(2).items()}
     assert not questions(sites, **SURVIVAL)
+
+
+def test_nor_do_episodes_whose_event_is_too_rare_to_come_twice():
+    sites = {name: own | {"patient_id": np.arange(1500) // 3} for name, own in network(2).items()}
+    for at, own in enumerate(sites.values()):
+        random = np.random.default_rng(at)
+        event, lost = random.exponential([[2000], [300]], (2, 1500)) * SURVIVAL["follow_up"]["horizon"] / 90
+        own |= {"event": 1.0 * (event < lost / 3), "time": np.where(event < lost / 3, event, lost)}
+    assert not questions(sites, **SURVIVAL)

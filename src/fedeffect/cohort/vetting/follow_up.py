@@ -104,16 +104,22 @@ def _check_blank_events(inquiry: Inquiry, plan: FollowUp, found: list[_Endings])
 
 
 def _check_intervals(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> None:
-    """Some patients have events in two separate episodes. Nobody has in two pieces of one follow-up."""
-    once, twice = 0, 0
+    """An event ends one follow-up. Only with episodes can a patient have another, or a whole longer one."""
+    ended, went_on = 0, 0
     for each in found:
-        keys = each.batch.keys[each.batch.cohort]
-        _, patient, rows = np.unique(keys, return_inverse=True, return_counts=True)
-        events = np.bincount(patient, each.event[each.batch.cohort], len(rows))
-        once += int(np.count_nonzero((rows > 1) & (events == 1)))
-        twice += int(np.count_nonzero(events > 1))
+        cohort = each.batch.cohort
+        event, time = each.event[cohort], each.time[cohort]
+        _, patient, rows = np.unique(each.batch.keys[cohort], return_inverse=True, return_counts=True)
+        events = np.bincount(patient, event, len(rows))
+        event_time = np.bincount(patient, np.where(event, time, 0.0), len(rows))
+        is_longer = (time >= plan.horizon) & (time > event_time[patient])
+        has_more = (events > 1) | ((events == 1) & (np.bincount(patient, is_longer, len(rows)) > 0))
+        ended += int(np.count_nonzero((rows > 1) & (events == 1) & ~has_more))
+        went_on += int(np.count_nonzero(has_more))
     outcome = inquiry.question.outcome
-    if inquiry.is_enough(once, "once", outcome) and not inquiry.is_enough(twice, "twice", outcome):
+    if inquiry.is_enough(ended - went_on, "once", outcome) and not inquiry.is_enough(
+        went_on, "twice", outcome
+    ):
         raise NotEstimable(
             f"Patients have several rows of {plan.time!r} here, but hardly ever two events, as if each row "
             "were an interval of one follow-up. A study needs a row for each whole follow-up. If each row is "
