@@ -10,10 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedeffect.data.omop.compiler import compile_cohort
-from fedeffect.data.omop.history import concept_hashes
 from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import Cells

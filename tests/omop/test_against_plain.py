@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedeffect.data.omop import ancestors, records, stored
-from fedeffect.data.omop.history import concept_hashes
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop.events import Cells
 from tests.omop import plain
 from tests.omop import records as cdm

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.history import MOST_CONCEPTS, WINDOW_BITS, Words, concept_hashes, places_of, united
+from fedeffect.data.omop.history import MOST_CONCEPTS, WINDOW_BITS, Words, places_of, united
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.support import checked
 
 _BATCH_RECORDS = 1 << 15  # so that they stay in cache with their ancestors

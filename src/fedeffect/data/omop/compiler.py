@@ -12,13 +12,13 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.history import concept_hashes
 from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
 from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import sha256
+from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Provenance

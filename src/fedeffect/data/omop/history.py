@@ -10,8 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.sparse import SparseFlags
-from fedeffect.exact.sparse import concept_hashes as concept_hashes
+from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells, Rows
 from fedeffect.support import checked, checkpoints
 from fedeffect.support.caching import cached_property

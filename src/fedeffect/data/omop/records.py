@@ -68,13 +68,14 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
             domain=DOMAINS.index(domain),
         )
     qualified = in_sets(design, design.qualified)
+    left_out = design.with_settings(design.arms).union(design.index.excluded_covariates or ())
     engine.run(
         f"""CREATE TEMP TABLE named AS SELECT place, row, day, domain, value, unit
             FROM records JOIN members USING (concept) WHERE NOT {qualified}
             UNION ALL SELECT place, row, day - day0, domain, value, unit
             FROM matches JOIN cohort USING (person) WHERE {qualified} AND day <= day0 + at_risk;
         CREATE TEMP TABLE arms AS
-            SELECT concept FROM members WHERE {in_sets(design, design.with_settings(design.arms))};
+            SELECT concept FROM members WHERE {in_sets(design, left_out)};
         CREATE TEMP VIEW covariates AS FROM records
         WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
     )

@@ -46,6 +46,7 @@ def unused_sets(question: Question) -> list[str]:
     read = {column for _, column in uses(question)}
     named = (name for name in design.concepts if read.intersection(design.columns_of(name)))
     used = design.with_settings([*named, *design.arms, *design.outcomes, *design.censoring])
+    used.update(design.index.excluded_covariates or ())
     return [name for name in design.concepts if name not in used]
 
 

@@ -20,6 +20,7 @@ from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
 T = TypeVar("T")
+Index = TypeVar("Index", NewUsers, Entry)
 
 # These limits are judgements: above ordinary use, and low enough to bound a site's work.
 MAX_CONCEPT_SETS = 1200
@@ -116,15 +117,20 @@ def _with_folded_sections(study: Study) -> Study:
     )
     if users := study.new_users:
         users = replace(users, target=fold(users.target), comparator=fold(users.comparator))
-        return replace(study, new_users=replace(users, censor_at=_folded_censoring(users)))
+        return replace(study, new_users=_with_folded_lists(users))
     entry = study.entry
     assert entry
     entry = replace(entry, event=fold(entry.event), treatment=fold(entry.treatment))
-    return replace(study, entry=replace(entry, censor_at=_folded_censoring(entry)))
+    return replace(study, entry=_with_folded_lists(entry))
 
 
-def _folded_censoring(index: NewUsers | Entry) -> tuple[str, ...] | UnsetType:
-    return tuple(sorted({fold(name) for name in index.censor_at or ()})) or UNSET
+def _with_folded_lists(index: Index) -> Index:
+    def folded(names: tuple[str, ...] | UnsetType) -> tuple[str, ...] | UnsetType:
+        return tuple(sorted({fold(name) for name in names or ()})) or UNSET
+
+    return replace(
+        index, censor_at=folded(index.censor_at), excluded_covariates=folded(index.excluded_covariates)
+    )
 
 
 def _by_folded_name(section: str, entries: Mapping[str, T]) -> dict[str, T]:
@@ -170,7 +176,8 @@ def _check_concepts(design: Design) -> None:
         )
     settings = [each.during for each in design.concepts.values() if each.during is not None]
     looked_at = [each.concepts for each in design.lookbacks.values()]
-    for name in (*design.arms, *design.outcomes, *design.censoring, *settings, *looked_at):
+    excluded = design.index.excluded_covariates or ()
+    for name in (*design.arms, *design.outcomes, *design.censoring, *settings, *looked_at, *excluded):
         if name not in design.concepts:
             raise StudyError(f"{unknown('concept set', name, design.concepts)} Define it under [concepts].")
     for name in settings:

@@ -83,6 +83,8 @@ class _Index(_Section, frozen=True, kw_only=True):
     """An outcome is a prior one only in so many days before the first day at risk."""
     censor_at: tuple[str, ...] | UnsetType = UNSET
     """Concept sets whose first record after day 0 ends follow-up."""
+    excluded_covariates: tuple[str, ...] | UnsetType = UNSET
+    """Concept sets that are left out of the history and the common measurements, as the arms' are."""
 
 
 class NewUsers(_Index, frozen=True, kw_only=True):

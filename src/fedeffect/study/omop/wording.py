@@ -48,6 +48,8 @@ def design_in_words(question: Question) -> Iterator[str]:
             if index.outcome_washout_days
             else "Patients with an earlier outcome are kept."
         )
+    if index.excluded_covariates:
+        yield f"Records of {' or '.join(index.excluded_covariates)} are left out of the patients' histories."
     for name in (*design.arms, design.outcomes[0]):
         concepts = design.concepts[name]
         if concepts.results:
