@@ -14,13 +14,19 @@ IN_HOSPITAL = {"stay": [cdm.ADMISSION], "bleed": {"include": [cdm.BLEED], "durin
 LATER_USE = {"refills": {"concepts": "target", "days": [0, 30], "take": "count"}}
 
 
+def found_by_test(result):
+    return {"concepts": {"bleed": {"include": [cdm.CREATININE], "results": [result]}}}
+
+
 @pytest.mark.parametrize(
     ("changes", "access", "reason"),
     [
         ({"concepts": {"bleed": {"include": [cdm.BLEED], "death": True}}}, None, "death is absent or empty"),
         ({"concepts": IN_HOSPITAL}, None, "table for 'stay' is empty"),
         ({"concepts": IN_HOSPITAL}, Access(("drug", "condition")), "does not allow the concept set 'stay'"),
-        ({"concepts": {"bleed": {"include": [cdm.CREATININE], "results": [1]}}}, None, "value_as_concept_id"),
+        (found_by_test(cdm.HIV), None, "value_as_concept_id"),
+        (found_by_test(999), None, "has no concept 999"),
+        (found_by_test(cdm.AIDS), Access(barred=(cdm.HIV,)), "does not allow the concept set 'bleed'"),
         ({"new_users": {"censor_at": ["ulcer"]}}, Access(barred=(cdm.ULCER,)), "not allow the concept set"),
     ],
 )

@@ -188,6 +188,7 @@ async def test_approval_shows_the_question_in_words_and_covers_every_round(site)
     shown = fedeffect("site", "held", "--home", site.home.path).stdout
     assert "New users of target are compared with new users of comparator." in shown
     assert "bleed is Concept 21 (21), with descendants." in shown
+    assert "ulcers is the number of records of ulcer, at any time up to day -1." in shown
     assert not site.script.sent("summary")
     operator.approve(site.home.path, "study")
     assert (await site.script.run("study", asked))[-1][1].route == "summary"

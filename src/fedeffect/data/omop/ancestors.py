@@ -15,16 +15,16 @@ from fedeffect.exact.sparse import concept_hashes
 from fedeffect.support import checked
 
 _BATCH_RECORDS = 1 << 15  # so that they stay in cache with their ancestors
+_PARTS = 8  # each costs a scan of the records, and the sort spills only one at a time
+_LEAST_PART_ROWS = 1 << 16
 
 
 def write_history(engine: Engine, tables: Tables, rows: int, folder: Path) -> None:
     concepts, firsts, ancestors = _ancestry(engine, tables)
     lengths = np.zeros(rows + 1, np.int64)
-    query = f"""SELECT (row::BIGINT << 32) + (place << {WINDOW_BITS}) + windows AS word
-        FROM covariates JOIN places USING (concept) ORDER BY word"""
 
     def entries() -> Iterator[NDArray[np.uint32]]:
-        for words in _whole_rows(batch["word"] for batch in engine.batches(query, _BATCH_RECORDS)):
+        for words in _whole_rows(_sorted_words(engine, rows)):
             words = _with_ancestors(united(words), firsts, ancestors)
             first, last = int(words[0] >> 32), int(words[-1] >> 32)
             edges = np.searchsorted(words, np.arange(first, last + 2) << 32)
@@ -34,6 +34,16 @@ def write_history(engine: Engine, tables: Tables, rows: int, folder: Path) -> No
     checked.write(folder / "history", entries())
     checked.write(folder / "starts", [lengths.cumsum()])
     checked.write(folder / "concepts", [concepts])
+
+
+def _sorted_words(engine: Engine, rows: int) -> Iterator[Words]:
+    step = max(rows // _PARTS + 1, _LEAST_PART_ROWS)
+    for start in range(0, rows, step):
+        query = f"""SELECT (row::BIGINT << 32) + (place << {WINDOW_BITS}) + windows AS word
+            FROM covariates JOIN places USING (concept)
+            WHERE row >= {start} AND row < {start + step} ORDER BY word"""
+        for batch in engine.batches(query, _BATCH_RECORDS):
+            yield batch["word"]
 
 
 def _ancestry(

@@ -42,6 +42,10 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     )
     domain_of = {concept: domain for concept, domain, _ in described}
     known = {*domain_of, *(concept for (concept,) in engine.rows("SELECT DISTINCT ancestor FROM lineage"))}
+    results = [result for each in design.concepts.values() for result in each.results]
+    if results:
+        known.update(names_of(engine, tables, results))
+    barred = {concept for (concept,) in engine.rows("FROM barred")}
     retired = {concept for concept, _, standard in described if standard is None}
     retired = retired if tables.has(cdm.CONCEPT, "standard") else set()
     members = engine.rows(
@@ -57,12 +61,13 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         ids, domains, is_barred = by_place.get(place, ([], [], False))
         included = concepts.included
         needed = set(DOMAINS).intersection(map(domain_of.get, included))
-        missing = [concept for concept in included if concept not in known and tables.has(cdm.CONCEPT)]
+        listed = (*included, *concepts.results)
+        missing = [concept for concept in listed if concept not in known and tables.has(cdm.CONCEPT)]
         fault = _fault(missing, retired.intersection(included), needed.difference(present))
         if included and not ids:
             fault = fault or "it excludes every concept that it includes."
         fault = fault or _unrecorded(tables, concepts, needed, resolved)
-        if is_barred or not needed <= {*access.domains}:
+        if is_barred or barred.intersection(concepts.results) or not needed <= {*access.domains}:
             reason = f"The site's policy does not allow the concept set {name!r}."
             resolved.problems[name] = Problem(reason, is_denied=True)
         elif concepts.during in resolved.problems:

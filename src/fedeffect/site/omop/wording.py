@@ -8,8 +8,15 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
-from fedeffect.study.omop.sections import set_in_words
+from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback, set_in_words
 from fedeffect.study.omop.wording import design_in_words
+
+_TAKEN = {
+    "any": "whether there is a record of",
+    "count": "the number of records of",
+    "days": "the number of days covered by",
+    "latest": "the latest value of",
+}
 
 
 def in_words(home: SiteHome, question: Question) -> list[str]:
@@ -23,7 +30,14 @@ def in_words(home: SiteHome, question: Question) -> list[str]:
         return f"{names.get(concept, 'an unknown concept')} ({concept})"
 
     sets = (f"{name} is {set_in_words(concepts, named)}." for name, concepts in design.concepts.items())
-    return [*design_in_words(question), *sets]
+    lookbacks = (_lookback_in_words(name, lookback) for name, lookback in design.lookbacks.items())
+    return [*design_in_words(question), *sets, *lookbacks]
+
+
+def _lookback_in_words(name: str, lookback: Lookback) -> str:
+    first, last = lookback.days
+    start = "at any time up" if first == -LONGEST_DAYS else f"from day {first}"
+    return f"{name} is {_TAKEN[lookback.take]} {lookback.concepts}, {start} to day {last}."
 
 
 def _names(home: SiteHome, design: Design) -> dict[int, str]:
@@ -31,7 +45,7 @@ def _names(home: SiteHome, design: Design) -> dict[int, str]:
     ids = [
         concept
         for each in sets
-        for concept in (*each.include, *each.include_only, *each.exclude, *each.exclude_only)
+        for concept in (*each.included, *each.exclude, *each.exclude_only, *each.results)
     ]
     allowed = allowance(home.policy().resources)
     with check_folder(home) as scratch, opened(home.source(), allowed, scratch) as (engine, tables):
