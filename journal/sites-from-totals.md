@@ -35,7 +35,7 @@ Four among fifty of 40 rows moved it by 0.8, against 1.3 in 0.4.0.
 
 ## Copies
 
-A hash of the rows would be exact, but would tell a reader of two studies whether one patient is in both. 0.4.0's successor compared each site's Table 1, which no longer leaves it.
+A hash of the rows would be exact, but would tell a reader of two studies whether one patient is in both. An earlier design compared each site's Table 1, which no longer leaves it.
 So a site sends 32 noisy sums of random signs, one sign for each patient. Copies stay in, with variances multiplied, because no line of the dictionary could answer a false refusal.
 The models still count those patients twice: one table at three sites gave 1.17 times the standard error of one.
 

@@ -27,9 +27,10 @@
 | `messy_data`: a lab that is blank at a site | The site is set aside or allowed for, and the truth is covered |
 | `meant_conditions`: a control's column is blank throughout | The site is left out of that control, not of the study |
 | `pooled/lacking`, `omop/blind_sites` | They pinned the reaching of the other sites' interval. They now ask for the allowance and for coverage |
+| `unplanned_sites`: a late site's missing outcomes | Both runs are without noise, whose two draws alone could pass the limit |
 | `case_mix`, `open_miscodings` | Another sentence, and another way to reach it |
 | `combining/estimate` | Tiny sites count in subgroups. A lone site's own effect has its own noise. A site listed twice counts once |
 | `combining/impossible`, `odd_summaries`, `discordance`, `transfer` | They alter the new layouts. A site whose own risk is impossible is left out, and the network's still fails the study |
 
-Marks of `xfail` are gone from three cases in `open_miscodings`, two in `site_apart` and one in `outweighed_sites`.
+Marks of `xfail` are gone from three cases in `open_miscodings`, two in `site_apart`, and one each in `outweighed_sites` and `site_traits`.
 The benchmarks `site_apart`, `miscodings`, `unlike_hospitals` and `combiner` are deleted. `benchmarks/accuracy/hospitals.py` measures faults and families, and `mixes.py` keeps the unlike hospitals for their tests.

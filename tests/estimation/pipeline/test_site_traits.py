@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, network
-from tests.estimation.pipeline.wards import BINARY, covers, known, redrawn, run, ward
+from tests.estimation.pipeline.wards import BINARY, covers, redrawn, run, ward
 
 TRAITS = {
     "beds": lambda random, rows, at: np.full(rows, [900.0, 300.0, 150.0, 1200.0][at]),
@@ -45,7 +45,6 @@ def test_noise_in_small_unlike_sites_variances_does_not_feed_on_itself(seed):
     assert np.median([width_at_unlike_sites(seed, draw) for draw in range(7)]) < 0.35
 
 
-@known("15 of 100 draws of the noise are over the limit, and 14 were in 0.4.0")
 def test_no_draw_of_the_noise_widens_a_curve_at_small_unlike_sites():
     assert all(width_at_unlike_sites(43, draw) < 0.35 for draw in range(40))
 

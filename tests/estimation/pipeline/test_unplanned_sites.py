@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.test_late_sites import EFFECT, errors
-from tests.estimation.pipeline.wards import covers, entry, run
+from tests.estimation.pipeline.wards import EXACT, covers, entry, run
 
 COVARIATES = {"covariates": ["a", "b", "c"], "features": None}
 
@@ -35,8 +35,10 @@ def test_a_late_site_finds_its_own_pattern_of_missing_outcomes():
     frail = (late["a"] > 0.5) & (late["b"] > 0.2)
     late["days"] += frail * (2 + 2 * late["treated"])
     late["days"][np.random.default_rng(1).random(20_000) < 0.05 + 0.75 * frail] = np.nan
-    found = entry(run(early() | {"late": late}, {"late": ["late"]}, **COVARIATES).estimate, "late").own
-    on_time = entry(run(early() | {"late": late}, **COVARIATES).estimate, "late").own
+    found = entry(
+        run(early() | {"late": late}, EXACT | {"late": ["late"]}, **COVARIATES).estimate, "late"
+    ).own
+    on_time = entry(run(early() | {"late": late}, EXACT, **COVARIATES).estimate, "late").own
     assert errors(found, EFFECT + 2 * frail.mean()) < 3
     assert errors(found, on_time.estimate) < 0.6
 
