@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.combining.totals.omitted_bias import foreseen_biases
 from fedeffect.local import inprocess
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.cohort.concept_counts import ConceptCount, ConceptCounts
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
 
@@ -117,3 +119,10 @@ def test_a_cohort_too_small_for_any_flag_says_what_it_is_adjusted_for(tmp_path):
     assert estimate.warnings[0].startswith(
         "The estimate is adjusted only for age, index_year, no_prior_outcome, sex."
     )
+
+
+def test_what_a_modifier_in_other_units_would_do_is_foreseen_beside_the_scores(tmp_path):
+    tables = {"only": cdm.compiled(hospital(0, 1500)[0], tmp_path, STUDY)}
+    request = PooledScore.read(run_study(parse_study(STUDY), tables).request)
+    age = (request.question.covariates.index("age"),)
+    assert 0 < foreseen_biases(request, {age: 0.0})[age].modifies < 0.02

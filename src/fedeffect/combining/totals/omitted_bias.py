@@ -106,9 +106,11 @@ def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, 
         slope = encoding.plain_line(place)[1][-1] / CODE_UNIT * (place < lines)
         codes.append(np.where(codes[source] == BLANK, 0.0, codes[source] * slope))
     codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in encoding.crowded]
+    scores = len(request.sparse.scales) if request.sparse else 0
+    codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in range(scores)]
     blanks += [0] * (len(codes) - len(blanks))
     first, second = np.split(np.rint(codes).astype(np.int16), 2, axis=1)
-    sources = np.array([*range(len(columns)), *encoding.plain, *encoding.crowded])
+    sources = np.array([*range(len(columns)), *encoding.plain, *encoding.crowded, *[-1] * scores])
     return sources, first, second, np.array(blanks, np.int16)[:, None]
 
 
