@@ -9,7 +9,7 @@
 | `test_a_level_of_few_patients_is_given_only_as_a_range` | The range must reach past 11 patients, where it had to reach past 1.1%, or 19 | The floor applies once, and not at each of two sites |
 | `test_a_site_with_enough_patients_in_each_arm...` | Its sites do not seal | A site that seals has no floor of its own |
 | `test_an_outcome_that_is_no_number...` | The network counts 21 rows, not 20 | That is the true count. One site's single row had been masked |
-| `test_stroke_trial.py` | All 36 countries must contribute, where 31 or 32 did | Small ones seal |
+| `test_stroke_trial.py` | 32 to 34 countries must contribute, where 31 or 32 did | A site that seals needs 11 patients in all, and not in each arm |
 | `test_open_coverage.py` | No longer an expected failure | Small sites with one arm now contribute |
 | `test_a_near_repeat_computes_only_its_scores...` | The Census is computed again too | It counts the subgroups |
 | `test_a_small_subgroups_effect_does_not_pass_for_a_modifiers` | It is an expected failure again, as in 0.4.0 | It had passed by luck. Over 24 seeds the profile inside the subgroup covered in 21, since it is drawn towards the others |

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedeffect.combining.estimate import types as t
 from fedeffect.combining.estimate import warnings
+from fedeffect.combining.totals.warnings import _partial
 from fedeffect.console import charts, pages, wording
 from fedeffect.study.model import Coverage
 from fedeffect.wire import network_api, site_api, study_api
@@ -212,16 +213,12 @@ def test_columns_show_roles_blanks_clashes_values_and_every_site_that_lacks_one(
 
 def test_warnings_call_things_what_the_page_calls_them():
     sites = estimate().sites
-    network = SimpleNamespace(
-        names=["north"],
-        sums=[SimpleNamespace(rows=90)],
-        everyone=SimpleNamespace(rows=90),
-    )
+    network = SimpleNamespace(sites=["north", "south"], rows_of=lambda site: 45)
     omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
     stored = (
-        *warnings.missing(network.everyone.rows, sites),
-        *warnings._disagreement(network, sites),
-        *warnings._partial(network, omissions),
+        *warnings.missing(90, sites),
+        warnings.DISCORDANT.format("'north'"),
+        *_partial(network, omissions),
     )
     result = estimate(warnings=stored)
     missing, discordant, partial, _ = wording.alerts(result)

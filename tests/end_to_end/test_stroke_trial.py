@@ -62,6 +62,8 @@ def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path)
     widths = [each["effect"]["high"] - each["effect"]["low"] for each in (result, *later[len(RELATED) :])]
     assert max(widths[0], statistics.median(widths)) < 1.3 * 2 * 1.96 * STANDARD_ERROR
     assert {site["site"] for site in result["sites"]} == countries.keys()
+    allowed, large = ({name for name in countries if len(countries[name]) >= least} for least in (11, 21))
+    assert (len(countries), len(allowed), len(large)) == (36, 34, 32)
     for each in (result, *later):
-        assert {site["site"] for site in each["sites"] if site["status"] == "included"} == countries.keys()
+        assert large <= {site["site"] for site in each["sites"] if site["summary"]} <= allowed
     assert result["digest"] in fedeffect("audit", tmp_path / "bundle").stdout

@@ -16,4 +16,4 @@ def test_every_round_has_its_pinned_bytes(name):
 
 def test_the_pinned_studies_pass_through_every_kind_of_round():
     steps = {each["step"] for study in PINNED.values() for each in study["rounds"]}
-    assert steps == {"profile", "map", "fit", "bridge", "score"}
+    assert steps == {"profile", "learn", "census", "score"}

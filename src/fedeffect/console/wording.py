@@ -236,8 +236,10 @@ def without_field_names(warning: str) -> str:
     """A warning with the JSON's field names put into words. The stored text is under the digest, so stays."""
     for stored, shown in _FIELDS.items():
         warning = warning.replace(stored, shown)
-    head, lead, paths = warning.partition("lack the column or could not release it: ")
-    return head + lead + _PATH.sub(lambda found: part(found[0]), paths)
+    for before_paths in ("lack the column or could not release it: ", "in or out, to estimate: "):
+        head, lead, paths = warning.partition(before_paths)
+        warning = head + lead + _PATH.sub(lambda found: part(found[0]), paths)
+    return warning
 
 
 def missing_sites(estimate: "Estimate") -> dict[tuple[str, str], list[str]]:

@@ -83,7 +83,7 @@ def test_the_estimate_is_that_of_an_extract_with_the_columns():
 
 def test_a_profile_may_give_a_derived_modifier_or_its_sources():
     run = run_study(parse_study(STUDY), {f"s{k}": MemoryTable.of(columns(k)[0]) for k in range(3)})
-    bundle = Bundle("", 1, "", run.estimate, run.request, run.summaries, run.opening)
+    bundle = Bundle("", 1, "", run.estimate, run.request, run.summaries, opening=run.opening)
     (given,) = effects(bundle, pa.table({"bmi": [25.0]}), None)
     assert given and [given] == effects(bundle, pa.table({"weight": [64], "height": [1.6]}), None)
 

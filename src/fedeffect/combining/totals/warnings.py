@@ -152,6 +152,6 @@ def _partial(network: Network, omissions: Sequence[Omission]) -> Iterator[str]:
             yield f"These parts of the result have too few patients, in or out, to estimate: {listed}."
         else:
             yield (
-                f"These parts of the result leave out {names_of(sites)}, which lack the column or have too "
-                f"few such patients: {listed}."
+                f"These parts of the result leave out {names_of(sites)}, which lack the column or could not "
+                f"release it: {listed}."
             )
