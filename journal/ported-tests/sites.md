@@ -28,6 +28,7 @@
 | `meant_conditions`: a control's column is blank throughout | The site is left out of that control, not of the study |
 | `pooled/lacking`, `omop/blind_sites` | They pinned the reaching of the other sites' interval. They now ask for the allowance and for coverage |
 | `unplanned_sites`: a late site's missing outcomes | Both runs are without noise, whose two draws alone could pass the limit |
+| `declarations`: a column declared to be lacking | Both runs have the declaration, since an undeclared site that lacks a confounder may be set aside |
 | `case_mix`, `open_miscodings` | Another sentence, and another way to reach it |
 | `combining/estimate` | Tiny sites count in subgroups. A lone site's own effect has its own noise. A site listed twice counts once |
 | `combining/impossible`, `odd_summaries`, `discordance`, `transfer` | They alter the new layouts. A site whose own risk is impossible is left out, and the network's still fails the study |

@@ -191,9 +191,10 @@ def test_a_declared_range_settles_an_even_split():
 
 def test_a_column_that_a_site_is_declared_to_lack_is_blank_there_whatever_it_holds():
     sites = identified(network(3))
-    declared = exactly(sites, 'columns.lab.at.site_1 = "never measured"')
+    line = 'columns.lab.at.site_1 = "never measured"'
+    declared = exactly(sites, line)
     del sites["site_1"]["lab"]
-    assert declared.estimate == pytest.approx(exactly(sites).estimate, abs=0.02)
+    assert declared.estimate == pytest.approx(exactly(sites, line).estimate, abs=0.02)
 
 
 def test_a_strong_predictor_is_no_leak_once_it_is_declared_to_come_first():
