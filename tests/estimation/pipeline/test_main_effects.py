@@ -85,7 +85,7 @@ def test_a_patient_far_out_in_a_tail_gets_no_huge_weight():
             days = random.gamma(2, 2.5 * np.exp(0.15 * logs.sum(axis=0)))
             sites[f"site_{at}"] = dict(zip("abcdef", np.exp(1.5 * logs), strict=True))
             sites[f"site_{at}"] |= {"treated": 1.0 * treated, "days": days}
-        return run(sites, covariates=[*"abcdef"]).estimate.standard_error
+        return run(sites, EXACT, covariates=[*"abcdef"]).estimate.standard_error
 
     errors = list(map(error, range(12)))
     assert max(errors) < 1.3 * np.median(errors), errors

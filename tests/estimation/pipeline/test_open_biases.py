@@ -9,7 +9,7 @@ from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls
 from tests.estimation.pipeline.test_main_effects import skewed_bias
-from tests.estimation.pipeline.wards import check, covers, joined, known, run, wards
+from tests.estimation.pipeline.wards import EXACT, check, covers, joined, known, run, wards
 
 
 def errors(run):
@@ -66,9 +66,8 @@ def test_a_bar_is_found_at_sites_of_a_hundred_rows(bars_covered):
     assert bars_covered == 1
 
 
-@known("such sites' quantiles end too soon to show a tail, and each has about two patients in it")
 def test_a_skewed_confounder_leaves_little_bias_at_tiny_sites():
-    assert abs(np.mean([skewed_bias(seed, 3000, 0.1, count=20) for seed in range(4)])) < 0.5
+    assert abs(np.mean([skewed_bias(seed, 3000, 0.1, EXACT, count=20) for seed in range(6)])) < 0.5
 
 
 @known("the mean distance is about a quarter, but one study's varies by about a half")

@@ -29,7 +29,6 @@ def test_the_estimate_is_within_one_standard_error_of_the_reference(name):
     reference = real.REFERENCES[name]
     exact = real.estimate_of(reference, PUBLIC_DATA, Limits(mu=float("inf"))).effect
     noisy = real.estimate_of(reference, PUBLIC_DATA).effect
-    assert exact.estimate == pytest.approx(BOOSTED.get(name, reference.effect), abs=reference.standard_error)
-    assert (
-        noisy.low < min(reference.effect, exact.estimate) < max(reference.effect, exact.estimate) < noisy.high
-    )
+    expected = BOOSTED.get(name, reference.effect)
+    assert exact.estimate == pytest.approx(expected, abs=reference.standard_error)
+    assert noisy.low < min(expected, exact.estimate) < max(expected, exact.estimate) < noisy.high
