@@ -1,5 +1,8 @@
 # Adjusting for covariates that nobody picked
 
+[Censoring has since got scores of its own](sparse-censoring.md), and [overfitting, small cohorts and corrupt sites](sparse-doubts.md) are allowed for.
+The benchmarks that are named here run at commit `737b3c22`.
+
 ## The problem
 
 A study of OMOP tables was adjusted for age, sex, index year, some measurements and whatever the analyst listed. Confounding in such data is

@@ -82,5 +82,7 @@ carry, but the cause was not isolated. At 40 sites two of the three main interva
 The overlap histogram overstates the tails. On seed 0 it puts 2,211 treated patients above a propensity of 0.95, where 593 truly are, and 907 controls below 0.1,
 where 196 are.
 
+[The censoring](sparse-censoring.md) and [the histogram](sparse-doubts.md) have since been mended.
+
 One alarm was false. The arthritis difference was 0.0030 ± 0.0008 too low over the ten seeds, but so was the oracle's. On seeds 11 to 70, the oracle's log hazard ratio
 is within 0.005 ± 0.007 of the truth.

@@ -1,0 +1,83 @@
+# The history's score is an estimate
+
+It is overfitted, it misses some confounding, and a corrupt site could spoil it. *Confounding bias* here is the log of the ratio of the weighted arms' mean true risks, which has no outcome's chance in it.
+The worlds are those of `benchmarks/accuracy/omop`, on seeds under 100.
+
+## Overfitting
+
+The histogram of overlap had nearly four times too many patients above 0.95. The score is fitted on the rows that it scores, and the dense learner then raises its slope.
+
+**Cross-fitting removes the overfitting, and much of the adjustment with it.** In a pooled stand-in, on six draws of 4,000 patients from [the first worlds](sparse-covariates.md#the-worlds):
+
+| The score | Confounding bias | In standard errors | Standard error, over that with no score |
+|---|---|---|---|
+| None | 0.370 | 2.95 | 1 |
+| On its own rows | 0.130 | 0.81 | 1.31 |
+| Cross-fitted in five folds | 0.235 | 1.71 | 1.10 |
+
+A cross-fitted score holds only the part of a code's effect that can be told from chance. A fit to the same rows balances a code whether or not its imbalance is chance. So the weights stay as they were.
+(The stand-in's lasso diverged in the other worlds, where noise on duplicate columns passed the penalty. Ridge and elastic nets lay near one curve of bias against width in all of them, so the lasso stays too.)
+
+**Only the description changes.** By Stein's lemma, chance alone gives a lasso's score a slope of its number of coefficients over its chi-squared. The coordinator knows both. So a site can scale what the score adds to the log odds down to the
+variance that is not chance's, with no fold and no round. The histogram, equipoise and the tails use that propensity. A study's `trim` does not.
+
+| Patients under 0.05 or over 0.95, and under 0.1 or over 0.9 | Draws | As fitted | As reported | Truly |
+|---|---|---|---|---|
+| 4 sites | 20 | 14, 85 | 4, 32 | 12, 99 |
+| 8 sites | 10 | 533, 1,919 | 153, 749 | 72, 691 |
+| 40 sites | 4 | 1,051, 3,951 | 389, 1,893 | 186, 1,751 |
+| 200 sites | 4 | 1,035, 4,024 | 338, 1,831 | 214, 1,932 |
+
+The furthest tail is still about twice the truth, perhaps because this world bends its log odds inwards. A small cohort's tails are understated.
+
+## What a small cohort cannot learn
+
+With 4,000 patients, half of the outside world's codes are too rare to be listed, and the rest are shrunk. The rule for bias saw none of it, since the score is one strong term.
+Before the other changes, the bias that was left, over what the score removed, was:
+
+| World | About 4,000 patients | 24,000 to 32,000 |
+|---|---|---|
+| Outside | 0.37 | 0.03 |
+| Synthetic | 1.2, of a small bias | 0.09 |
+| The first worlds, with the stand-in | 0.54 | |
+
+So a share of the score's own move now counts as that of weak terms. I first let the share fall as 400 over the information, Σ e (1 - e). That widened the outside world's intervals by 7% at 24,000 patients, where
+no bias was left. It now falls with the square, from 0.6 at an information of 710. A cap of 1 doubled the width at 1,500 patients whose codes were all common.
+
+With the first rule, which is about the same at this size, the small outside world's main difference covered in 45 of 50 draws against 40, for 11% more width. The rule was fitted to three worlds, and is blind to how rare
+a cohort's codes are. It covers only the main outcome, since no other has a model.
+
+## A corrupt site
+
+All sites formed one batch, since each total has noise on every column. A large site with swapped arms then cancels the others' gradient, and nothing in the total shows it.
+
+Only the first step is now opened by groups. Its noise is averaged with nine later steps'. A group whose gradient opposes most others' is left out of the fit.
+In any round, a total that no patients could give makes the round be asked again by groups, and the impossible ones are left out. Sound networks get no further round.
+
+| The largest site has its arms swapped | Confounding bias at the other sites, in two draws | With the comparison |
+|---|---|---|
+| Outside world, where it has half of the rows | 0.237, 0.192 | -0.003, 0.039 |
+| 8 sites, where it has a third | 0.069, 0.025 | 0.024, 0.025 |
+
+It takes three groups. Sums that are false but possible, and do not oppose the others in the first step, still pass. Sound sites in a batch with a corrupt one get a score that was not fitted to them.
+In those four draws the Score round did not mark the swapped site as discordant.
+
+## Eunomia
+
+The default windows gave 1.32, where OHDSI has 1.13. [The manual's table](../docs/omop.md#covariates) shows that a pooled lasso agrees with us in each setting. Day 0's records take the ratio to 1.24, and the population to 1.10 to 1.12.
+Celecoxib doubles the risk after a peptic ulcer and lowers it otherwise, so the population matters: exact weights for ulcer give 1.18 in everyone, 1.29 in the treated and 1.01 in the overlap.
+The noise has a standard deviation of 0.02 to 0.04. A test that held one draw for everyone within 0.1 of 1.13 was therefore comparing different things.
+
+## Wide flat tables stay with the dense learner
+
+`paths/wide_tables_by_sparse_stage.py` fits 1,000 flags both ways. Biases are in standard errors.
+
+| | Dense | Sparse |
+|---|---|---|
+| Bias at 5,000 rows, in four draws | 0.81 to 1.08 | 0.08 to 0.28 |
+| Bias at 30,000 rows, in four draws | 0.03 to 0.44 | -0.18 to -0.38 |
+| Standard error for a continuous outcome that other flags predict, in two draws | 1 | 1.26, 1.27 |
+| Core-seconds at 30,000 rows | 9 to 11 | 0.9 to 1.2 |
+
+The sparse path is ten times quicker, and less biased in a small study, where the dense learner's allowance (1.4 to 1.5) covers its bias. But it takes twelve more rounds, and the flags leave the outcome's model, which misses the aim of 1.15 times
+the pooled width. A better design would use the sparse stage only to choose which flags are dense, by the outcome as well as the treatment. It is not built.
