@@ -77,3 +77,21 @@ Noise took that share over 5% in 3 of 12 draws of a world where it is about 3%, 
 - A first world of short sites seemed to show arms' risks that were five times as far off as the pooled analysis's. Three sites had been refused, because a secondary outcome's times looked like other units. Only the main outcome's time was
   excused for being of a shorter period. Every column of times now is.
 - A site with shorter times and more events is still asked about its units, since those look the same. The dictionary settles it.
+
+## What an independent use then found
+
+These came from worlds of up to 500,000 rows that were written without sight of the code. My own worlds had continuous times, constant hazards on treatment and no competing event, and so hid them all.
+
+| Fault | Cause | Change | Before; after |
+|---|---|---|---|
+| With no effect and many stopping on day 30, the hazard ratio was off | Breslow's likelihood flattens the slopes where half of the patients are tied, so too little was weighted for. A weight was also taken at its interval's middle, wherever the censoring fell | The likelihood for grouped times, and each interval's mean weight | 0.914; 1.003, where a pooled weighted fit gave 1.007 |
+| With times in whole months, so was it | A patient who was censored on an interval's only month counted for half of it, though she was at risk for all of its events | Each site finds the lattice that its times lie on, and counts exposure in its points | 1.031; 1.002, as means of five draws |
+| One site saw 90 days of a steeply rising hazard, and the risks were low | The factor that set the event's level was applied to the competing event too, which also had the event's time scale | A competing event has its own level, in plain time | 0.143 for 0.154; within 2.8 standard errors |
+| With no effect, a site's rate ratio was 1.47, and the network's 0.88 | Events over each arm's own time at risk depend on its follow-up, if the hazard changes. I had documented that, which was no fix | The rate is that with nobody censored | Both within 2.8 standard errors of 1 |
+| With no effect, every profile was shifted by -0.01 | The profiles' cap on a patient was a tenth of the headline's. Weights for censoring fall on one arm's late events, so it cut those | Their noise, and so their cap, grows to the headline's as censoring reaches a half | -0.009 and -0.010; 0.001 and -0.001 |
+| A site with no `stop` recorded was followed by intention to treat, in silence | The check for an unrecorded column misjudged how much a column of whole days varies | A site of 100 patients with that column wholly blank is asked | The site is left out, with the cause |
+| With staggered entry, a late point of the curves' difference was 0.082, for none | Not isolated | It went with the changes above | 0.006 (-0.001 to 0.014) |
+
+A large site's level is its own, so the further weight on its seen events may now pass 2, by one for every ten events and up to 20.
+
+One fault is left. Where 98% of an arm stops treatment, and the sicker stop sooner, the weights reach their limit of 20 and the models take over. At 500,000 rows with no effect, the sickest subgroup's effect was 0.022 (0.009 to 0.036). The check `follow_up` fails there.

@@ -19,3 +19,4 @@ now checks the harm that it guarded against.
 | `test_messy_data.py`: patients whom nobody treats | It still asks for `'age'`. The other two phrases are those of the new sentence |
 | `test_messy_data.py`: the largest site in other units | The standard error varies by about 7% between draws of the noise, so its limit of 10% held by luck. It is now compared without noise, within 5% |
 | `pooled/test_studies.py`: few treated at each site | Intervals are not symmetric now. Every draw, and not only the first, must be within three standard errors on the side of the truth. The limit of 0.15 on each width is one of 0.125 on their mean: over 150 other draws, the mean was 0.110 and two passed 0.15 |
+| `test_repeated_rows.py`: twenty rows a patient | The stated standard error varies twofold between draws of the noise, at either number of rows. The same limit now applies to the means of ten draws |

@@ -77,7 +77,9 @@ def test_the_lag_follows_a_stop_but_not_a_switch_and_the_last_day_counts(
 
 @pytest.mark.parametrize("fault", ["absent", "blank", "minus one"])
 def test_a_site_that_does_not_say_who_stopped_is_left_out_with_the_cause(fault):
-    sites = stopping(1500)
+    sites = stopping(20_000)
+    for columns in sites.columns.values():
+        columns["to_stop"] = np.ceil(columns["to_stop"])
     columns = sites.columns["site_2"]
     stops = columns.pop("to_stop")
     if fault != "absent":
@@ -99,3 +101,49 @@ def test_a_site_that_does_not_say_who_stopped_is_left_out_with_the_cause(fault):
 def test_a_wrong_window_is_refused_with_its_cause(window, cause):
     with pytest.raises(StudyError, match=cause):
         parse_study(study(**window))
+
+
+def no_effect(rows, follow_up, hazard, censored, rounding=np.ceil, **changes):
+    """`censored` gives each patient's time of censoring, as a share of the horizon."""
+    rng = np.random.default_rng(1)
+    sites = {}
+    for site in range(2):
+        severity = rng.normal(size=rows)
+        treated = rng.random(rows) < expit(0.5 * severity)
+        end = rounding(follow_up * np.minimum(censored(rng, severity, treated), 1))
+        columns = {"severity": severity, "treated": treated}
+        for outcome in ("stroke", "bleed"):
+            time = rounding(follow_up * hazard(rng.exponential(np.exp(-0.6 * severity))))
+            columns |= {outcome: time <= end, f"to_{outcome}": np.minimum(time, end)}
+        sites[f"site_{site}"] = columns
+    return (
+        Hospitals(sites).run(study() | {"follow_up": FOLLOW_UP | {"horizon": follow_up}} | changes).estimate
+    )
+
+
+def after_one_prescription(rng, severity, treated):
+    return np.where(rng.random(len(severity)) < expit(severity + 2 * treated - 1.5), 30 / 365, 1)
+
+
+def treated_sooner(rng, severity, treated):
+    return rng.exponential(np.where(treated, np.exp(-0.6 - 0.4 * severity), 2))
+
+
+@pytest.mark.parametrize(
+    ("horizon", "censored", "rounding"),
+    [(365, after_one_prescription, np.ceil), (12, treated_sooner, np.ceil), (7, treated_sooner, np.floor)],
+)
+def test_tied_times_give_no_effect_where_there_is_none(horizon, censored, rounding):
+    estimate = no_effect(50_000, horizon, lambda draws: 1.5 * draws, censored, rounding)
+    bleed = estimate.secondary_outcomes["bleed"]
+    for ratio in (estimate.estimands.hazard_ratio, bleed.hazard_ratio):
+        assert errors(ratio, 1) < 3 and width(ratio) < 0.08
+    assert errors(estimate.survival.restricted_mean, 0) < 3 and errors(bleed.effect, 0) < 3
+
+
+def test_heavy_censoring_of_one_arm_moves_neither_the_rate_ratios_nor_the_modifiers_curves():
+    estimate = no_effect(60_000, 365, lambda draws: (3 * draws) ** 2, treated_sooner, modifiers=["severity"])
+    for part in (estimate.estimands, *estimate.sites, estimate.secondary_outcomes["bleed"]):
+        assert errors(part.rate_ratio, 1) < 3 and width(part.rate_ratio) < 0.13
+    curve = [point.effect.estimate for point in estimate.modifiers["severity"]]
+    assert np.mean(curve) == pytest.approx(estimate.effect.estimate, abs=estimate.standard_error)

@@ -70,3 +70,22 @@ def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, s
         assert errors(point.treated, risk_by(point.time)) < 3
         assert point.treated.estimate == pytest.approx(risk_by(point.time), abs=0.025)
     assert errors(estimate.secondary_outcomes["bleed"].arms.treated.outcome, risk_by(1)) < 3
+
+
+def test_a_competing_event_keeps_its_own_course_where_a_site_sees_little_of_a_rising_hazard():
+    sites = network(3, 30_000, 0.1, lambda _, treated: np.full(len(treated), 0.25), shape=2.0)
+    rng = np.random.default_rng(4)
+    for columns in sites.columns.values():
+        death = rng.exponential(2, 30_000)
+        columns["died"] = death < columns["to_stroke"]
+        columns["stroke"] &= ~columns["died"]
+        columns["to_stroke"] = np.minimum(columns["to_stroke"], death)
+    study = STUDY | {
+        "secondary_outcomes": [],
+        "follow_up": {"time": "to_stroke", "horizon": 1, "competing": "died"},
+    }
+    lines = [f'columns.to_stroke.at.site_{at} = "checked"' for at in (0, 1)]
+    risk = sites.run(study, **declaring("\n".join(lines))).estimate.arms.treated.outcome
+    times = np.linspace(0, 1, 21)
+    if_none_died = [1 - np.mean((1 - sites.pooled("_risk")) ** time**2) for time in times]
+    assert errors(risk, np.diff(if_none_died) @ np.exp(-(times[1:] - 0.025) / 2)) < 3 and width(risk) < 0.03

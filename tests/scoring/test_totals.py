@@ -102,10 +102,12 @@ def test_without_noise_the_hazard_ratio_is_within_half_a_percent_of_cox(estimand
 
 
 @pytest.mark.parametrize("shape", [0.7, 1.0, 1.5])
-def test_without_noise_the_rate_ratio_is_that_of_weighted_events_over_weighted_time(shape, monkeypatch):
+def test_without_noise_or_censoring_the_rate_ratio_is_that_of_weighted_events_over_weighted_time(
+    shape, monkeypatch
+):
     scores = Censoring.scores
     monkeypatch.setattr(Censoring, "scores", lambda *given: (scores(*given)[0], None))
-    rows, _ = survival(np.random.default_rng(1), 20_000, rate=0.5, shape=shape)
+    rows, _ = survival(np.random.default_rng(1), 20_000, rate=0.5, shape=shape, lost=1e-6)
     weights = np.array([~rows.treated, rows.treated]) * rows.weights
     events, time = weights * (rows.ending == Ending.EVENT), weights * rows.outcome
     rates = events.sum(1) / time.sum(1)

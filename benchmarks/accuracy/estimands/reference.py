@@ -56,8 +56,11 @@ def _figures(rows, lived, had_event):
     risks = 1 - np.exp(-hazards.sum(1))
     on_risk = ((struck - time * hazards[arm]) / at_risk[arm]).sum(1) * (1 - risks[arm])
 
-    rates = events.sum(1) / at_risk.sum(1)
-    on_rate = (struck.sum(1) - time.sum(1) * rates[arm]) / events.sum(1)[arm]
+    alive = np.exp(hazards / 2 - hazards.cumsum(1))
+    rates = risks / alive.sum(1)
+    later = 1 - (alive.cumsum(1) - alive / 2) / alive.sum(1)[:, None]
+    slopes = ((1 - risks) / risks)[:, None] + later
+    on_rate = ((struck - time * hazards[arm]) * (slopes / at_risk)[arm]).sum(1)
 
     log_ratio = log_hazard_ratio(events, at_risk)
     raised = at_risk * np.exp([[0], [log_ratio]])

@@ -112,7 +112,7 @@ def follow_up_of(world, rows, outcome):
 
 
 def truth(world):
-    """Ratios are logs. Those of hazards and rates are averages over each arm's own time at risk."""
+    """Ratios are logs. That of hazards is an average over each arm's own time at risk."""
     everyone = draw(world, 2**40, _TRUTH_ROWS)
     times = (np.arange(50) + 0.5) / 50
     followed = [_not_censored(world, everyone[everyone.treated == arm], times) for arm in (0, 1)]
@@ -125,7 +125,7 @@ def truth(world):
         at_risk = alive @ weights * followed
         events = (alive * hazards[:, None]) @ weights * followed
         control, treated = 1 - np.exp(-hazards) @ weights
-        rates = events.sum(1) / at_risk.sum(1)
+        rates = (events / followed).sum(1) / (at_risk / followed).sum(1)
         found[part, "risk difference"] = treated - control
         found[part, "risk if treated"] = treated
         found[part, "risk ratio"] = np.log(treated / control)

@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.disclosure.sealing.totals import totals_of
-from tests.estimation.pipeline.wards import BINARY, EXACT, rows_of, run, ward, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, redrawn, rows_of, run, ward, wards
 
 
 @pytest.mark.parametrize("outcome", [BINARY, {}], ids=["binary", "continuous"])
@@ -26,8 +26,11 @@ def visits(patients, rows_each):
 
 
 def test_twenty_rows_a_patient_get_no_more_noise_than_they_need():
-    many, fewer = (run({"unit": visits(1000, each)}, **BINARY).estimate for each in (20, 14))
-    assert many.standard_error < 1.5 * fewer.standard_error
+    def error(rows_each):
+        sites = {"unit": visits(1000, rows_each)}
+        return np.mean([run(sites, redrawn(draw), **BINARY).estimate.standard_error for draw in range(10)])
+
+    assert error(20) < 1.5 * error(14)
 
 
 def test_an_outcome_that_is_seldom_recorded_gets_no_more_noise_than_it_needs():

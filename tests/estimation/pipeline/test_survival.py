@@ -46,12 +46,12 @@ def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monk
         return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3)
 
     fit_hazard = hazards.fit_hazard
-    risk_ahead = censoring._risk_ahead
+    ahead = censoring._Prospects.ahead
     sound = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     if wrong != "events":
         monkeypatch.setattr(hazards, "fit_hazard", wrong_fit)
     if wrong != "censoring":
-        monkeypatch.setattr(censoring, "_risk_ahead", lambda *hazards: risk_ahead(*hazards) / 3)
+        monkeypatch.setattr(censoring._Prospects, "ahead", lambda prospects: ahead(prospects) / 3)
     risk = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     assert near(risk, sound.estimate, 2) == (wrong != "both")
 

@@ -9,7 +9,7 @@ from msgspec import UNSET, structs
 from fedeffect.cohort.flat.selection import numbers, truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting import blanks
-from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, asking
+from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, asking, asking_site
 from fedeffect.dictionary.lines import add, top_line
 from fedeffect.disclosure.decisions import lowered, margins
 from fedeffect.exact.maths import Floats
@@ -20,6 +20,7 @@ from fedeffect.study.model import FollowUp
 from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.table import is_blank
 
+_SOME_WOULD_STOP = 100  # patients
 _UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
 
 
@@ -47,6 +48,13 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
 def _check_stops(inquiry: Inquiry, column: str) -> None:
     """A code such as -1 for "never" would end the follow-up of just those who stay on treatment."""
     numbers(inquiry.table, column, 0, 0)  # refuses text
+    patients = sum(batch.patients() for batch in inquiry.batches(()))
+    for source in sorted(sources([column], formulas(inquiry.question))):
+        is_unrecorded = inquiry.table.kinds[source] == "blank" and not inquiry.is_checked_here(source)
+        if is_unrecorded and inquiry.is_enough(patients, "could stop", column, least=_SOME_WOULD_STOP):
+            raise asking_site(
+                source, "is blank throughout here, as if nobody's treatment ever ended", inquiry.site
+            )
     early = sum(batch.patients(np.asarray(batch.columns[column]) < 0) for batch in inquiry.batches({column}))
     if not _is_checked(inquiry, column) and inquiry.is_enough(early, "stopped early", column):
         finding = f"has treatment end before it began, by negative times in {column!r}"

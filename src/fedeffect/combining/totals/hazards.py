@@ -61,7 +61,7 @@ class Course:
         course = cls(
             edges, rates, events, doubt, competing, noise[sealed.COMPETING], exposed, noise[sealed.EXPOSED]
         )
-        spread = np.sqrt(course._misfit(rates.values, scale))
+        spread = np.sqrt(course._misfit(scale))
         return replace(course, rates=replace(rates, sampling=rates.sampling / (spread[:, None] * spread)))
 
     @property
@@ -86,17 +86,20 @@ class Course:
         return LogRatio(log_ratio, math.sqrt(variance) / information, rates.degrees)
 
     def rate_ratio(self) -> LogRatio | None:
-        """That of a weighted Poisson model, with a robust variance."""
-        if not self._has_events:
+        """That of events over time at risk had nobody been censored, for as long as both arms were followed.
+
+        Each arm's own time at risk would give a ratio with no effect at all, if the hazard changes.
+        """
+        end = self.followed_to() + 1
+        is_within = floats(np.arange(len(self.edges) - 1) < end)
+        risks = self._integral(is_within, 0.0)
+        if not (end and self._has_events) or (risks.values <= np.sqrt(risks.noise) / 2).any():
             return None
-        widths = np.diff(self.edges)
-        time = dot(self.time_at_risk, widths)
-        plain = total(self.events) / time
-        spread = np.sqrt(self._misfit(plain, self.edges))
-        rates = replace(self.rates, sampling=self.rates.sampling * (spread[:, None] * spread))
-        error = rates.standard_error(DIFFERENCE / rates.values)
-        of_time = total(dot(self.exposed_noise, widths * widths) / (time * time))
-        return LogRatio(float(log(plain[1] / plain[0])), math.sqrt(error * error + of_time), rates.degrees)
+        time = dot(self._event_free()[0] * self.time_at_risk / self.exposed, np.diff(self.edges) * is_within)
+        on_time = (self.edges[end] - (self.edges[:-1] + self.edges[1:]) / 2) * is_within / time[:, None]
+        error = self._integral(is_within / risks.values[:, None] + on_time, on_time).standard_error()
+        control, treated = log(risks.values / time).tolist()
+        return LogRatio(treated - control, error, self.rates.degrees)
 
     def trend(self, log_ratio: float) -> tuple[float, float]:
         """The z score of a log hazard ratio that changes steadily from the first events to the last, and
@@ -168,10 +171,10 @@ class Course:
     def _is_followed(self) -> NDArray[np.bool_]:
         return self.exposed > _SURE * np.sqrt(self.exposed_noise) + 1e-6
 
-    def _misfit(self, rates: Floats, scale: Floats) -> Floats:
+    def _misfit(self, scale: Floats) -> Floats:
         """By how much each arm's squared residuals are too large, since sites took its hazard to follow
         `scale`."""
-        rate = np.maximum(rates, 0.0)[:, None]
+        rate = np.maximum(self.rates.values, 0.0)[:, None]
         expected = rate * np.diff(scale) * self.time_at_risk
         accrued = rate * (scale[:-1] + scale[1:]) / 2
         excess = 2 * dot(accrued, expected - self.events) / np.maximum(total(self.events), 1e-9)

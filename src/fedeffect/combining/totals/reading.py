@@ -155,7 +155,8 @@ class Reading:
         is_many = followed.values[sealed.UNKNOWN] > np.maximum(
             _MANY_NOISES * noise, MOST_WITHOUT_CHOICE * self.rows
         )
-        is_short = is_many & (followed.values[sealed.REACHED] <= noise + 0.5)
+        # At two deviations, the noise would hide one empty arm in forty.
+        is_short = is_many & (followed.values[sealed.REACHED] <= 1.75 * noise + 0.5)
         if is_short.any() and (course := self.course(self.totals.plan.headline)):
             is_short &= course.unseen(doubt=1.0) > FEW_EVENT_FREE
         return bool(is_short.any())

@@ -53,6 +53,7 @@ _OWN_COUNT_NOISE = 20.0  # patients: a site applies the floor to its exact count
 _TAIL_NOISE = 4.0
 _GRAM_NOISE = 2.0  # a usual patient's triangle of products has length 0.7
 _PROFILE_SHARE = 0.06
+_FOR_CENSORING = 20.0  # the noise is the headline's once half of an arm is censored
 _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
 DETAIL = 1.5
@@ -254,11 +255,14 @@ def _profiles(plan: ScorePlan) -> Iterator[Part]:
 def profile_noise(plan: ScorePlan) -> float:
     """Many features share it, so in a large study it is far less than the headline's.
 
-    It always leaves room for a usual patient whose outcome is at a bound.
+    It always leaves room for a usual patient whose outcome is at a bound. Weights for censoring fall on
+    one arm's late events, so it grows towards the headline's to leave room for those too.
     """
     headline = plan.headline
     least = headline.usual_weight * max(LEAST_NOISE, headline.what.reach / FURTHEST)
-    return DETAIL * float(np.maximum(least, _PROFILE_SHARE * headline.noise).max())
+    followed = min((arm[-1] for arm in plan.uncensored), default=1.0)
+    share = min(_PROFILE_SHARE * (1 + _FOR_CENSORING * (1 - min(followed, 1.0))), 1 / DETAIL)
+    return DETAIL * float(np.maximum(least, share * headline.noise).max())
 
 
 def error_noise(plan: ScorePlan) -> float:

@@ -27,6 +27,7 @@ _PIECE_ENDS = np.rint(np.multiply(COARSE_EDGES, CELLS)).astype(np.intp)
 """The last cell of each piece of follow-up, within which hazards are proportional."""
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12
+_STEPS_FOR_TIES = 3
 _MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
 _LEAST_CHANCE = 1e-5
 
@@ -62,9 +63,9 @@ class Hazard:
 
 
 def _terms(indices: Floats, centre: Floats) -> Floats:
-    """The centred indices, and the square of the second, which is the event's."""
+    """The centred indices, and the squares of the first two, which are of censoring and the event."""
     centred = indices - centre[:, None]
-    return np.vstack([centred, np.square(centred[1])])
+    return np.vstack([centred, np.square(centred[:2])])
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
@@ -72,7 +73,7 @@ def _ratio(slopes: Floats, centred: Floats) -> Floats:
 
 
 def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:
-    """Cox models by Breslow's partial likelihood, one for each piece of follow-up.
+    """Cox models for grouped times, one for each piece of follow-up.
 
     Their slopes are drawn towards those for the whole of it, and those towards 1 on the `own` index alone.
     `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
@@ -108,15 +109,20 @@ class _RiskSets:
         return np.add.accumulate(np.bincount(self.last, weights, CELLS + 1)[::-1])[::-1]
 
     def fit(self, prior: Floats) -> Floats:
-        centred, counts, slopes = self.centred, self.counts, prior
-        observed = total(centred[:, self.struck])
+        """Newton's method with Breslow's curvature, which is a little too large where times are tied."""
+        centred = self.centred
+        slopes = prior
         for _ in range(_MOST_STEPS if self.struck.any() else 0):
             ratio = _ratio(slopes, centred)
+            jumps = self._jumps(ratio)
+            expected = ratio * np.add.accumulate(jumps)[self.last]
+            in_last_cell = ratio[self.struck] * jumps[self.last[self.struck]]
+            expected[self.struck] -= in_last_cell * (1 - _share_lasted(in_last_cell))
             exposed = np.maximum(self.at_risk(ratio), 1e-300)
             means = np.array([self.at_risk(ratio * row) for row in centred]) / exposed
-            weighted = centred * (ratio * np.add.accumulate(counts / exposed)[self.last])
-            information = total(weighted[:, None] * centred) - total(counts * means[:, None] * means)
-            gradient = observed - total(counts * means) - _PRIOR_PRECISION * (slopes - prior)
+            weighted = centred * (ratio * np.add.accumulate(self.counts / exposed)[self.last])
+            information = total(weighted[:, None] * centred) - total(self.counts * means[:, None] * means)
+            gradient = total(centred * (self.struck - expected)) - _PRIOR_PRECISION * (slopes - prior)
             step = linalg.solve(information + _PRIOR_PRECISION * np.eye(len(prior)), gradient)
             slopes = slopes + step / max(1.0, 2 * float(np.abs(step).max()))
             if linalg.dot(step, gradient) < 1:  # within a standard error before this step
@@ -124,7 +130,23 @@ class _RiskSets:
         return slopes
 
     def jumps(self, slopes: Floats) -> Floats:
-        """-log(1 - d / n) rather than d / n, so that a day on which many are censored is weighted in full."""
+        return self._jumps(_ratio(slopes, self.centred))
+
+    def _jumps(self, ratio: Floats) -> Floats:
+        """Those who are struck last only part of their cell, so a day on which many are counts in full."""
         patients = self.at_risk(np.ones(len(self.last)))
-        jumps = -log(np.maximum(1 - self.counts / np.maximum(patients, 1.0), 0.01))
-        return jumps * patients / np.maximum(self.at_risk(_ratio(slopes, self.centred)), 1e-300)
+        exposed = np.maximum(self.at_risk(ratio), 1e-300)
+        jumps = -log(np.maximum(1 - self.counts / np.maximum(patients, 1.0), 0.01)) * patients / exposed
+        cells = self.last[self.struck]
+        theirs = ratio[self.struck]
+        for _ in range(_STEPS_FOR_TIES):
+            unused = np.bincount(cells, theirs * (1 - _share_lasted(theirs * jumps[cells])), CELLS + 1)
+            jumps = self.counts / np.maximum(exposed - unused, 1e-300)
+        return jumps
+
+
+def _share_lasted(hazard: Floats) -> Floats:
+    """The mean share of a cell that is lasted by one who is struck in it, if this is her hazard over it
+    all."""
+    hazard = np.maximum(hazard, 1e-3)
+    return 1 / hazard - 1 / (exp(np.minimum(hazard, 50.0)) - 1)

@@ -22,17 +22,18 @@ from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score.plan import FINE_EDGES, ScorePlan
 from fedeffect.scoring.score import hazards
 from fedeffect.scoring.score.hazards import CELLS, Hazard
-from fedeffect.scoring.totals.measures import Modelled, shares_lived
-from fedeffect.study.conditions import Mask
+from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
+from fedeffect.scoring.totals.measures import WIDTHS, Modelled, last_interval
 
 _FIT_ROWS = 1 << 15
 """Of each arm. The score is doubly robust, so the errors of this fit enter only as a product."""
 _MOST_WEIGHT = 20.0
 """For not being censored. Beyond it, the shared models stand in for the patients who were."""
 _MOST_HAZARD = 10.0
-_EDGE_CELLS = np.rint(floats(FINE_EDGES) * CELLS).astype(np.intp)
 _MOST_RAISED = 3.0
 """A site's follow-up stands for at most so many times as much as it has."""
+_EVENTS_TO_RAISE = 10.0
+"""For every so many events, a site's level is its own enough to be carried through once more unseen time."""
 _CENSORED, _EVENT = 0, 1  # their places among the `_log_hazards`
 
 
@@ -46,40 +47,38 @@ def _log_hazards(means: Mapping[str, Floats]) -> Floats:
 
 @dataclass(frozen=True)
 class _Prospects:
-    """Some rows' hazards on a patient's time scale: of the event, and of either kind of event."""
+    """Some rows' hazards: of the event on a patient's time scale, and of a competing one in plain time."""
 
     event: Floats
-    leaving: Floats
+    competing: Floats
     scale: Floats
 
     @classmethod
-    def of(cls, log_hazards: Floats, scale: Floats, level: Floats | float) -> "_Prospects":
+    def of(cls, log_hazards: Floats, scale: Floats, level: float) -> "_Prospects":
+        """In one arm."""
         plain = exp(log_hazards[:-1])
-        by_cause = plain * level / _stretch(total(plain, 0), scale)
-        return cls(by_cause[_EVENT], total(by_cause[_EVENT:], 0), scale)
-
-    def in_own_arm(self, treated: Mask) -> "_Prospects":
-        event, leaving = (np.where(treated, each[1], each[0]) for each in (self.event, self.leaving))
-        return _Prospects(event, leaving, self.scale)
-
-    def risk(self) -> Floats:
-        return _risk_ahead(self.event, self.leaving, 1.0)
+        event = plain[_EVENT] * level / _stretch(total(plain, 0), scale)
+        return cls(event, plain[-1] * (len(plain) > _EVENT + 1), scale)
 
     def ahead(self) -> Floats:
-        """(intervals, rows): Q in the middle of each."""
-        return _risk_ahead(self.event, self.leaving, 1 - self._middles)
-
-    def accruing(self) -> Floats:
-        """(intervals, rows): the hazard of the event over each."""
-        return self.event * np.diff(self.scale)[:, None]
+        """(edges, rows): Q at each. The first is the risk by the horizon."""
+        risks, staying = self._by_interval()
+        ahead = np.zeros((len(self.scale), len(self.event)))
+        for at in reversed(range(len(risks))):
+            ahead[at] = risks[at] + staying[at] * ahead[at + 1]
+        return ahead
 
     def events(self) -> Floats:
         """(intervals, rows): the chance of the event in each, if nobody were censored."""
-        return self.accruing() * _surviving(self.leaving * self._middles)
+        risks, staying = self._by_interval()
+        return risks * np.multiply.accumulate(staying) / staying
 
-    @property
-    def _middles(self) -> Floats:
-        return (self.scale[:-1, None] + self.scale[1:, None]) / 2
+    def _by_interval(self) -> tuple[Floats, Floats]:
+        """For one who enters it: the chances of the event, and of neither kind of event."""
+        event = self.event * np.diff(self.scale)[:, None]
+        leaving = event + self.competing * WIDTHS[:, None] + 1e-12
+        staying = _surviving(leaving)
+        return event / leaving * (1 - staying), staying
 
 
 @dataclass(frozen=True)
@@ -87,6 +86,7 @@ class Censoring:
     """A site's Cox model of censoring in each arm."""
 
     arms: tuple[Hazard, ...]
+    clock: Clock
     patient_scale: Floats
     levels: Floats
     """In each arm, the factor with which hazards on that scale give as many events as the models' do."""
@@ -102,6 +102,8 @@ class Censoring:
     def fit(cls, cohort: Cohort, models: SiteFit, plan: ScorePlan) -> "Censoring":
         """From each arm's leading rows, which are a random sample."""
         samples: tuple[list[Floats], list[Floats]] = ([], [])
+        leading = cohort.block(0, _FIT_ROWS, ())
+        clock = Clock.of(leading.outcome, leading.ending == Ending.EVENT)
         for start in range(0, min(cohort.rows, 8 * _FIT_ROWS), _FIT_ROWS):
             block = cohort.block(start, start + _FIT_ROWS, ())
             indices = _log_hazards(models.predict(cohort.read(start, start + _FIT_ROWS)).means)
@@ -123,79 +125,96 @@ class Censoring:
             arms.append(hazard)
             levels.append(_level(columns[2:], columns[0] / CELLS, scale))
             unseen.append(_unseen(hazard, columns[2:], _Prospects.of(columns[2:], scale, levels[-1])))
-        followed = floats([_uncensored(hazard) for hazard in arms]) / floats(plan.uncensored)
+        followed = floats([clock.means(_surviving(hazard.baseline)) for hazard in arms]) / floats(
+            plan.uncensored
+        )
         evening = np.minimum(_MOST_RAISED * followed.min(axis=0), 1.0) / followed
-        return cls(tuple(arms), scale, floats(levels), floats(unseen), evening)
+        return cls(tuple(arms), clock, scale, floats(levels), floats(unseen), evening)
 
     def scores(self, block: Block, means: Mapping[str, Floats]) -> tuple[Modelled, Floats]:
         """The main outcome, and each row's `WeightedRows.retention` within the site."""
         indices = _log_hazards(means)
         cells = hazards.cells_of(block.outcome, block.known)
-        endured, excess = self._cumulative(block, indices, cells)
+        endured, retention = self._cumulative(block, indices, cells)
         inverse = np.minimum(exp(np.minimum(endured, _MOST_HAZARD)), _MOST_WEIGHT)
         # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
-        standing = inverse * ((block.ending != Ending.CENSORED) | (_EDGE_CELLS[:, None] < cells))
+        standing = inverse * ((block.ending != Ending.CENSORED) | (EDGE_CELLS[:, None] < cells))
 
-        in_both = _Prospects.of(indices, self.patient_scale, self.levels[:, None])
-        own = in_both.in_own_arm(block.treated)
+        control, treated = (
+            _Prospects.of(indices[:, arm], self.patient_scale, self.levels[arm]) for arm in (0, 1)
+        )
+        in_both = np.array([control.ahead(), treated.ahead()])
+        ahead = np.where(block.treated, in_both[1], in_both[0])
         had_event = block.ending == Ending.EVENT
-        imputed = total(own.ahead() * (standing[:-1] - standing[1:]), 0)
-        residual = inverse[-1] * had_event + imputed - own.risk() * standing[0]
+        imputed = total(_middles(ahead) * (standing[:-1] - standing[1:]), 0)
+        residual = inverse[-1] * had_event + imputed - ahead[0] * standing[0]
         # The models' error in the time that was seen is taken to last through the time that was not.
-        surprise = had_event - total(own.accruing() * shares_lived(block.outcome), 0)
+        hazard = np.where(block.treated, treated.event, control.event)
+        surprise = had_event - hazard * _on_scale(block.outcome, self.patient_scale)
         residual += self.unseen[block.treated.astype(np.intp)] * surprise
 
-        retention = np.minimum(exp(np.clip(excess, -_MOST_HAZARD, _MOST_HAZARD)), _MOST_WEIGHT)
-        return Modelled(in_both.risk(), residual, np.ones(len(residual))), retention
+        return Modelled(in_both[:, 0], residual, np.ones(len(residual))), retention
 
     def across_sites(self, block: Block, retention: Floats) -> Floats:
         """The retention for the network's sums."""
         return retention * self.evening.T[:, block.treated.astype(np.intp)]
 
     def _cumulative(self, block: Block, indices: Floats, cells: hazards.Cells) -> tuple[Floats, Floats]:
-        """The hazard of censoring that each row has endured by each edge, and by how much that of such a
-        patient exceeds a usual one's in the middle of each interval."""
+        """The hazard of censoring that each row has endured by each edge, and how much likelier than
+        she a usual patient is to be uncensored during each interval."""
         last = np.maximum(hazards.last_at_risk_of_censoring(cells, block.ending), 0)
-        endured = np.empty((len(_EDGE_CELLS), len(last)))
-        excess = np.empty((len(_EDGE_CELLS) - 1, len(last)))
+        endured = np.empty((len(EDGE_CELLS), len(last)))
+        retention = np.empty((len(EDGE_CELLS) - 1, len(last)))
         for arm, hazard in enumerate(self.arms):
             rows = np.flatnonzero(block.treated == arm)
-            ratios = hazard.ratios_at(indices[:, arm, rows], _EDGE_CELLS)
-            at_edges = hazard.baseline[_EDGE_CELLS][:, None]
+            ratios = hazard.ratios_at(indices[:, arm, rows], EDGE_CELLS)
+            at_edges = hazard.baseline[EDGE_CELLS][:, None]
             so_far = np.minimum(at_edges, hazard.baseline[last[rows]])
             endured[:, rows] = np.add.accumulate(ratios * np.diff(so_far, axis=0, prepend=0.0))
-            beyond = np.add.accumulate((ratios - 1) * np.diff(at_edges, axis=0, prepend=0.0))
-            excess[:, rows] = (beyond[:-1] + beyond[1:]) / 2
-        return endured, excess
+            steps = np.diff(at_edges, axis=0, prepend=0.0)
+            # The share of each interval that comes after its censoring, which is a half unless that is tied.
+            after = ((self.clock.means(hazard.baseline)[:, None] - at_edges[:-1]) / (steps[1:] + 1e-9)).clip(
+                0, 1
+            )
+            hers = _middles(_surviving(np.add.accumulate(ratios * steps)), after)
+            retention[:, rows] = _middles(_surviving(at_edges), after) / hers
+        return endured, np.minimum(retention, _MOST_WEIGHT)
 
 
 def _surviving(cumulative: Floats) -> Floats:
     return exp(-np.minimum(cumulative, _MOST_HAZARD))
 
 
-def _uncensored(hazard: Hazard) -> Floats:
-    """A usual patient's mean chance, in each interval, of not having been censored."""
-    by_cell = _surviving(hazard.baseline[:-1])
-    return floats([total(cells) / len(cells) for cells in np.split(by_cell, _EDGE_CELLS[1:-1])])
+def _middles(at_edges: Floats, share: Floats | float = 0.5) -> Floats:
+    return at_edges[:-1] + share * (at_edges[1:] - at_edges[:-1])
+
+
+def _on_scale(lived: Floats, scale: Floats) -> Floats:
+    """Within an interval, the hazard has the gentler of its slopes towards those on either side."""
+    rates = np.diff(scale) / WIDTHS
+    towards = np.pad(np.diff(rates) / _middles(WIDTHS), 1)
+    slopes = np.median([towards[:-1], towards[1:], np.zeros(len(rates))], axis=0)
+    at = last_interval(lived)
+    into = lived - floats(FINE_EDGES)[at]
+    return scale[at] + into * np.maximum(rates[at] + slopes[at] * (into - WIDTHS[at]) / 2, 0.0)
 
 
 def _level(indices: Floats, lived: Floats, scale: Floats) -> float:
     in_plain_time = total(exp(indices[_EVENT]) * lived)
-    on_scale = total(total(_Prospects.of(indices, scale, 1.0).accruing() * shares_lived(lived)))
+    on_scale = total(_Prospects.of(indices, scale, 1.0).event * _on_scale(lived, scale))
     return float((in_plain_time + 1e-9) / (on_scale + 1e-9))
 
 
 def _unseen(hazard: Hazard, indices: Floats, prospects: _Prospects) -> float:
-    steps = (
-        hazard.ratios_at(indices, _EDGE_CELLS) * np.diff(hazard.baseline[_EDGE_CELLS], prepend=0.0)[:, None]
-    )
-    at_edges = _surviving(np.add.accumulate(steps))
-    uncensored = (at_edges[:-1] + at_edges[1:]) / 2
+    steps = hazard.ratios_at(indices, EDGE_CELLS) * np.diff(hazard.baseline[EDGE_CELLS], prepend=0.0)[:, None]
+    uncensored = _middles(_surviving(np.add.accumulate(steps)))
     beyond_weights = np.maximum(1 - _MOST_WEIGHT * uncensored, 0.0)
     events = prospects.events()
-    unseen = total(total(events * (1 - prospects.ahead()) * beyond_weights))
+    unseen = total(total(events * (1 - _middles(prospects.ahead())) * beyond_weights))
     seen = total(total(events * uncensored))
-    return min(float(unseen / (seen + 1e-300)), _MOST_RAISED - 1)
+    return min(
+        float(unseen / (seen + 1e-300)), _MOST_RAISED - 1 + float(seen) / _EVENTS_TO_RAISE, _MOST_WEIGHT
+    )
 
 
 def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
@@ -211,7 +230,3 @@ def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
         on_scale += staying * step
         plain += staying * (stop - start)
     return on_scale / plain
-
-
-def _risk_ahead(event: Floats, leaving: Floats, time_left: Floats | float) -> Floats:
-    return event / leaving * (1 - _surviving(leaving * time_left))

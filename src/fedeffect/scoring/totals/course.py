@@ -8,7 +8,8 @@ from fedeffect.learner.interface import SiteFit
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import FINE_EDGES
-from fedeffect.scoring.totals.measures import WIDTHS, last_interval, shares_lived
+from fedeffect.scoring.totals.clock import CONTINUOUS
+from fedeffect.scoring.totals.measures import WIDTHS, last_interval
 from fedeffect.study.conditions import Mask
 
 _LEADING_ROWS = 1 << 15
@@ -33,7 +34,7 @@ def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
     censoring = np.zeros((2, 2, len(WIDTHS)))
     for arm in (0, 1):
         rows = counted & (block.treated == arm)
-        shares = shares_lived(block.outcome[rows])
+        shares = CONTINUOUS.shares(block.outcome[rows])
         last = last_interval(block.outcome[rows])
         events = np.bincount(last, block.ending[rows] == Ending.EVENT, len(WIDTHS))
         censored = np.bincount(last, block.ending[rows] == Ending.CENSORED, len(WIDTHS))

@@ -45,11 +45,6 @@ def weighted_means(rows: WeightedRows, values: Floats) -> Whole:
     return ratio_sums(rows, weights, weights * values, rows.weights)
 
 
-def shares_lived(lived: Floats) -> Floats:
-    """(fine intervals, rows): the share of each for which a row was at risk."""
-    return np.clip((lived - floats(FINE_EDGES)[:-1, None]) / WIDTHS[:, None], 0.0, 1.0)
-
-
 def last_interval(lived: Floats) -> Places:
     """The fine interval in which each row's follow-up ended."""
     return np.maximum(np.searchsorted(FINE_EDGES, lived - 1 / ONE) - 1, 0)
@@ -65,8 +60,15 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
     ends = np.searchsorted(FINE_EDGES, edges)
     scale = floats(measure.plan.time_scale)[ends] if measure.outcome == 0 else edges
     weights = rows.weights * (np.ones((len(WIDTHS), 1)) if rows.retention is None else rows.retention)
-    times = weights * shares_lived(follow_up.lived) * WIDTHS[:, None]
-    exposed = floats([total(times[start:stop], 0) for start, stop in pairwise(ends)]) / lengths[:, None]
+    spans = rows.clock.spans[:, None]
+
+    def by_interval(fine: Floats) -> Floats:
+        return floats(
+            [total(fine[start:stop], 0) / total(spans[start:stop], 0) for start, stop in pairwise(ends)]
+        )
+
+    times = rows.clock.shares(follow_up.lived) * spans
+    exposed = by_interval(weights * times)
     time_at_risk = total(exposed * np.diff(scale)[:, None], 0)
 
     events = np.zeros(len(time_at_risk))
@@ -78,7 +80,7 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
         final = weights[last, ended]
         places = np.searchsorted(ends, last, side="right") - 1
         lived = np.clip((follow_up.lived[ended] - edges[places]) / lengths[places], 0.0, 1.0)
-        exposed[places, ended] += final * (1 - lived)
+        exposed[places, ended] += final * (1 - by_interval(times[:, ended])[places, np.arange(len(ended))])
         cells = places + len(lengths) * rows.treated[ended]
         intervals[kind] = np.bincount(cells, rounded(final), 2 * len(lengths))
         timing[kind] = np.bincount(cells, rounded(final * (lived - 0.5)), 2 * len(lengths))

@@ -22,6 +22,7 @@ from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums, unrecorded_sums
+from fedeffect.scoring.totals.clock import CONTINUOUS, Clock
 from fedeffect.scoring.totals.measures import Modelled, crude_sum, hazard_sums, modelled_means
 from fedeffect.scoring.totals.other_outcomes import other_sums
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
@@ -60,6 +61,7 @@ class _Scored:
     """With proxies, it gives the effects, and `outcome` only the checks."""
     unseen: Floats | float = 0.0
     """Each row's `Censoring.unseen`."""
+    clock: Clock = CONTINUOUS
 
 
 def score_vectors(
@@ -81,7 +83,7 @@ def score_vectors(
         if censoring is None:
             scored = _Scored(block, fitted, _uncensored(plans[0], block, fitted), None)
         else:
-            scored = _Scored(block, fitted, *censoring.scores(block, fitted.means))
+            scored = _Scored(block, fitted, *censoring.scores(block, fitted.means), clock=censoring.clock)
         if bridges:
             refined, proximal = bridges.scores(plans[0].outcomes[0], block, fitted, scored.outcome)
             scored = replace(scored, fitted=refined, proximal=proximal)
@@ -138,7 +140,9 @@ def _block_sums(
     counted = kept if block.excluded is None else kept & ~block.excluded
     for measure in measures[:populations]:
         untrimmed = WeightedRows.of(block, scored.fitted, plan.populations[0].estimand, measure.whom)
-        whole = replace(untrimmed.only(kept) if plan.trim else untrimmed, retention=scored.retention)
+        whole = replace(
+            untrimmed.only(kept) if plan.trim else untrimmed, retention=scored.retention, clock=scored.clock
+        )
         rows = whole if block.excluded is None else whole.only(~block.excluded)
         yield _named(measure, _main_sums(measure, block, rows, outcome, counted))
         if measure.is_restated:
@@ -182,7 +186,7 @@ def _main_sums(measure: Measure, block: Block, rows: WeightedRows, outcome: Mode
     sums["outside"] = rows.patients(~rows.inside & counted & block.known)
     sums["rows"] = crude_sum(measure, rows, rows.inside)
     if measure.has_hazards:
-        follow_up = FollowUp(block.outcome, block.ending)
+        follow_up = FollowUp(np.where(block.known, block.outcome, -1.0), block.ending)
         sums |= hazard_sums(measure, rows.evened(measure.heaviest).limited(measure.furthest), follow_up)
         sums["events"] = crude_sum(measure, rows, block.ending == Ending.EVENT)
     elif measure.is_risk:

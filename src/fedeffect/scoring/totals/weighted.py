@@ -10,6 +10,7 @@ from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.score.plan import PopulationPlan
+from fedeffect.scoring.totals.clock import CONTINUOUS, Clock
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand
 
@@ -60,6 +61,7 @@ class WeightedRows:
     retention: Floats | None = None
     """For survival, (fine intervals, rows): a further weight for being the kind of patient who is
     censored."""
+    clock: Clock = CONTINUOUS
 
     @classmethod
     def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand, whom: PopulationPlan) -> "WeightedRows":
@@ -89,6 +91,7 @@ class WeightedRows:
             self.weights[rows],
             self.unlimited[:, rows],
             None if self.retention is None else self.retention[:, rows],
+            self.clock,
         )
 
     def only(self, kept: Mask) -> "WeightedRows":
