@@ -4,6 +4,7 @@ There is one rule. A fact about her costs the squares of how far it moves each s
 sum's noise, added up. That is the squared z-score of the best guess at it, by a reader who knows all else.
 """
 
+import math
 from collections.abc import Iterable
 from functools import lru_cache
 
@@ -73,6 +74,13 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
     if own := request.own_plan(summary):
         cost += _Reading(own, sealed.score_layout(own), step).cost()
     return cost + _PROXIES * bool(request.question.proxies)
+
+
+def within_mu(cost: Cost) -> tuple[float, Cost]:
+    """The multiple of a summary's noise at which no fact costs more than mu squared, and its cost then."""
+    dearest = max(cost.outcome + cost.subgroup, cost.member)
+    excess = max((dearest - PLANNING.outcome) / (1 - PLANNING.outcome), 1.0)
+    return math.sqrt(excess), cost * (1 / excess) + PLANNING * (1 - 1 / excess)
 
 
 def expected_cost(question: Question) -> Cost:

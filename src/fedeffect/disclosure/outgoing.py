@@ -2,7 +2,9 @@
 
 from dataclasses import replace
 
-from fedeffect.disclosure.cost import DRY_RUN, cost_of
+from msgspec import structs
+
+from fedeffect.disclosure.cost import DRY_RUN, cost_of, within_mu
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.protect import Protected, protect
@@ -18,22 +20,23 @@ from fedeffect.messages.request import essence, header_of
 
 def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
-    sent = protect(request, site, draft.summary, limits)
     header = header_of(request)
-    if header.dry_run:
-        sent = replace(sent, cost=DRY_RUN)
     layout = summaries.sealed_layout(request)
     if layout is None:
-        return sent
+        return protect(request, site, draft.summary, limits)
+    cost = DRY_RUN if header.dry_run else None
+    if header.step == "score" and limits.seals:
+        cost = cost_of(PooledScore.read(request), draft.summary, layout)
+    elif header.step == "score":  # a policy from before sealing allowed mu for the whole summary
+        layout = summaries.unsealed_layout(request, draft.summary)
+        further, cost = within_mu(cost_of(PooledScore.read(request), draft.summary, layout))
+        limits = structs.replace(limits, further_noise=further)
+    sent = replace(protect(request, site, draft.summary, limits), cost=cost)
     exact = draft.sums
     require(exact is not None and exact.shape == (layout.size,), "it lacks the sums that the round asks for")
     assert exact is not None
-    if header.step == "score" or header.dry_run:
+    if cost:
         limits = for_study(limits, header.question)
-    if header.step == "score":
-        if not limits.seals:
-            layout = summaries.unsealed_layout(request, sent.summary)
-        sent = replace(sent, cost=cost_of(PooledScore.read(request), sent.summary, layout))
     context = canonical_json([site, essence(request) or sha256(request.encode())])
     if limits.seals:
         arrays = seal(layout, exact, limits, context)

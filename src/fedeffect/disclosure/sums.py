@@ -10,7 +10,7 @@ from fedeffect.messages.sums import ARMS, COUNT_UNIT, Layout, Total, Vector
 
 
 def protection_of(limits: Limits) -> Protection:
-    return Protection(limits.min_cell, 0.0 if limits.min_cell == 1 else 1 / limits.mu)
+    return Protection(limits.min_cell, 0.0 if limits.min_cell == 1 else limits.further_noise / limits.mu)
 
 
 def protected(

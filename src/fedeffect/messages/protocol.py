@@ -22,6 +22,8 @@ class Limits(Struct, frozen=True, kw_only=True):
     seals: bool = True
     """The site seals its additive sums, so the floor and the noise apply to a total of sites. If not, it
     applies them to its own."""
+    further_noise: float = 1.0
+    """It multiplies the noise on sums, but unlike a lower `mu` it raises no threshold."""
     seating: str = ""
     """Names the coordinators in their seats, at a site with a secret of its own. Others get other seeds."""
 

@@ -111,6 +111,15 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 2
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_site_that_does_not_seal_adds_noise_until_no_fact_costs_more_than_mu_squared(kind):
+    request, draft = drafted(kind)
+    cost = outgoing(request, "site", draft, Limits(seals=False)).cost
+    assert max(cost.outcome + cost.subgroup, cost.member) == pytest.approx(1)
+    usual, louder = (total_of(request, draft, seals=seals).variances["rows 0.0"] for seals in (True, False))
+    assert (louder > 1.2 * usual).all()
+
+
 def told(kind, columns, only=None):
     """The squared distance, in deviations of the noise, between these rows' summary and the usual one.
 
