@@ -26,7 +26,9 @@ Leaving them free lets one aimed study be averaged for ever. So repeats count on
 
 **The true costs held ordinary work,** 89 times in three weeks at 40 sites, and on `age` at each site that I looked into. I guessed the modifiers, but without them the worst exposure fell
 only from 6.3 to 4.4. The regression's weights showed the cause. With `age >= 18`, 361 patients could move the cohort's count, and 360 were in its sum of ages, so the one child
-seemed singled out. Her age would move that sum too. Such sums are now charged with the count, and the worst exposure at the nine worst sites is 2.1.
+seemed singled out. Her age would move that sum too. Such sums are now charged with the count, and the worst exposure at the nine worst sites is 2.1. The other 31 were not run again.
+
+A screen of 15 pairs by 80 outcomes, at one synthetic site of 1,500 people, reached an exposure of 0.66. Its checks took 30 s of CPU in all.
 
 **Time.** Dearer covariates are looked at ten times as often, which took 22 microseconds a row for each study at 5,000 rows, under a profiler. Most went on looking for kinds of patients who never have a
 value. Only the first block is now searched before the full pass, and 160,000 rows take 2 microseconds each. No study is negligible any more, since a count's noise
@@ -69,7 +71,8 @@ Cells are the interval's width and the root mean square error, in points of risk
 | 5 of 1,000 | 6.37; 0.78 | 4.92; 0.56 | 4.87; 0.73 | 4.80; 0.55 |
 | 12 of 5,000 | 1.55; 0.22 | 1.36; 0.22 | 1.37; 0.29 | 1.35; 0.23 |
 
-Of 81 unsealed intervals, 80 covered. Such a site does tell more of a patient than under 0.4.0, as the first table shows, though its `mu` is the same.
+Of 81 unsealed intervals, 80 covered. But such a site then told more of a patient than under 0.4.0, with the same `mu`. So it now multiplies a Score summary's noise until no fact costs over mu squared.
+That takes the five unsealed cells to 5.74; 1.50, 6.20; 1.23, 6.34; 1.84, 4.75; 0.55 and 1.38; 0.24, and 44 of 45 cover. A covariate can still cost more than the share that 0.4.0 gave it.
 
 ## Smaller decisions
 

@@ -20,3 +20,4 @@
 | `test_open_holes.py`: the sums for fitting; `test_known_neighbour.py`: a later body mass index | The first is deleted, as they have noise. The second passes, and lost its mark |
 | `test_attrition.py`: losses too small to place | A dry run's total now places them |
 | `test_sensitivity.py` | The prediction and the survivor lost their marks. The large cluster is judged with its own noise. Table 1 passes with the site's fit held still, and keeps its mark without |
+| `test_final_word.py`: two tests of the budget; `test_old_disk.py`: no new budget | A first study is now judged too, so each has a budget that one of its studies fits and two do not |

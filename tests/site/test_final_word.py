@@ -146,10 +146,10 @@ async def test_a_killed_check_is_swept_and_a_data_folder_that_was_there_is_close
 
 
 async def test_a_held_study_shows_its_cohort_and_whether_it_is_over_budget(site):
-    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
+    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 1.5")
     site.start()
     await site.script.run("first", question(outcome="died AND n = 17"))
-    site.home.policy_file.write_text(HOLD + "budget = 0.5")
+    site.home.policy_file.write_text(HOLD + "budget = 1.5")
     site.script.post("aimed", first_step(question(outcome="died AND n = 17", seed=1)))
     site.script.post("wide", first_step(question(cohort="age > 50")), owner="bob")
     await until(lambda: len(operator.held_studies(site.home.path)) == 2)
@@ -338,7 +338,7 @@ async def test_a_running_site_asks_for_the_latest_policy_before_it_registers_its
 @pytest.mark.parametrize("learns", ["at a restart", "after standing by", "after a turn that it missed"])
 async def test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate(site, learns):
     """This copy answered only its first round. The other's study may still be pending."""
-    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 0.5")
+    site.home.policy_file.write_text(ALLOW_ALL + "[approval]\nbudget = 1.5")
     site.start()
     await site.script.ask("first", first_step(aimed := question(outcome="died AND n = 17")))
     study = site_api.AnsweredStudy(

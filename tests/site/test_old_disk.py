@@ -99,10 +99,12 @@ def test_no_old_disk_ends_a_withdrawal_even_one_that_had_rejoined(network, tmp_p
 
 def test_a_site_that_has_lost_its_record_hands_out_no_new_budget(network, tmp_path):
     def submit(seed, *options):
-        return network.json("submit", write_study(tmp_path / "s.toml", seed=seed), *options)
+        return network.json("submit", write_study(tmp_path / "s.toml", seed=seed, **aimed), *options)
 
     home = network.home_of("county")
-    (home / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 0.001')
+    # One such study fits the budget, and two do not.
+    aimed = {"outcome": "readmitted AND age = 120", "covariates": ["payer"], "modifiers": [], "subgroups": {}}
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 1.5')
     submit(1, "--wait")
     network.kill("county")
     shutil.rmtree(home / "record")

@@ -85,10 +85,10 @@ def test_a_site_that_withdraws_is_in_no_later_version(simulated):
 def test_a_site_that_withdraws_while_a_dry_run_is_counted_is_not_in_it(simulated, monkeypatch):
     counting, count = [], ToyCompute.count
 
-    async def slowly(self, question, summaries):
+    async def slowly(self, round, summaries, opening):
         counting.append(summaries)
         await asyncio.sleep(3)
-        return await count(self, question, summaries)
+        return await count(self, round, summaries, opening)
 
     monkeypatch.setattr(ToyCompute, "count", slowly)
 

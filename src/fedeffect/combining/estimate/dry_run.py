@@ -12,6 +12,7 @@ from fedeffect.combining.estimate.estimands import shown_events
 from fedeffect.combining.estimate.types import Totals
 from fedeffect.combining.sums.types import Excluded
 from fedeffect.combining.totals.batches import added
+from fedeffect.combining.totals.sites import reconciled
 from fedeffect.combining.totals.table import shown
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
@@ -41,7 +42,12 @@ def count(
     warnings = omop.describe(question, summaries)[1] if question.is_omop else []
     if not all(total.sums for total in totals):
         warnings = [*warnings, _TOO_FEW]
-    return {site: _of_site(summaries[site]) for site in sorted(summaries)}, Totals(
+    by_site = {site: summaries[site].arrays["rows"].tolist() for site in sorted(summaries)}
+    for arm, in_arm in enumerate((control, treated) if further.sites else ()):
+        stated = {site: by_site[site][arm] for site in sorted(further.sites)}
+        for site, moved in reconciled(stated, in_arm).items():
+            by_site[site][arm] = moved
+    return {site: _of_site(summaries[site], *arms) for site, arms in by_site.items()}, Totals(
         outcome_type=question.outcome_type,
         rows=rows,
         treated=treated,
@@ -53,11 +59,10 @@ def count(
     )
 
 
-def _of_site(summary: Message) -> dict[str, Any]:
+def _of_site(summary: Message, control: int, treated: int) -> dict[str, Any]:
     """A site states an arm of too few patients as its smallest cell, which is then not shown."""
-    control, treated = summary.arrays["rows"].tolist()
     lost = [None if rows == MASKED else rows for rows in summary.arrays["attrition"].tolist()]
     figures = {"rows": control + treated, "attrition": steps(control + treated, [lost])}
-    if min(control, treated) > protection_in(summary).min_cell:
+    if min(control, treated, *summary.arrays["rows"]) > protection_in(summary).min_cell:
         figures |= {"treated": treated, "control": control}
     return figures

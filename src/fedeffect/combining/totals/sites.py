@@ -2,7 +2,7 @@
 missing."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import reduce
 
 import numpy as np
@@ -52,14 +52,18 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
 
 
 def _reconciled_rows(network: Network) -> dict[str, int]:
-    """Each contributing site's noisy rows, moved so that they add up to the network's, which has less
-    noise."""
-    stated = floats([network.rows_of(site) for site in network.sites])
+    stated = {site: network.rows_of(site) for site in network.sites}
+    return reconciled(stated, float(total(np.rint(network.everyone.rows))))
+
+
+def reconciled(by_site: Mapping[str, float], in_all: float) -> dict[str, int]:
+    """Sites' noisy rows, moved so that they add up to the network's, which has less noise."""
+    stated = floats([*by_site.values()])
     shares = np.minimum(stated, _FEW_ROWS)
-    gap = total(np.rint(network.everyone.rows)) - total(stated)
+    gap = in_all - total(stated)
     running = np.rint(np.add.accumulate(stated + gap * shares / total(shares)))
     rows = np.maximum(np.diff(running, prepend=0.0), 1.0)
-    return dict(zip(network.sites, map(int, rows), strict=True))
+    return dict(zip(by_site, map(int, rows), strict=True))
 
 
 def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
