@@ -94,3 +94,13 @@ The first run on 40 sites was stopped after 4,200 core-seconds, with two pairs p
 aligned every column of every earlier study with every new column. The budget's rewrite removed that. The next profile had 15% in describing the policy's type for each task, and 8% in
 judging each outcome's rarity again in every round. Both are now cached, but were not in the run on 40 sites below.
 
+| Network, one draw each | Published | Differences: cover; null ones significant | Hazard ratios | Core-seconds |
+|---|---|---|---|--:|
+| 40 sites, 400,000 people, at `dbdb99dc` | 15, with every site | 93.8%; 6.1% of 924 | 94.4%; 5.8% | 10,800 |
+| 3 sites, 15,000 people, with 20 negative controls, at `b9cf6e99` | 15 | 95.9%; 4.3% | 96.2% of the 947 given; 4.0% | 441 |
+| Flat, 4 sites of 600 to 6,000 rows, with no effects and one replica | 15, with every site | 96.8%; 3.2% of 1,200 | 97.3% of 1,149; 2.7% | |
+
+No study was held. The aim is met, but **the 232 estimates with over 3,000 events covered only 88.8%** on 40 sites, and the main outcome's difference 12 times in 15. Among the commoner outcomes, a pair's log hazard ratios
+are off by up to 0.02 in one direction. That suggests confounding that the weights leave, which a larger network would show more. We did not find its cause.
+
+Sites had used 2,800 core-seconds by the 20th of about 26 rounds of the first twelve pairs, and 9,100 at the end. So Score, or the budget's check before it, is probably most of the cost. We have no profile of that part.
