@@ -153,3 +153,10 @@ I expected the room of 280 terms to bind, and it never did. In `blind-7` each ho
 
 So where the trainers have 10M rows, one faint direction at half of the searching sites now calls for a network. This world is still worse than in 0.4.0.
 A study took 80 to 135 seconds on eight processes of an overloaded machine, where 0.4.0 took 40. No process passed 830 MB.
+
+## Beside 0.4.0, on new seeds
+
+[The manual](../docs/accuracy.md) has the final figures. Two draws of each held-out world at 250,000 rows went through both releases. The error was 1.29 against 0.4.0's 1.01,
+the width 1.27 against 1.49, and each covered 11 of 12. So intervals are narrower, and estimates may be somewhat worse.
+
+`meridian` at 60M rows took 120 seconds on eight processes, none of which passed 650 MB. Its site of 8M rows, alone and with `features = 4000`, took 97 core-seconds and 690 MB.
