@@ -69,12 +69,62 @@ Four threads on a shared AMD EPYC whose load was between 13 and 56, so elapsed t
 | 8M | 2,300,348 | 295 | 100 s | 12.9 | 136 | 96 | 1,423 | 3,787 |
 
 DuckDB's limit was about 800 MiB. The process took up to 1.75 times that, so a site gives the engine 40% of its memory. With the default 1,024 MB and two cores, a real
-site answered a whole study of the 287,711 in 29 seconds, with a peak of 669 MiB. We have not measured 300 events a patient, cold files, measured values at this size, or PostgreSQL beyond Eunomia.
+site answered a whole study of the 287,711 in 29 seconds, with a peak of 669 MiB. We have not measured cold files, or PostgreSQL beyond Eunomia.
 
 **Roofline, at 1M patients.** Decoding the three needed columns of every event takes 2.5 core-seconds, and reading the records of the smallest cohort (5,749) took 2.9. So a small
 cohort is at the floor that Parquet sets, and only a sorted private copy would lower it. For the 25% cohort, reading is six times the floor. We have not
 profiled why; the join with the cohort, two membership tests and a temporary table of 22 bytes a record are the candidates. Ancestors cost 9.5 core-seconds for 116M entries,
 or 82 ns each, where one sort of 64-bit words takes 8.5 ns a word. That stage has one thread, so it is half of the elapsed time, and is the first thing to mend.
+
+## A whole study at 8M patients
+
+`omop-large`'s first hospital has 8M patients and 2.49 billion events, in 9.3 GiB of cached Parquet. `benchmarks/omop_site.py` ran `fedeffect run` on it, pinned to four cores of an AMD EPYC, with
+`memory_mb = 2048`. Other work shared those cores, at a load of 55 to 160 on 32, so the command got about two and a half. Each cell is elapsed seconds, then core-seconds, from one run.
+
+| Step | 6% cohort | The same, 180 outcomes | 25% with a day 0 |
+|---|---|---|---|
+| Patients in the cohort | 480,171 | | 1,786,926 of 2.0M |
+| Starting and registering, once for each version of the tables | 20, 56 | 23, 60 | 25, 59 |
+| Compiling and Profile | 53, 165 | 75, 200 | 133, 386 |
+| Fitting | 48, 81 | 64, 84 | 66, 121 |
+| Census and Score | 16, 28 | 30, 41 | 67, 117 |
+| **The whole command** | **136, 330** | 193, 384 | **290, 683** |
+| Peak MiB: the largest process; all processes | 1,129; 1,404 | 1,161; 1,413 | 1,332; 1,607 |
+| Peak MiB of disk | 1,183 | 2,427 | 4,606 |
+
+An earlier run of the first column, at a load of 150 and before the changes below, took 190 seconds for 326 core-seconds. So three minutes holds only if the site gets two cores or more.
+
+Of the 6% cohort's 137 core-seconds of compiling, reading its records takes 77, ancestors 22, counting the outcomes in the whole database 14, follow-up with the search for outages 12, and the arms 6.
+The table of conditions is thus scanned three times, and every table twice at registration. Fitting keeps under two cores busy. Those are the next things to mend.
+
+**Memory was bounded, but disk was large.** The 25% cohort passed the 5,700 MiB that we could give it. DuckDB spills a temporary table almost as it is:
+
+| Where 60M records go | MiB | Core-seconds to write | To scan |
+|---|---|---|---|
+| A table in memory, which spills | 861 | 7.7 | 2.2 |
+| The same, attached with `COMPRESS` | 870 | 7.0 | 2.4 |
+| **A database file** | 375 | 12.8 | 0.6 |
+
+The file alone took the 6% cohort from 3,885 MiB of disk to 1,174, and from 163 core-seconds to 137, since the records are scanned several times. The 25% cohort still passed 5,700 MiB. Sorting its history in eight parts brought it to 4,606.
+
+**The answer.** The true risk difference is -0.0177, and the estimate -0.0173 (-0.0205 to -0.0141). The true hazard ratio is 0.819, and the estimate 0.795 (0.768 to 0.822). The cohort is within 3 patients of the truth.
+But of the 179 other outcomes, **only 162 intervals cover (90.5%)**: 70 of 79 secondary outcomes and 92 of 100 negative controls. Their errors average +0.43 standard errors, with a spread of 1.1. We take that for confounding
+that the weights leave, since the worst flags still differ by 0.06, but did not test it. It is one draw, and its outcomes share their weights. The 25% cohort pools several drugs, and has no truth.
+
+## A refresh that pauses
+
+Files that changed during a compilation were caught, but half-replaced files that lay still looked finished.
+
+| Option | Fault |
+|---|---|
+| Wait until the files have been still for some time | A refresh that has crashed is still for ever |
+| A marker file | The default stays unsafe |
+| Wait until every table has changed | It holds up a hospital that corrects one table, or copies only what differs |
+| Compare the files' sizes | It holds up a smaller extract, and misses a table that is merely old |
+| **Compare each table's coverage with the last whole version's** | Chosen. It costs a scan for each version, and misses a loss of under a tenth |
+
+Coverage is the share of 50,000 people's observed years that hold a record. It falls if a table is missing, cut short, lacks new people or years, or has other patient ids, and roughly in proportion to the harm.
+A smaller extract leaves it alone. We reasoned out the first four options and did not build them. The first version that a site sees is taken as whole, and PostgreSQL is not checked.
 
 ## Fixing the sparse columns
 
