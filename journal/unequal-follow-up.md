@@ -94,4 +94,14 @@ These came from worlds of up to 500,000 rows that were written without sight of 
 
 A large site's level is its own, so the further weight on its seen events may now pass 2, by one for every ten events and up to 20.
 
-One fault is left. Where 98% of an arm stops treatment, and the sicker stop sooner, the weights reach their limit of 20 and the models take over. At 500,000 rows with no effect, the sickest subgroup's effect was 0.022 (0.009 to 0.036). The check `follow_up` fails there.
+One fault is only halved. Where 98% of an arm stops treatment, and the sicker stop sooner, the weights reach their limit of 20 and the models take over. Their hazards are constant, so with a falling
+hazard they are too high for those who stop early. As those patients left, the Census took that for a change of case mix, and its time scale came out too flat. It now scales each stratum of censoring by itself.
+These are means of six draws of 500,000 rows with no effect, in which the headline's standard error is 0.003.
+
+| | The headline | Covers | Bias of the treated risk | The sickest subgroup's effect |
+|---|--:|--:|--:|--:|
+| Before | 0.0062 | 2 | | |
+| With a patient's time at risk integrated exactly, which I had guessed was the cause | 0.0058 | 2 | 0.010 | 0.019 |
+| **And with the strata** | 0.0035 | 5 | 0.007 | 0.014 |
+
+The check `follow_up` fails in such a study. Fitting the shared hazards on the patient's time scale should remove the rest, and was not tried.

@@ -20,3 +20,6 @@ now checks the harm that it guarded against.
 | `test_messy_data.py`: the largest site in other units | The standard error varies by about 7% between draws of the noise, so its limit of 10% held by luck. It is now compared without noise, within 5% |
 | `pooled/test_studies.py`: few treated at each site | Intervals are not symmetric now. Every draw, and not only the first, must be within three standard errors on the side of the truth. The limit of 0.15 on each width is one of 0.125 on their mean: over 150 other draws, the mean was 0.110 and two passed 0.15 |
 | `test_repeated_rows.py`: twenty rows a patient | The stated standard error varies twofold between draws of the noise, at either number of rows. The same limit now applies to the means of ten draws |
+
+`test_open_verdicts.py::test_a_site_with_swapped_arms_is_left_out_or_allowed_for[small]` is unchanged, and fails on some draws of the noise. With three sites of 150 rows, the swapped one was missed in 2 of 24 draws, both of the first seed.
+Without noise its covariates run against the others' with z of up to 3.9, and the interval covers. The noise on a small site's open sums takes that under 2. This is a loss from 0.4.0.

@@ -222,11 +222,7 @@ def _stretch(leaving: Floats, time_scale: Floats) -> Floats:
 
     It is above 1 for one who is likely to be followed only while the hazard is high.
     """
-    edges = floats(FINE_EDGES)
-    on_scale = np.zeros_like(leaving)
-    plain = np.zeros_like(leaving)
-    for start, stop, step in zip(edges, edges[1:], np.diff(time_scale), strict=False):
-        staying = 1 / np.square(np.square(1 + leaving * ((start + stop) / 8)))  # near enough an exponential
-        on_scale += staying * step
-        plain += staying * (stop - start)
-    return on_scale / plain
+    accruing = np.maximum(leaving, 1e-3) * WIDTHS[:, None]
+    staying = _surviving(accruing)
+    shares = np.multiply.accumulate(staying) / staying * (1 - staying) / accruing
+    return total(shares * np.diff(time_scale)[:, None], 0) / total(shares * WIDTHS[:, None], 0)

@@ -1,5 +1,7 @@
 """A site's sums for the Census on how the hazards of the event and of censoring change during follow-up."""
 
+from itertools import product
+
 import numpy as np
 
 from fedeffect.cohort.rows import Cohort, Ending
@@ -25,20 +27,24 @@ def counted_rows(first: Mask) -> Mask:
 def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
     """The expected events are those of the patients still at risk, had each kept her early hazard.
 
-    Every site sees the early part, so the length of its follow-up does not change their scale.
+    Every site sees the early part, so the length of its follow-up does not change their scale. The models'
+    hazards are off for patients who are censored early, so each stratum of that has a scale of its own.
     """
     block = cohort.block(0, _LEADING_ROWS, ())
-    hazards = models.predict(cohort.read(0, _LEADING_ROWS)).means[EVENT]
+    means = models.predict(cohort.read(0, _LEADING_ROWS)).means
+    hazards = means[EVENT]
+    leaving = np.where(block.treated, means["censored"][1], means["censored"][0])
+    strata = np.frexp(np.square(np.maximum(leaving, 1.0)))[1]
     counted = counted_rows(block.first)
     course = np.zeros((2, len(WIDTHS)))
     censoring = np.zeros((2, 2, len(WIDTHS)))
-    for arm in (0, 1):
-        rows = counted & (block.treated == arm)
+    for arm, stratum in product((0, 1), np.unique(strata)):
+        rows = counted & (block.treated == arm) & (strata == stratum)
         shares = CONTINUOUS.shares(block.outcome[rows])
         last = last_interval(block.outcome[rows])
         events = np.bincount(last, block.ending[rows] == Ending.EVENT, len(WIDTHS))
         censored = np.bincount(last, block.ending[rows] == Ending.CENSORED, len(WIDTHS))
         expected = total(shares * hazards[arm, rows]) * WIDTHS
         course += floats([events, expected * (total(events[_EARLY]) / (total(expected[_EARLY]) + 1e-300))])
-        censoring[:, arm] = censored, total(shares)
+        censoring[:, arm] += floats([censored, total(shares)])
     return {"course": course, "censoring": censoring}
