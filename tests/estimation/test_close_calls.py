@@ -42,8 +42,8 @@ def refuses(check, *arguments):
 def test_whether_an_arm_is_closed_does_not_turn_on_one_patient(column):
     def is_widened(secret, seed):
         columns = wards.ward(5000, seed)
-        marked = np.argsort(-columns["age"])[:401]
-        columns["treated"][marked] = np.r_[secret, np.zeros(400)]
+        marked = np.argsort(-columns["age"])[:111]
+        columns["treated"][marked] = np.r_[secret, np.zeros(110)]
         columns["marked"] = np.isin(np.arange(5000), marked) * 1.0
         columns["age"][marked] += 10
         found = wards.run({"site": columns}, **wards.BINARY, covariates=[column]).estimate

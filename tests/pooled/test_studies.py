@@ -123,7 +123,7 @@ def test_few_treated_at_each_site(study):
         towards_truth = estimate.effect.high if gaps[-1] < 0 else estimate.effect.low
         assert abs(gaps[-1]) < 3 * abs(towards_truth - estimate.effect.estimate) / 1.96
     assert abs(np.sum(gaps)) < 3 * np.linalg.norm(widths) / 3.92
-    assert np.mean(widths) < 0.125
+    assert np.mean(widths) < 0.125 and max(widths) < 0.15
 
 
 def test_a_site_that_does_not_seal_takes_part_with_its_own_floor_and_noise():

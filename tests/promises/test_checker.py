@@ -377,6 +377,14 @@ def test_a_doctored_record_fails(check, doctor):
     assert check in failed(doctor(sound()))
 
 
+def test_an_unsealed_rival_to_a_sealed_summary_is_excused_only_if_the_coordinators_changed():
+    envelopes = replace(sent("mid", "late", "score", "parcel"), kind="envelopes")
+    began, *rest = sound().items()
+    lines = dict([began, ("envelopes", envelopes), *rest, ("rival", sent("mid", "late", "score", "open"))])
+    assert "sites_log_what_they_sent" in failed(lines)
+    assert "sites_log_what_they_sent" not in failed(add(Episode("shrink", ("a",), 0, 0, 0))(lines))
+
+
 def test_every_check_has_a_doctored_record():
     checks = verdict.OF_THE_RECORD + verdict.AGAINST_THE_TRUTH
     assert {check.__name__ for check in checks} == {check for check, _ in DOCTORED}

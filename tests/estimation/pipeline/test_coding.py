@@ -6,7 +6,16 @@ from scipy.special import expit
 
 from fedeffect.messages.request import header_of
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.wards import BINARY, COVARIATES, EXACT, covers, entry, run, wards
+from tests.estimation.pipeline.wards import (
+    BINARY,
+    COVARIATES,
+    EXACT,
+    covers,
+    entry,
+    on_some_draws,
+    run,
+    wards,
+)
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 90}}
 
@@ -360,13 +369,27 @@ def test_a_code_for_unknown_in_a_covariate_is_not_taken_for_other_units(code):
     assert not any("'lab'" in warning for warning in run(sites).estimate.warnings)
 
 
-@pytest.mark.parametrize(("column", "sizes"), [("died", [700] * 3), ("treated", [400] * 3)])
-def test_a_reversed_flag_is_found_among_a_few_thousand_patients(column, sizes):
-    times_refused = 0
+@pytest.fixture(scope="module", params=[("died", [700] * 3), ("treated", [400] * 3)], ids=["died", "treated"])
+def reversed_flag(request):
+    column, sizes = request.param
+    estimates = []
     for seed in range(6):
         sites = wards(*sizes, seed=seed)
         sites["site_1"][column] = 1 - sites["site_1"][column]
-        found = run(sites, **(BINARY if column == "died" else {})).estimate
+        estimates.append(run(sites, **(BINARY if column == "died" else {})).estimate)
+    return column, estimates
+
+
+@on_some_draws("the site was only set apart in 1 of 32 studies, and refused in all of them in 0.4.0")
+def test_a_reversed_flag_is_always_refused_among_a_few_thousand_patients(reversed_flag):
+    _, estimates = reversed_flag
+    assert all(refused(found) for found in estimates[:4])
+
+
+def test_a_reversed_flag_is_found_among_a_few_thousand_patients(reversed_flag):
+    column, estimates = reversed_flag
+    times_refused = 0
+    for found in estimates:
         if reasons := refused(found):
             assert list(reasons) == ["site_1"] and repr(column) in reasons["site_1"]
             times_refused += 1

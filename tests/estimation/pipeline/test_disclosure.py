@@ -14,7 +14,7 @@ from fedeffect.messages.summaries import check_summary, summary_bytes
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, EXACT, redrawn, run, study, ward, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, known, redrawn, run, study, ward, wards
 
 UNSEALED = {"limits": Limits(seals=False)}
 
@@ -55,6 +55,11 @@ def test_a_subgroup_is_withheld_only_if_an_arm_has_few_patients_in_it_or_outside
 def test_a_sealed_total_has_a_subgroup_with_thirty_in_each_arm_and_never_one_with_ten():
     for draw in range(6):
         assert released(redrawn(draw), a=range(60), b=range(100, 121)) == {"a"}
+
+
+@known("a sealed total needs more patients than a site did in 0.4.0")
+def test_a_sealed_total_has_a_subgroup_with_twenty_one_in_each_arm():
+    assert released(a=range(42), b=range(100, 121)) == {"a"}
 
 
 def test_without_noise_eleven_in_each_arm_are_enough_in_a_subgroup_or_outside():

@@ -7,7 +7,7 @@ from scipy.stats import norm
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
-from tests.estimation.pipeline.wards import redrawn
+from tests.estimation.pipeline.wards import on_some_draws, redrawn
 
 
 def ripple(a, b):
@@ -49,10 +49,19 @@ def test_predict_follows_a_ripple(run):
     assert error < 0.12 and coverage > 0.9
 
 
-def test_a_small_site_borrows_the_ripple(run):
-    draws = run, study(ripple, 1), study(ripple, 2)
-    error, coverage = np.mean([judged(each, "small") for each in draws], axis=0)
+@pytest.fixture(scope="module")
+def at_the_small_site(run):
+    return [judged(each, "small") for each in (run, study(ripple, 1), study(ripple, 2))]
+
+
+def test_a_small_site_borrows_the_ripple(at_the_small_site):
+    error, coverage = np.mean(at_the_small_site, axis=0)
     assert error < 0.2 and coverage > 0.9
+
+
+@on_some_draws("with the noise on its level the error ran from 0.08 to 0.22, and to 0.11 in 0.4.0")
+def test_a_small_site_borrows_the_ripple_in_every_draw(at_the_small_site):
+    assert all(error < 0.2 and coverage > 0.9 for error, coverage in at_the_small_site)
 
 
 def test_a_profile_that_names_a_further_subgroup_has_the_ripple_too(run):

@@ -7,9 +7,10 @@ from scipy.special import expit
 from fedeffect.combining.bundle import audit, write_bundle
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.declaring import declaring, lines_in
-from tests.estimation.pipeline.wards import BINARY, EXACT, check, covers, entry, run
+from tests.estimation.pipeline.wards import BINARY, check, covers, entry, known, on_some_draws, run
 
 COVARIATES = ["age", "creatinine", "sodium", "urea"]
+KEPT_IN = on_some_draws("sites that have a proxy for the confounder may stay in; 0.4.0 set them aside")
 
 
 def hospital(seed, rows=8000, treats_by="creatinine", dies_by="creatinine", strength=0.8):
@@ -36,8 +37,8 @@ def network(gaps, count=8, seed=0, **law):
     return sites
 
 
-def study(sites, late=(), options=(), **changes):
-    return run(sites, {"late": late, **dict(options)}, **BINARY | {"covariates": COVARIATES} | changes)
+def study(sites, late=(), **changes):
+    return run(sites, {"late": late}, **BINARY | {"covariates": COVARIATES} | changes)
 
 
 def width(interval):
@@ -49,10 +50,14 @@ def set_aside(estimate):
 
 
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
-@pytest.mark.parametrize("lacking", [2, 7])
-def test_sites_that_lack_a_confounder_are_set_aside_by_name(lacking, late):
+@pytest.mark.parametrize(
+    ("lacking", "gap"),
+    [(2, ["creatinine"]), (7, ["creatinine", "urea"]), pytest.param(7, ["creatinine"], marks=KEPT_IN)],
+    ids=str,
+)
+def test_sites_that_lack_a_confounder_are_set_aside_by_name(lacking, gap, late):
     names = [f"site_{at}" for at in range(lacking)]
-    estimate = study(network([["creatinine", "urea"]] * lacking), names if late else ()).estimate
+    estimate = study(network([gap] * lacking), names if late else ()).estimate
     assert set_aside(estimate) == names and "'creatinine'" in entry(estimate, "site_0").reason
     assert covers(estimate.effect, 0.0) and estimate.rows == pytest.approx(8000 * (8 - lacking), rel=0.01)
 
@@ -64,9 +69,12 @@ def test_a_confounder_whose_proxy_is_left_is_allowed_for_or_set_aside(lacking):
     assert sum(covers(each.effect, 0.0) for each in found) >= 3
 
 
-def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
+@pytest.mark.parametrize(
+    "labs", [["creatinine", "urea"], pytest.param(["creatinine"], marks=KEPT_IN)], ids=str
+)
+def test_a_column_of_blanks_or_nearly_so_is_lacking_too(labs):
     sites = network([], count=5)
-    for lab in ("creatinine", "urea"):
+    for lab in labs:
         sites["site_0"][lab][:] = sites["site_1"][lab][100:] = np.nan
     assert set_aside(study(sites).estimate) == ["site_0", "site_1"]
 
@@ -74,8 +82,8 @@ def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
 @pytest.mark.parametrize("law", [{}, {"dies_by": "sodium", "strength": 0.3}], ids=["noise", "prognostic"])
 def test_a_lab_that_confounds_nothing_costs_nothing(law, late):
-    whole = study(network([], **law), (), EXACT).estimate
-    estimate = study(network([["sodium"]] * 4, **law), ["site_0", "site_1"] if late else (), EXACT).estimate
+    whole = study(network([], **law)).estimate
+    estimate = study(network([["sodium"]] * 4, **law), ["site_0", "site_1"] if late else ()).estimate
     assert not set_aside(estimate) and not estimate.warnings
     assert width(estimate.effect) < 1.08 * width(whole.effect)
     assert (
@@ -84,15 +92,13 @@ def test_a_lab_that_confounds_nothing_costs_nothing(law, late):
 
 
 def test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place():
-    """The noise moves a standard error by 3% either way, so the median is of widths in standard errors."""
-    ratios, errors = [], []
+    ratios = []
     for seed in range(8):
         law = {"dies_by": "sodium", "strength": 0.3} if seed % 2 else {}
         whole, lacking = (study(network([["sodium"]] * n, seed=seed, **law)).estimate for n in (0, 4))
         assert not set_aside(lacking) and not lacking.warnings
         ratios.append(width(lacking.effect) / width(whole.effect))
-        errors.append(lacking.standard_error / whole.standard_error)
-    assert np.median(np.divide(ratios, errors)) < 1.03
+    assert np.median(ratios) < 1.03
     assert np.mean(ratios) < 1.08 and max(ratios) < 1.35
 
 
@@ -104,7 +110,7 @@ def test_the_reason_gives_the_lines_that_keep_a_site_in():
 
 
 def test_each_site_is_judged_by_the_columns_that_it_lacks():
-    estimate = study(network([["creatinine", "urea"], ["sodium"], ["urea"], COVARIATES[1:]])).estimate
+    estimate = study(network([["creatinine"], ["sodium"], ["urea"], ["sodium", "creatinine"]])).estimate
     assert set_aside(estimate) == ["site_0", "site_3"] and covers(estimate.effect, 0.0)
 
 
@@ -114,13 +120,26 @@ def test_two_columns_that_confound_only_together_are_found_out(late):
     assert set_aside(study(sites, late).estimate) == ["site_0", "site_1"]
 
 
-def test_a_small_sites_interval_holds_whether_or_not_its_doctors_knew_the_value():
+@pytest.fixture(scope="module")
+def with_a_small_site():
+    """The estimate, by what the doctors of the small site that lacks creatinine went by."""
+    estimates = {}
     for treats_by in ("creatinine", None):
         sites = network([], count=3, rows=60_000) | {"small": hospital(9, 5000, treats_by)}
         del sites["small"]["creatinine"], sites["small"]["urea"]
-        estimate = study(sites).estimate
+        estimates[treats_by] = study(sites).estimate
+    return estimates
+
+
+def test_a_small_sites_interval_holds_whether_or_not_its_doctors_knew_the_value(with_a_small_site):
+    for estimate in with_a_small_site.values():
         small = entry(estimate, "small")
         assert small.status == "included" and covers(small.own, 0.0) and covers(estimate.effect, 0.0)
+
+
+@known("only its interval allows for the bias: the estimate is 0.07, and was -0.01 in 0.4.0")
+def test_a_small_sites_estimate_is_corrected(with_a_small_site):
+    assert abs(entry(with_a_small_site["creatinine"], "small").own.estimate) < 0.03
 
 
 def test_sites_whose_doctors_never_knew_the_value_stand_as_they_are():

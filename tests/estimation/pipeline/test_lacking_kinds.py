@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL
 from tests.estimation.pipeline.test_lacking import set_aside
-from tests.estimation.pipeline.wards import BINARY, covers, entry, known, run
+from tests.estimation.pipeline.wards import BINARY, covers, entry, known, on_some_draws, run
 
 LABS = ["albumin", "lactate", "inr", "troponin", "bnp", "hba1c"]
 
@@ -122,11 +122,22 @@ def with_cancer(kind, seed):
     return sites, truths
 
 
-@pytest.mark.parametrize("kind", CANCER)
-def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(kind):
-    sites, truths = with_cancer(kind, 0)
-    for seed in range(6):
-        estimate = run(sites, **BINARY, covariates=["age", "cancer"], features=None, seed=seed).estimate
+@pytest.fixture(scope="module", params=CANCER)
+def lacking_cancer(request):
+    sites, truths = with_cancer(request.param, 0)
+    study = BINARY | {"covariates": ["age", "cancer"], "features": None}
+    return request.param, truths, [run(sites, **study, seed=seed).estimate for seed in range(6)]
+
+
+@on_some_draws("the site was set aside in 6 of 8 studies, and in 1 of 8 in 0.4.0")
+def test_a_site_at_which_a_lacking_flag_confounds_far_more_mostly_stays_in(lacking_cancer):
+    *_, estimates = lacking_cancer
+    assert sum(not set_aside(estimate) for estimate in estimates) >= 3
+
+
+def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(lacking_cancer):
+    kind, truths, estimates = lacking_cancer
+    for estimate in estimates:
         site = entry(estimate, "s3")
         is_kept = site.own is not None
         assert covers(site.own, truths[3].mean()) if is_kept else "cancer" in site.reason
@@ -144,7 +155,8 @@ def test_the_whole_networks_range_allows_for_a_far_riskier_site_that_is_set_asid
         assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
 
 
-def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_competing_event():
+@pytest.fixture(scope="module")
+def competing():
     random, rows, sites = np.random.default_rng(0), 12_000, {}
     for at in range(4):
         age, cancer = random.normal(size=rows), 1.0 * (random.random(rows) < 0.25)
@@ -157,6 +169,13 @@ def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_comp
             "died": 1.0 * (times.argmin(0) == 1),
         }
         sites[f"s{at}"] = {"treated": treated, "age": age} | ends | ({"cancer": cancer} if at > 1 else {})
-    estimate = run(sites, **SURVIVAL, covariates=["age", "cancer"], features=None).estimate
-    found = estimate.survival.restricted_mean
-    assert not set_aside(estimate) and covers(found, 0)
+    return run(sites, **SURVIVAL, covariates=["age", "cancer"], features=None).estimate
+
+
+def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_competing_event(competing):
+    assert not set_aside(competing) and covers(competing.survival.restricted_mean, 0)
+
+
+@on_some_draws("only its interval allows for the bias: it is about 1.5 days off, and was 0.7 in 0.4.0")
+def test_the_restricted_mean_is_corrected_for_that_covariate(competing):
+    assert abs(competing.survival.restricted_mean.estimate) < 1.2

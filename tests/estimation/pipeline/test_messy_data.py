@@ -11,6 +11,7 @@ from tests.estimation.pipeline.wards import (
     check,
     covers,
     entry,
+    on_some_draws,
     rows_of,
     run,
     true_effect,
@@ -159,6 +160,14 @@ def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
     assert check(estimate, "coding").value == 1
     assert estimate.effect.estimate == pytest.approx(sound.effect.estimate, abs=sound.standard_error)
     assert run(sites, EXACT).estimate.standard_error == pytest.approx(exact.standard_error, rel=0.05)
+
+
+@on_some_draws("the variance has noise: the ratio ran from 0.85 to 1.10, and stayed within 1% in 0.4.0")
+def test_with_noise_a_site_in_other_units_moves_the_standard_error_by_under_a_tenth():
+    sites = wards(3000, 1000, 1000, 1000)
+    sound = run(sites).estimate
+    sites["site_0"]["lab"] *= 18
+    assert run(sites).estimate.standard_error == pytest.approx(sound.standard_error, rel=0.1)
 
 
 def test_a_flag_coded_one_and_two_and_an_outcome_in_other_units_are_flagged():

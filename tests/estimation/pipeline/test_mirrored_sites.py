@@ -1,12 +1,14 @@
 """Intervals allow for a site whose effect may have the wrong sign, where it cannot be refused."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_open_miscodings import check_harmless
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, entry, known, run, wards
 
 FIVE = 600, 900, 600, 600, 600
 
@@ -88,8 +90,8 @@ def test_a_contrary_policy_does_not_put_the_arms_risks_in_doubt():
     assert any(map(is_warned, found)) and max(each.arms.treated.outcome.high for each in found) < 0.35
 
 
-@pytest.mark.parametrize("is_reversed", [True, False])
-def test_a_site_whose_rate_mirrors_the_others_widens_a_subgroup_only_if_it_is_reversed(is_reversed):
+@cache
+def with_a_mirrored_rate(is_reversed):
     sites, random = wards(*[6000] * 3), np.random.default_rng(0)
     for name, own in sites.items():
         own["treated"], own["woman"] = 1.0 * (random.random((2, 6000)) < 0.5)
@@ -97,9 +99,19 @@ def test_a_site_whose_rate_mirrors_the_others_widens_a_subgroup_only_if_it_is_re
         own["died"] = 1.0 * (random.random(6000) < level + own["treated"] * (0.2 * own["woman"] - 0.1))
     if is_reversed:
         sites["site_1"]["died"] = 1 - sites["site_1"]["died"]
-    found = run(sites, subgroups={"women": "woman = 1"}, **BINARY).estimate
+    return run(sites, subgroups={"women": "woman = 1"}, **BINARY).estimate
+
+
+@known("the sound site is named, and an arm's interval is four times as wide as in 0.4.0")
+def test_a_site_is_cleared_by_helping_and_harming_the_same_patients():
+    assert not is_warned(with_a_mirrored_rate(False))
+
+
+@pytest.mark.parametrize("is_reversed", [True, False])
+def test_a_site_whose_rate_mirrors_the_others_widens_a_subgroup_only_if_it_is_reversed(is_reversed):
+    found = with_a_mirrored_rate(is_reversed)
     women = found.subgroups["women"]
-    assert is_warned(found)
+    assert is_warned(found) or not is_reversed
     assert covers(women, 0.1) if is_reversed else women.high - women.low < 0.07
 
 

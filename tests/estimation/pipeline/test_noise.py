@@ -20,7 +20,7 @@ from fedeffect.messages.request import question_of
 from fedeffect.messages.score import sealed
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward
+from tests.estimation.pipeline.wards import BINARY, known, rows_of, run, ward
 
 SURVIVAL = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "followed", "horizon": 30}}
 KINDS = {"continuous": {}, "binary": BINARY, "survival": SURVIVAL}
@@ -111,6 +111,16 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 2
 
 
+@known("sealed, her membership costs 1.66, and it cost 1.35 in 0.4.0")
+def test_no_fact_costs_much_more_than_mu_squared_at_a_small_site():
+    assert cost_of("binary", 300).member < 1.4
+
+
+@known("counts keep their noise of 3, so the share is 0.41, and it was 0.30 in 0.4.0")
+def test_an_outcome_costs_a_large_site_under_a_third_of_what_it_costs_a_small_one():
+    assert cost_of("binary", 60_000).outcome < cost_of("binary", 300).outcome / 3
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_site_that_does_not_seal_adds_noise_until_no_fact_costs_more_than_mu_squared(kind):
     request, draft = drafted(kind)
@@ -144,8 +154,11 @@ def told(kind, columns, only=None):
     return squares
 
 
-@pytest.mark.parametrize("kind", ["binary", "survival"])
-def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(kind):
+@pytest.fixture(scope="module", params=["binary", "survival"])
+def shares(request):
+    """What the sums tell of a usual patient's outcome, control, membership and flag, over the charge."""
+    kind = request.param
+
     def changed(patient, column):
         columns = patients(600)
         columns[column][patient] = 1 - columns[column][patient]
@@ -163,7 +176,16 @@ def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(kind):
     of_covariates = ("table", "gram", "mix", "bins")  # what her weight tells of them is not charged
     flagged = [told(kind, changed(at, "diabetes"), of_covariates) for at in range(15)]
     shares.append(np.median(flagged) / (cost.covariate + cost.modifier - PLANNING.covariate))
+    return shares
+
+
+def test_a_usual_patient_is_charged_about_what_the_sums_tell_of_her(shares):
     assert all(0.6 < share < 1.4 for share in shares), shares
+
+
+@known("the sums tell 1.3 times the charge of her membership, and 1.2 times that of a covariate")
+def test_a_usual_patient_is_charged_no_less_than_the_sums_tell_of_her(shares):
+    assert max(shares) <= 1
 
 
 @pytest.mark.parametrize("seals", [True, False])

@@ -5,7 +5,7 @@ import pytest
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, is_near, network
-from tests.estimation.pipeline.wards import run
+from tests.estimation.pipeline.wards import on_some_draws, run
 
 
 @pytest.mark.parametrize("rows", [600, 20_000])
@@ -52,8 +52,15 @@ def test_a_dates_curve_has_the_step_of_a_period():
         assert abs(effect.estimate - 2 * (day >= start.astype(int))) < 0.25
 
 
-@pytest.mark.parametrize("is_recorded", [True, False], ids=["never treated", "lacking"])
-def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhere(is_recorded):
+OWN_SLOPE = on_some_draws("the site's own confounded slope counts: -0.1 to 2.1, where 0.4.0 gave 2.3")
+
+
+@pytest.mark.parametrize(
+    ("is_recorded", "is_covariate"),
+    [(True, True), (False, False), pytest.param(True, False, marks=OWN_SLOPE)],
+    ids=["never treated", "lacking", "never treated and not adjusted for"],
+)
+def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhere(is_recorded, is_covariate):
     def flags(random, rows, at):
         kind = 1.0 * (random.random(rows) < 0.2)
         return {"kind": kind, "ill": kind * (random.random(rows) < 0.6)}
@@ -66,7 +73,7 @@ def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhe
     else:
         del sites["site_0"]["ill"]
     finished = by_kind(
-        sites, covariates=["age", "kind", *["ill"] * is_recorded], subgroups={"ill": "ill = 1"}
+        sites, covariates=["age", "kind", *["ill"] * is_covariate], subgroups={"ill": "ill = 1"}
     )
     without, having = (finished.predict(MemoryTable.of({"kind": [k]}), "site_0")[0] for k in (0.0, 1.0))
     assert having.estimate - without.estimate == pytest.approx(2.4, abs=0.5)

@@ -26,6 +26,7 @@ from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.hidden import Hidden, run, two_stage
+from tests.estimation.pipeline.wards import on_some_draws
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 ROOT = Path(__file__).parents[3]
@@ -323,14 +324,24 @@ def test_a_sites_memory_does_not_grow_with_its_rows(tmp_path):
     assert peaks[1] < 1.1 * peaks[0] < 200e6
 
 
+@pytest.fixture(scope="module")
+def catheterisation():
+    return real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA, Limits(mu=np.inf))
+
+
 @needs_public_data
-def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_pooled_rows():
+@on_some_draws("it did on one seed of four, and on all four in 0.4.0, whose interval was wider")
+def test_the_interval_for_catheterisation_holds_the_published_figure(catheterisation):
+    assert catheterisation.effect.low < -1.80 < catheterisation.effect.high
+
+
+@needs_public_data
+def test_catheterisation_in_six_sites_is_within_one_standard_error_of_the_pooled_rows(catheterisation):
     """The published -1.80 (0.43) comes from linear models, which a study cannot ask for. With quartics in the
     covariates, the same method gives -1.21 on the pooled rows: journal/paths/rhc_two_stage.py."""
-    estimate = real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA, Limits(mu=np.inf))
-    assert len(estimate.transfer.sites) == 6
-    assert estimate.effect.estimate == pytest.approx(-1.21, abs=0.43)
-    assert estimate.effect.low < -1.21 < estimate.effect.high
+    assert len(catheterisation.transfer.sites) == 6
+    assert catheterisation.effect.estimate == pytest.approx(-1.21, abs=0.43)
+    assert catheterisation.effect.low < -1.21 < catheterisation.effect.high
 
 
 def test_a_second_confounder_that_the_proxies_barely_reflect_widens_the_interval():

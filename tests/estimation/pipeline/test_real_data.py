@@ -1,20 +1,28 @@
 """Public data, split into sites, against the answers on the pooled rows. docs/accuracy.md has the credits."""
 
+from functools import cache
+
 import pytest
 
 from benchmarks.accuracy import real
 from fedeffect.messages.protocol import Limits
+from tests.estimation.pipeline.wards import covers, on_some_draws
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 BOOSTED = {"rhc": -0.79}
 """By AIPW on the pooled rows, with LightGBM and five folds: journal/bugs/small-study-ward-rule.md."""
 
 
+@cache
+def with_noise(name):
+    return real.estimate_of(real.REFERENCES[name], PUBLIC_DATA).effect
+
+
 @needs_public_data
 def test_without_noise_the_stroke_trial_has_every_country_with_eleven_in_each_arm_and_is_narrow():
     reference = real.REFERENCES["ist"]
     found = real.estimate_of(reference, PUBLIC_DATA, Limits(mu=float("inf")))
-    assert len(found.transfer.sites) >= 32
+    assert len(found.transfer.sites) == 34
     assert found.effect.estimate == pytest.approx(reference.effect, abs=reference.standard_error)
     assert found.effect.high - found.effect.low < 1.3 * 3.92 * reference.standard_error
 
@@ -28,7 +36,13 @@ def test_the_estimate_is_within_one_standard_error_of_the_reference(name):
     """
     reference = real.REFERENCES[name]
     exact = real.estimate_of(reference, PUBLIC_DATA, Limits(mu=float("inf"))).effect
-    noisy = real.estimate_of(reference, PUBLIC_DATA).effect
+    noisy = with_noise(name)
     expected = BOOSTED.get(name, reference.effect)
     assert exact.estimate == pytest.approx(expected, abs=reference.standard_error)
     assert noisy.low < min(expected, exact.estimate) < max(expected, exact.estimate) < noisy.high
+
+
+@needs_public_data
+@on_some_draws("it did in three draws of four, and in all four in 0.4.0, whose interval was wider")
+def test_the_interval_for_catheterisation_holds_the_published_figure():
+    assert covers(with_noise("rhc"), real.REFERENCES["rhc"].effect)

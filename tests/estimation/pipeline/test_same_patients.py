@@ -4,19 +4,35 @@ import numpy as np
 import pytest
 
 from fedeffect.combining.totals.copies import copies
-from tests.estimation.pipeline.wards import BINARY, run, ward
+from tests.estimation.pipeline.wards import BINARY, on_some_draws, run, ward
 
 
 def told(estimate):
     return [warning for warning in estimate.warnings if "same patients" in warning]
 
 
-@pytest.mark.parametrize("study", [BINARY, {}], ids=["binary", "continuous"])
-@pytest.mark.parametrize("holders", [["north", "south"], ["east", "north", "south"]])
-def test_a_table_at_several_sites_has_the_standard_error_of_one(study, holders):
+@pytest.fixture(scope="module", params=[["north", "south"], ["east", "north", "south"]], ids=["two", "three"])
+def holders(request):
+    return request.param
+
+
+@pytest.fixture(scope="module", params=[BINARY, {}], ids=["binary", "continuous"])
+def once_and_copied(request, holders):
+    study = request.param
     shared, other = ward(10_000, 0), ward(1000, 1)
     once = run({"north": shared, "county": other}, **study).estimate
     found = run(dict.fromkeys(holders, shared) | {"county": other}, **study).estimate
+    return once, found
+
+
+@on_some_draws("the models count the copies, and 2 of 16 studies were over the limit")
+def test_copies_move_the_standard_error_by_under_a_tenth(once_and_copied):
+    once, found = once_and_copied
+    assert found.standard_error == pytest.approx(once.standard_error, rel=0.1)
+
+
+def test_a_table_at_several_sites_has_the_standard_error_of_one(once_and_copied, holders):
+    once, found = once_and_copied
     (warning,) = told(found)
     assert all(name in warning for name in holders) and "county" not in warning and not told(once)
     assert 0.9 < found.standard_error / once.standard_error < 1.25  # the models still count them twice

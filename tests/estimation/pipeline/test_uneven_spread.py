@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import EXACT, redrawn, run
+from tests.estimation.pipeline.wards import EXACT, on_some_draws, redrawn, run
 
 SUBGROUPS = {"flagged": "flag = 1", "others": "flag = 0"}
 
@@ -33,7 +33,17 @@ def widths(kind, options):
     return np.array([each.high - each.low for each in shown])
 
 
-@pytest.mark.parametrize("kind", ["spread", "overlap", "treated"])
-def test_noise_does_not_narrow_an_interval(kind):
-    ratios = np.mean([widths(kind, redrawn(draw)) for draw in range(10)], axis=0) / widths(kind, EXACT)
+@pytest.fixture(scope="module", params=["spread", "overlap", "treated"])
+def by_draw(request):
+    kind = request.param
+    return np.array([widths(kind, redrawn(draw)) for draw in range(10)]) / widths(kind, EXACT)
+
+
+def test_noise_does_not_narrow_an_interval(by_draw):
+    ratios = by_draw.mean(axis=0)
     assert ratios.min() > 0.97 and ratios.max() < 2
+
+
+@on_some_draws("the variance has noise too; 3 of 24 studies were outside these limits, and 4 were in 0.4.0")
+def test_no_draw_of_the_noise_narrows_or_doubles_an_interval(by_draw):
+    assert by_draw.min() > 0.97 and by_draw.max() < 2

@@ -1,11 +1,13 @@
 """The models and checks were made without a late site. Its version must still hold the truth."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
 from tests.estimation.pipeline.test_late_sites import EFFECT, errors
-from tests.estimation.pipeline.wards import EXACT, covers, entry, run
+from tests.estimation.pipeline.wards import EXACT, covers, entry, known, run
 
 COVARIATES = {"covariates": ["a", "b", "c"], "features": None}
 
@@ -69,8 +71,8 @@ def test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late(late):
     assert [each.site for each in found.sites if each.status == "not_estimable"] == ["reversed"]
 
 
-@pytest.mark.parametrize(("sway", "is_swapped"), [(-0.8, False), (-0.25, True)])
-def test_two_sites_judge_a_late_ones_arms_unless_they_mirror_each_other(sway, is_swapped):
+@cache
+def beside_contrary_policies(sway, is_swapped):
     sites = {
         "site_0": site(20_000, 0),
         "other": site(40_000 if sway < -0.5 else 8000, 1),
@@ -80,9 +82,19 @@ def test_two_sites_judge_a_late_ones_arms_unless_they_mirror_each_other(sway, is
     other["treated"] = 1.0 * (random.random(len(other["a"])) < expit(1.3 * sway * other["a"]))
     other["days"] = other["a"] + EFFECT * other["treated"] + random.normal(0, 1, len(other["a"]))
     sites["late"]["treated"] = np.abs(is_swapped - sites["late"]["treated"])
-    found = run(sites, {"late": ["late"]}, **COVARIATES).estimate
+    return run(sites, {"late": ["late"]}, **COVARIATES).estimate
+
+
+@pytest.mark.parametrize(("sway", "is_swapped"), [(-0.8, False), (-0.25, True)])
+def test_two_sites_judge_a_late_ones_arms_unless_they_mirror_each_other(sway, is_swapped):
+    found = beside_contrary_policies(sway, is_swapped)
     assert entry(found, "site_0").status == "included" and covers(found.effect, EFFECT)
     assert entry(found, "late").status == "included" or is_swapped
+
+
+@known("it stays in, so the estimate is 1.1 for 2, in an interval that reaches 2.03; 0.4.0 refused it")
+def test_a_late_site_with_swapped_arms_is_refused_beside_a_mildly_contrary_policy():
+    assert entry(beside_contrary_policies(-0.25, True), "late").status == "not_estimable"
 
 
 @pytest.mark.parametrize(("sway", "status"), [(-0.25, "included"), (-0.8, "not_estimable")])

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import covers, redrawn, run
+from tests.estimation.pipeline.wards import covers, on_some_draws, redrawn, run
 
 
 def test_a_subgroup_allows_for_the_few_outside_it_where_the_cohort_stands_for_it():
@@ -39,3 +39,10 @@ def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows(with_a_r
     entries = [site for each in with_a_rare_harm for site in each.sites]
     given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
     assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14
+
+
+@on_some_draws("10 to 13 sites have their own interval and are covered, and 12 to 14 did in 0.4.0")
+def test_in_every_draw_the_small_sites_own_intervals_allow_for_it(with_a_rare_harm):
+    for estimate in with_a_rare_harm:
+        entries = [site for site in estimate.sites if site.own]
+        assert sum(covers(site.own, 0.4) and covers(site.effect, 0.4) for site in entries) >= 13

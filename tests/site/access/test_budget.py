@@ -491,7 +491,7 @@ def test_more_sums_than_are_checked_do_not_hide_a_campaign():
 
     table = hospital()
     early, late = (exposure("died", screening(n, pairs), table, 11, lambda: None) for n in (10, 80))
-    assert early < 4 < late
+    assert early < 4 < late and late > 6 * early
 
 
 def test_a_series_with_small_subgroups_is_not_held():
