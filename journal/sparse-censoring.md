@@ -49,6 +49,8 @@ starting budget, and leaves a quarter of a standard error or less. The one wide 
 
 In `benchmarks/outside_worlds/omop.py` both arms lose their sicker patients. There the arms' own biases went from -0.042 and -0.051 to -0.019 and -0.013.
 
+On new seeds, the treated risk on treatment is 0.0011 ± 0.0006 too low (20 draws). At 40 sites on treatment the bias is 0.008 (four draws), so a much larger study may be overcorrected.
+
 ## The cost
 
 A step's answer is three times as large, up to 1.5 MiB. A survival study's Fit answer has one more model. A whole study of eight sites took 9.4 to 9.8 core-seconds, against 7.8.

@@ -47,6 +47,11 @@ no bias was left. It now falls with the square, from 0.6 at an information of 71
 With the first rule, which is about the same at this size, the small outside world's main difference covered in 45 of 50 draws against 40, for 11% more width. The rule was fitted to three worlds, and is blind to how rare
 a cohort's codes are. It covers only the main outcome, since no other has a model.
 
+## Rows that the fit never reads
+
+They are as if cross-fitted, and so keep more confounding. With each site held to 2,500 rows, the outside world's bias rose from -0.002 to 0.078 ± 0.004 (seeds 100 to 109).
+That may be why a lone site of 480,000 patients covered only 70 of 79 secondary outcomes, when a site read 250,000 rows. It now reads 500,000. That study was not run again, and a larger site still has the fault.
+
 ## A corrupt site
 
 All sites formed one batch, since each total has noise on every column. A large site with swapped arms then cancels the others' gradient, and nothing in the total shows it.
