@@ -70,6 +70,13 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [clusters](clusters.md) | How are clusters and seasons allowed for? |
 | [pooled-learner](pooled-learner.md) | How do all sites learn the models together, and how near the oracle does that come? |
 | [noise-in-fitting](noise-in-fitting.md) | What does noise in the fitting rounds cost, and what does it hide? |
+| [few-events](few-events.md) | What interval suits a risk with few events? |
+| [poor-overlap](poor-overlap.md) | Why was poor overlap so costly, and how does trimming work? |
+| [unequal-follow-up](unequal-follow-up.md) | How are risks estimated where hospitals or arms are followed for different times? |
+| [proximal-totals](proximal-totals.md) | How are the bridges for proxies fitted from totals? |
+| [sites-from-totals](sites-from-totals.md) | How are odd, copied and unlike hospitals found when sums are sealed? |
+| [sparse-censoring](sparse-censoring.md) | How is censoring that follows the history allowed for? |
+| [sparse-doubts](sparse-doubts.md) | What does fitting the history's score on the same rows do, and what does it miss? |
 
 ## Sites
 
@@ -95,6 +102,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [sealed-sums](sealed-sums.md) | How can coordinators open a total, and no site's own sums? |
 | [sealed-sums-review](sealed-sums-review.md) | What did a review of the sealed sums find? |
 | [remaining-leaks](remaining-leaks.md) | Which leaks could be closed, and why not the rest? |
+| [privacy-of-totals](privacy-of-totals.md) | How are 0.4.0's protections kept when every study goes by totals? |
 
 ## Coordinators
 
@@ -140,4 +148,10 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
 | [first-use-of-totals](first-use-of-totals.md) | What went wrong when a model first used estimates from totals as an analyst would? |
 | [first-operation-of-sealing](first-operation-of-sealing.md) | What went wrong when a model first operated sealing, decisions and OMOP sites? |
+| [screens](screens.md) | How is every pair of several arms screened, and what do studies still share? |
+| [omop-protocols](omop-protocols.md) | Which of 20 public protocols can be written as study files? |
+| [synthetic-omop](synthetic-omop.md) | How is an OMOP network with known effects made? |
+| [second-use-of-totals](second-use-of-totals.md) | What went wrong when a model used the one estimator as an analyst would? |
+| [ported-tests/second-reading](ported-tests/second-reading.md) | Which tests were weakened when the older estimator went? The folder has each area's list |
+| [one-estimator](one-estimator.md) | What did deleting the older estimator gain and cost, and which goals are met? |
 | [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |

@@ -632,7 +632,9 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 |---|---|
 | [name-inside-a-label](name-inside-a-label.md) | A report with hidden names still gave hospitals away |
 | [negative-controls-mislead](negative-controls-mislead.md) | Empty negative controls passed, and a warning quoted a figure that the result lacked |
+| [omop-records-stop](omop-records-stop.md) | Months without records counted as time without events |
 | [one-table-at-two-sites](one-table-at-two-sites.md) | Two sites held the same patients, who counted twice |
+| [rare-episodes-refused](rare-episodes-refused.md) | Repeated admissions with a rare outcome were taken for start and stop rows |
 | [ripple-in-three-modifiers](ripple-in-three-modifiers.md) | Profiles missed a ripple in three modifiers: partly open |
 | [risk-curve-falls](risk-curve-falls.md) | A cumulative risk fell |
 | [stale-table-after-new-source](stale-table-after-new-source.md) | A site that had not restarted answered from its earlier table |
