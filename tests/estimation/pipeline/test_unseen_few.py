@@ -41,7 +41,7 @@ def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows(with_a_r
     assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14
 
 
-@on_some_draws("10 to 13 sites have their own interval and are covered, and 12 to 14 did in 0.4.0")
+@on_some_draws("over eight draws 10 to 14 sites were covered, and 12 to 14 were in 0.4.0")
 def test_in_every_draw_the_small_sites_own_intervals_allow_for_it(with_a_rare_harm):
     for estimate in with_a_rare_harm:
         entries = [site for site in estimate.sites if site.own]
