@@ -18,6 +18,8 @@ from fedeffect.exact.random import Shape
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.model import Question
 
+_BLOCK = 1 << 14  # draws at a time, so that the working arrays stay in the processor's cache
+
 
 def for_study(limits: Limits, question: Question) -> Limits:
     """The limits with the further noise that a study asks for."""
@@ -43,9 +45,14 @@ class Noise:
     def normal(self, shape: Shape) -> Floats:
         """Standard normal draws."""
         count = shape if isinstance(shape, int) else math.prod(shape)
-        bits = self._words(2 * count).reshape(2, count) >> np.uint64(12)
-        radius, turn = (bits.astype(np.float64) + 0.5) / 2**52
-        return (np.sqrt(-2 * log(radius)) * cos(2 * math.pi * turn)).reshape(shape)
+        words = self._words(2 * count).reshape(2, count)
+        draws = np.empty(count)
+        for start in range(0, count, _BLOCK):
+            block = slice(start, start + _BLOCK)
+            bits = words[:, block] >> np.uint64(12)
+            radius, turn = (bits.astype(np.float64) + 0.5) / 2**52
+            draws[block] = np.sqrt(-2 * log(radius)) * cos(2 * math.pi * turn)
+        return draws.reshape(shape)
 
     def dice(self, faces: int, count: int) -> NDArray[np.int64]:
         """Whole numbers from 0 to `faces` - 1, each as likely."""

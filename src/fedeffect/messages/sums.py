@@ -80,24 +80,38 @@ class Layout:
     def size(self) -> int:
         return self.counts + sum(part.size for part in self.parts)
 
-    @cached_property
+    @property
     def units(self) -> Floats:
         return self._by_entry(COUNT_UNIT, {part.name: part.unit for part in self.parts})
 
-    @cached_property
+    @property
     def noise_steps(self) -> Floats:
         """The standard deviation of each entry's noise, in that entry's units."""
-        noise = self._by_entry(self.count_noise, {part.name: part.noise for part in self.parts})
-        return noise / self.units
+        return self._by_entry(floats(self.count_noise) / COUNT_UNIT, self._steps)
+
+    @cached_property
+    def _steps(self) -> dict[str, Floats]:
+        """Not broadcast, since a layout outlives its round, and a wide study's has millions of entries."""
+        return {part.name: floats(part.noise) / floats(part.unit) for part in self.parts}
 
     def draws(self, normal: Callable[[int], Floats], size: int) -> Floats:
         """Standard normal draws for the counts or for all the entries. The counts' are the same for both."""
+        if not self._has_common:
+            return self._own_draws(normal, size)
         loadings, sources = self._common
-        common = normal(int(sources.max()) + 1)[sources[:size]] if loadings.any() else 0.0
+        common = normal(int(sources.max()) + 1)[sources[:size]]
+        own = self._own_draws(normal, size)
+        return loadings[:size] * common + np.sqrt(1 - np.square(loadings[:size])) * own
+
+    def _own_draws(self, normal: Callable[[int], Floats], size: int) -> Floats:
         own = normal(self.counts)
         if size > self.counts:
             own = np.concatenate([own, normal(size - self.counts)])
-        return loadings[:size] * common + np.sqrt(1 - np.square(loadings[:size])) * own
+        return own
+
+    @cached_property
+    def _has_common(self) -> bool:
+        return any(np.any(each) for each in (self.count_common, *(part.common for part in self.parts)))
 
     @cached_property
     def _common(self) -> tuple[Floats, NDArray[np.intp]]:
@@ -117,7 +131,9 @@ class Layout:
 
     def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike]) -> Vector:
         """One site's vector, from its counts and an array for every part."""
-        steps = np.rint(self._by_entry(patients, sums) / self.units)
+        steps = self._by_entry(patients, sums)
+        steps /= self.units
+        np.rint(steps, out=steps)
         for name, place in self.places.items():
             if not (np.abs(steps[place]) < LARGEST).all():
                 raise TooLarge(f"The sums in {name!r} are too large to send.")
@@ -151,10 +167,11 @@ class Layout:
         return Total(sites, patients, sums, variances)
 
     def _by_entry(self, counts: ArrayLike, arrays: Mapping[str, ArrayLike]) -> Floats:
-        pieces = [np.broadcast_to(floats(counts), (self.counts,))]
+        entries = np.empty(self.size)
+        entries[: self.counts] = floats(counts)
         for part in self.parts:
-            pieces.append(np.broadcast_to(floats(arrays[part.name]), part.shape).ravel())
-        return np.concatenate(pieces)
+            entries[self.places[part.name]].reshape(part.shape)[...] = floats(arrays[part.name])
+        return entries
 
 
 @dataclass(frozen=True)

@@ -23,6 +23,7 @@ from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
 from fedeffect.planning.score_plan import score_plan
 from fedeffect.planning.step import Step
+from fedeffect.planning.width import check_width
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.other_outcomes import modelled
 
@@ -54,6 +55,8 @@ def begin(
     treated_share: float,
     concept_names: tuple[tuple[int, str], ...],
 ) -> Step:
+    assert header.encoding is not None
+    check_width(_problem(header), header.encoding)
     groups = groups_of(sizes, min(treated_share, 1 - treated_share))
     memory = _Memory(dict(sizes), unheard_rows, tuple(groups), concept_names)
     if not header.question.is_omop:

@@ -20,15 +20,18 @@ from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
 from fedeffect.messages.learner.request import SITE_ROWS, Request, triangle
 from fedeffect.messages.learner.survey import Survey
 from fedeffect.messages.sums import Vector
+from fedeffect.support import checkpoints
 
 Sums = dict[str, Floats]
 
 _LEAST_WEIGHT = 0.1  # of a row in the curvature, as a share of the mean
+_BYTES_PER_SUM = 48  # to work one out and seal it: journal/wide-studies.md
 
 
 def answer(request: Request, cohort: Cohort) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
     models = request.models
+    checkpoints.claim(_BYTES_PER_SUM * request.layout.size)
     sample = Sample.of(cohort, models.problem, min(request.rows, SITE_ROWS))
     return request.layout.pack(sample.patients, _sums(request, sample))
 

@@ -1,0 +1,30 @@
+"""The widest study whose models can be fitted: journal/wide-studies.md."""
+
+import math
+from collections import Counter
+
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.regressions import Problem
+from fedeffect.messages.learner.terms import DesignColumns
+from fedeffect.study.model import StudyError
+from fedeffect.study.spelling import some_of
+
+_MOST_CURVATURE = 2 * 2500**2  # models times columns squared
+_MOST_NAMED = 5
+
+
+def check_width(problem: Problem, encoding: Encoding) -> None:
+    """Raises StudyError if a Fit round's curvature would be too large to hold and to open."""
+    columns = DesignColumns(problem.covariates)
+    most = math.isqrt(_MOST_CURVATURE // len(problem.models))
+    if columns.treatment <= most:
+        return
+    counts = Counter(at for at in columns.covariate.tolist() if at < len(encoding.columns))
+    widest = [f"{encoding.columns[at].name!r} ({count})" for at, count in counts.most_common() if count > 2]
+    reason = (
+        f"The covariates make {columns.treatment:,} columns, one for each number, flag, level and blank, but "
+        f"a study with {len(problem.models)} models can have at most {most:,}. Use fewer covariates"
+    )
+    if widest:
+        reason += f", or merge levels in those with the most: {some_of(widest, _MOST_NAMED)}"
+    raise StudyError(f"{reason}.")
