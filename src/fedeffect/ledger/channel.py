@@ -24,7 +24,9 @@ from fedeffect.ledger.tasks import Tasks
 
 T = TypeVar("T")
 
-MAX_MESSAGE_BYTES = 32 << 20
+MAX_CALL_BYTES = 32 << 20
+MAX_REPLY_BYTES = 1 << 30
+"""One of five coordinators replies with six shares, each as long as a summary (journal/wide-studies.md)."""
 SILENCE_S = 2.0
 """A connection that has been silent for this long is dropped. After a long partition TCP may not resend for a
 minute, but a new connection works."""
@@ -94,7 +96,7 @@ class Channel:
     async def _connect(self) -> _Connection:
         try:
             async with asyncio.timeout(CONNECT_S):
-                socket = await self._session.ws_connect(self._url, max_msg_size=MAX_MESSAGE_BYTES)
+                socket = await self._session.ws_connect(self._url, max_msg_size=MAX_REPLY_BYTES)
         except aiohttp.WSServerHandshakeError as error:
             cause = f"{self._peer} has another name, arbiter or version"
             if error.status == web.HTTPForbidden.status_code:
@@ -130,7 +132,7 @@ async def answer_calls(
 ) -> web.StreamResponse:
     """The answering end. It hangs up on a removed caller, and TCP's keep-alive finds one that vanishes."""
     caller = holder_of(request.get_extra_info("ssl_object"))
-    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES, timeout=0.1)
+    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CALL_BYTES, timeout=0.1)
     try:
         await socket.prepare(request)
     except ConnectionError:
