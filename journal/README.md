@@ -152,6 +152,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [omop-protocols](omop-protocols.md) | Which of 20 public protocols can be written as study files? |
 | [synthetic-omop](synthetic-omop.md) | How is an OMOP network with known effects made? |
 | [second-use-of-totals](second-use-of-totals.md) | What went wrong when a model used the one estimator as an analyst would? |
+| [second-operation-of-sealing](second-operation-of-sealing.md) | Did the promises hold when a model ran sealed and OMOP studies under faults? |
 | [ported-tests/second-reading](ported-tests/second-reading.md) | Which tests were weakened when the older estimator went? The folder has each area's list |
 | [one-estimator](one-estimator.md) | What did deleting the older estimator gain and cost, and which goals are met? |
 | [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |

@@ -5,10 +5,9 @@ A fault's name is its place in that README: E is Estimates, T Tables, P Privacy 
 
 | Status | Meaning | L | W | K | All |
 |---|---|--:|--:|--:|--:|
-| Fixed | A test of the fault passes, and no expected failure of it is left | 7 | 12 | 5 | 24 |
+| Fixed | A test of the fault passes, and no expected failure of it is left | 7 | 12 | 6 | 25 |
 | Partly fixed | A test of one form passes, and another form is still an expected failure | 1 | 6 | 3 | 10 |
 | Not fixed, with a reason | The journal shows that it is just like sound data, or records an attempt | 0 | 2 | 1 | 3 |
-| Open | It is as in 0.4.0 for a default study, and no attempt on that is recorded since | 0 | 0 | 1 | 1 |
 | All | | 8 | 20 | 10 | 38 |
 
 Of those that are partly fixed, T8 has a remainder that is simply open. The other remainders have a proof, an attempt or a stated trade-off.
@@ -67,7 +66,7 @@ The other faults of tables are met by [the dictionary's questions](dictionary.md
 | P4a Disguises pass the budget | Partly fixed | `test_a_patient_is_not_hidden_among_others_whom_one_test_picks_out_with_her` and the two after it | A padded sum is [just like a sound outcome](remaining-leaks.md): `test_a_patient_is_not_hidden_by_a_sum_that_known_patients_pad` |
 | P4b A formula shows what ten share | Partly fixed | `test_a_formula_that_only_ten_patients_could_have_is_refused_whatever_they_share` | One line of `outcome_bounds` gets round the refusal. Hiding ten would take [3.5 times the noise](outcome-bounds.md#ten-patients): `test_a_studys_own_bounds_cannot_make_ten_patients_stand_out` |
 | P6a A standby's studies are charged late | Fixed | `test_a_study_is_charged_if_another_copy_of_the_site_gave_its_estimate` | |
-| P7a Coordinators see exact sums for fitting | Open | Expected to fail: `test_the_sums_for_fitting_have_noise` | Only studies from totals [seal those sums](sealed-sums.md) |
+| P7a Coordinators see exact sums for fitting | Fixed | `test_a_request_cannot_lower_the_noise_of_a_round_of_fitting` | The few large sites that propose terms or train the network still send those in the open |
 | P7b Whoever has the table can work out the noise | Partly fixed | `test_a_new_site_allows_nothing`, which requires `site_secret` in a new policy | Sites that enrolled earlier, and those of `run` and `up`, [have no secret](remaining-leaks.md): `test_someone_who_has_the_table_cannot_work_out_the_noise` |
 | P7c Extracts average noise away | Not fixed, with a reason | Expected to fail: `test_many_extracts_do_not_average_a_registrations_noise_away` | [A lasting key was tried](remaining-leaks.md), and helps only an unchanged table |
 

@@ -35,12 +35,12 @@ def site(secret):
     }
 
 
-def shown(formula, **changes):
+def shown(formula, draws=4, **changes):
     """How far her secret moves the logarithm of the standard error."""
 
     def error(secret):
         study = {"outcome": "x", "derived": {"x": formula}, **changes}
-        runs = (run({"site_0": site(secret)}, seed=seed, **study) for seed in range(4))
+        runs = (run({"site_0": site(secret)}, seed=seed, **study) for seed in range(draws))
         return np.mean(np.log([each.estimate.standard_error for each in runs]))
 
     return abs(error(1) - error(0))
@@ -72,7 +72,7 @@ def test_a_cohort_in_which_two_patients_have_a_flag_cannot_aim_its_weight(formul
     ("formula", "highest"), [("hiv * hers", 1), ("load * hers", 30), ("1e4 * only", 1e4)]
 )
 def test_the_noise_does_not_show_whether_anyone_has_a_value(formula, highest):
-    assert shown(formula, outcome_bounds=[0, highest]) < 0.35
+    assert shown(formula, draws=32, outcome_bounds=[0, highest]) < 0.35
     for secret in (0, 1):
         with pytest.raises(StudyError, match="outcome_bounds"):
             run({"site_0": site(secret)}, outcome="x", derived={"x": formula})

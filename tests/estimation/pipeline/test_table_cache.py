@@ -62,7 +62,7 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
         while True:
             folder = tmp_path / str(number)
             afresh = {
-                site: answers.answer(step.request, site, table, Limits(), Workspace(folder / site)).summary
+                site: answers.answer(step.request, site, table, Limits(), Workspace(folder / site))
                 for site, table in tables.items()
             }
             with monkeypatch.context() as patch:
@@ -71,14 +71,15 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
                 patch.setattr(distinct, "MOST_VALUES", 512)
                 patch.setattr(masks, "_ROWS", 640)
                 patch.setattr(codes, "_ROWS", 256)
-                patch.setattr(packing, "FIT_ROWS", 500)
+                patch.setattr(packing, "SITE_ROWS", 500)
                 patch.setattr(blocks, "BLOCK_ROWS", 101)
                 workspace = Workspace(folder / "reusing", threads, table_cache=shared)
-                reusing = answers.answer(step.request, "odd", tables["odd"], Limits(), workspace).summary
-            assert reusing.encode() == afresh["odd"].encode(), (number, step.name)
+                reusing = answers.answer(step.request, "odd", tables["odd"], Limits(), workspace)
+            assert reusing.summary.encode() == afresh["odd"].summary.encode(), (number, step.name)
+            assert np.array_equal(reusing.sums, afresh["odd"].sums), (number, step.name)
             if step.final:
                 break
-            step = next_step(step, {site: afresh[site] for site in step.asked or tables})
+            step = next_step(step, {site: afresh[site].summary for site in step.asked or tables})
     kinds = [path.name.partition("-")[0] for path in shared.iterdir()]
     assert {"bits", "lots"} < set(kinds)
     assert kinds.count("values") == kinds.count("places") + 1, "`score` has too many values to list"

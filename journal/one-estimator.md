@@ -1,0 +1,82 @@
+# One estimator
+
+## The problem
+
+For a time [two estimators](layout.md#for-050-packages-by-stage-and-two-paths-for-a-time) stood side by side, and a default study took the older one. So it had none of the gain at small sites,
+the outside cases in `pooled` passed 1 of 9, and the live source had grown by a quarter.
+
+## What we did
+
+We first sent every test by totals, and 378 of 3,731 failed. Then we cut the branch, and deleted whatever the commands no longer reached, by a graph of top-level names. That was
+15,400 lines. The failures were mended area by area on a branch, until the whole suite passed.
+
+The other option was to port each feature first and delete last. Every change to shared code would then have had to keep both paths working.
+
+**We guessed that most failures would be tests of deleted mechanisms.** Many were, but the older tests also held behaviour that the new estimator had never had: mirrored sites, one table at two sites,
+a site in other units in Table 1, rare levels, and a variance that noise must not swamp. Each needed a general mechanism, and with the new features those put back over a third of the deleted bytes.
+[A second reading](ported-tests/second-reading.md) found 33 of 159 changes to tests looser, and lists the losses against 0.4.0. Most have one cause: a small site's own
+figures have more noise, since it also sends sealed sums.
+
+## Goals
+
+| Goal | Result |
+|---|---|
+| Widths of 1.25, 1.15 and 1.1 in ordinary worlds; an error of 1.5 and a width of 1.6 in harsh ones | Met, on new seeds of the tuning worlds: 1.12, 1.05, 1.06; 1.29, 1.47. The size of 1M had two draws a world |
+| `meridian`: 1.3 up to 1.2M rows, and 2.5 at 60M | Met: 1.21 at 13,000 rows (6 draws), 1.21 at 118,000 (12), 1.17 at 1.2M (8), 1.59 at 60M (1) |
+| Coverage of 93 to 98% | Met for headlines and subgroups. Small sites cover 98.6% |
+| No worse than 0.4.0 from 250,000 rows | Missed. Held-out worlds have an error of 1.29 against 1.01, and `blind-7` at 60M has 10.8 against 7.7 |
+| A count's error of 4; a reader of two studies right 65% of the time | 3.1. Met for outcomes and flags, and missed for membership, at 65 to 69% |
+| Under 400 constants; live source under 3.1 MB | Missed: about 680, and 3.4 MB |
+| The accuracy benchmark passes its limits | Missed, on RHC, IHDP, small sites and one distance from DoubleML. Its older cases were not run |
+| OMOP at 40 and 200 sites | Met: 95 to 96%, with an error of at most 1.07 and a width of at most 1.12, over 12 draws of 80 outcomes |
+| An OMOP site of 8M patients | Met once: 136 s and 1.4 GiB. That was before the sparse stage doubled its rows and gained two models |
+| Each estimand and measure, at 80 and 8,000 events | Met for the designs together. Ten of 105 single figures are up to 1.22 times as wide |
+| Within 0.5% of lifelines | Met for the main outcome. A subgroup's standard error is up to 1.6% off |
+| 80 outcomes for twice the cost | Met at 25,000 rows a site. Missed at 1.5M: 2.6 times for survival, and 3.0 for continuous outcomes |
+| A screen of 15 pairs by 80 outcomes | Met in one draw: 94% covered, and 6% of null outcomes were significant |
+| 14 of 20 protocols | 14 with stated approximations, and 10 without |
+
+## Worlds that were written without sight of the estimator
+
+`python -m benchmarks.outside_worlds.coverage`, 50 draws each at `a9a8d54b`. Error and width are over those of pooled inverse weighting with correct models. That is not efficient,
+so a ratio under 1 is no gain over a good pooled analysis. The first use of these worlds led to fixes, so they are no longer wholly unseen.
+
+| World | Covers | Error | Width |
+|---|--:|--:|--:|
+| `common` | 49 | 0.86 | 0.96 |
+| `small` | 48 | 0.99 | 1.08 |
+| `rare` | 46 | 0.62 | 0.63 |
+| `cost` | 50 | 0.92 | 1.13 |
+| `missing` | 48 | 0.88 | 0.87 |
+| `repeats` | 48 | 0.96 | 1.07 |
+| `survival` | 47 | 0.82 | 0.83 |
+| `att` | 50 | 0.87 | 1.05 |
+| `poor_overlap_ate` | 47 | 0.39 | 0.37 |
+| `unlike_sites` | 49 | 0.98 | 1.13 |
+
+## The outside cases
+
+On one seed, at `15c26607` and `a9a8d54b`, 235 of 245 were right, with all of `pooled` and `known`. Four were skipped, for want of `faketime` or release 0.2.0. The controls were not run.
+
+| Wrong | Cause |
+|---|---|
+| `earlier_study_changes_estimate`, `kept_predictions_of_other_models`, `site_snapshot_damaged`, `site_work_damaged` | Each compares the digest of `fedeffect run`, which seals, with that of a deployed network whose policies do not. All four are right when `run` is given `seal = false` |
+| `held_hides_fit_cohort` | It wants `site held` to show `fit_cohort`, which no longer does anything |
+| `wide_study_passes_memory_limit` | A fault: the curvature of 6,000 columns took 1,787 MiB before the site declined |
+
+The first row is a conflict between three aims: one digest in any network, sealing by default in `run`, and no sealing at a deployed site until its hospital agrees. Sealed and unsealed sums have different
+noise, so we kept the last two. Large sites could have protected their own sums always, which would have made those digests agree. But a rare outcome's count would then have each site's noise again.
+
+## What it costs
+
+[Performance](../docs/performance.md) has the times: twice 0.4.0's at 120,000 rows, and four times at 1.2M. No work on speed has been done. In one process, 1.2M rows took 37 core-seconds under a profiler:
+
+| Part | Core-seconds |
+|---|--:|
+| The learner's rounds at sites | 19 |
+| Of those, refitting each site's own effects in every round | About 5 |
+| Of those, the survey, and the proposals | 4.5 and 3.4 |
+| Score, of which the profiles' sums are 4.7 | 11 |
+| Opening sealed sums, mostly drawing noise | 3 |
+
+Nothing now calls `exact/program.py`, most of `exact/tracing.py`, `exact/grids.py`, `whole.gram` or `predict_shorts`. They made the older Score pass quick, and must either serve this one or go.
