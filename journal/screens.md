@@ -101,6 +101,6 @@ judging each outcome's rarity again in every round. Both are now cached, but wer
 | Flat, 4 sites of 600 to 6,000 rows, with no effects and one replica | 15, with every site | 96.8%; 3.2% of 1,200 | 97.3% of 1,149; 2.7% | |
 
 No study was held. The aim is met, but **the 232 estimates with over 3,000 events covered only 88.8%** on 40 sites, and the main outcome's difference 12 times in 15. Among the commoner outcomes, a pair's log hazard ratios
-are off by up to 0.02 in one direction. That suggests confounding that the weights leave, which a larger network would show more. We did not find its cause.
+are off by up to 0.02 in one direction. We took that for confounding. It was [censoring, and an unlucky draw](large-omop-studies.md).
 
 Sites had used 2,800 core-seconds by the 20th of about 26 rounds of the first twelve pairs, and 9,100 at the end. So Score, or the budget's check before it, is probably most of the cost. We have no profile of that part.

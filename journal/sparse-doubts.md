@@ -65,7 +65,7 @@ In any round, a total that no patients could give makes the round be asked again
 | 8 sites, where it has a third | 0.069, 0.025 | 0.024, 0.025 |
 
 It takes three groups. Sums that are false but possible, and do not oppose the others in the first step, still pass. Sound sites in a batch with a corrupt one get a score that was not fitted to them.
-In those four draws the Score round did not mark the swapped site as discordant.
+In those four draws the Score round did not mark the swapped site as discordant, but [it did lie apart](swapped-omop-sites.md).
 
 ## Eunomia
 

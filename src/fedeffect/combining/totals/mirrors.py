@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.combining.estimate.apart import FEWEST_SITES
 from fedeffect.combining.estimate.discordance import FALSE_ALARM, FEWEST_TO_OVERRULE
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.dictionary.lines import add, site_line
@@ -33,6 +34,8 @@ _NEARLY = 0.6  # of a site's reversed correlation, which a witness against it mu
 _APART = 1.5
 """Standard deviations. Among patients who lie so far from the others' a covariate may truly act the other
 way, as age does among children."""
+_USUAL_CORRELATION, _BETWEEN_SITES = 0.15, 0.04
+"""Standard deviations of a direction's correlation with treatment: over directions, and over sound sites."""
 _UNRELATED = "is unrelated here to the covariates that predict it at other sites, as after a wrong join"
 
 
@@ -64,6 +67,8 @@ class Mirrors:
                 f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients truly "
                 f"differ, {add(site_line(column, site))}."
             )
+        if header.question.is_omop and not found.doubted:
+            found.doubted.update(names[at] for at in _opposed_on_the_whole(list(traits.values())))
         return found
 
 
@@ -136,6 +141,28 @@ def _findings(traits: list[Total], are_few: bool, is_risk: bool) -> Iterator[tup
                 yield at, label, REVERSED if is_outvoted and (are_few or label == OUTCOME) else None
             elif label == OUTCOME and vote.is_unrelated and is_outvoted and are_few and is_lopsided[at]:
                 yield at, label, _UNRELATED
+
+
+def _opposed_on_the_whole(traits: list[Total]) -> list[int]:
+    """The place of the site, if any, whose arms all directions together show most surely to be swapped.
+
+    A small cohort's history score fits each site's own chance, so even a swapped site follows the treatment's
+    predictor. That is left out, and no other direction is clear alone. journal/swapped-omop-sites.md has the
+    error rates.
+    """
+    if len(traits) < FEWEST_SITES:
+        return []
+    of_treatment = np.array([_correlations(each) for each in traits])[:, :, TREATMENT]
+    correlations, errors, _ = np.delete(of_treatment, TREATMENT, axis=-1).swapaxes(0, 1)
+    variances = errors * errors + _BETWEEN_SITES * _BETWEEN_SITES
+    precisions = 1 / variances
+    pulls = precisions * correlations
+    # What the other sites lead one to expect of each, and how surely.
+    precision = total(precisions, 0) - precisions + 1 / (_USUAL_CORRELATION * _USUAL_CORRELATION)
+    expected = (total(pulls, 0) - pulls) / precision
+    log_odds = total(-2 * correlations * expected / (variances + 1 / precision))
+    worst = int(np.argmax(log_odds))
+    return [worst] if log_odds[worst] > log(len(traits) / FALSE_ALARM) else []
 
 
 def _correlations(traits: Total) -> list[Floats]:

@@ -1,0 +1,45 @@
+"""In a small OMOP study every site follows the overfitted propensity, and no other direction is clear."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedeffect.combining.totals.mirrors import Mirrors
+from fedeffect.messages.score.traits import DIRECTIONS, traits_layout
+from fedeffect.study.parse import parse_study
+from tests.omop import records as cdm
+
+SIZES = {"large": 2000, "second": 800, "third": 650, "fourth": 400}
+CORRELATIONS = np.array([0.15, 0.12, 0.12, 0.1, 0.08, 0.08])
+
+
+def traits(rng, rows, sign):
+    correlations = np.zeros((2, DIRECTIONS))
+    correlations[0] = CORRELATIONS * [1, *[sign] * (DIRECTIONS - 1)]
+    exact = {
+        "patients": [rows],
+        "direction squares": rows,
+        "label squares": rows / 4,
+        "products": rng.normal(correlations, rows**-0.5) * rows / 2,
+        "outcomes": [rows / 2],
+    }
+    noises = {part.name: np.asarray(part.noise) for part in traits_layout(rows).parts}
+    return SimpleNamespace(
+        patients=np.array([rows]),
+        sums={name: rng.normal(exact.get(name, 0), noise) for name, noise in noises.items()},
+        variances={name: noise**2 for name, noise in noises.items()},
+    )
+
+
+@pytest.mark.parametrize(("sign", "expected", "least"), [(-1, {"large"}, 90), (1, set(), 99)])
+def test_a_site_with_half_of_the_patients_is_doubted_only_if_its_arms_are_swapped(sign, expected, least):
+    unchecked = SimpleNamespace(is_checked_at=lambda site: False)
+    dictionary = SimpleNamespace(entry=lambda column: unchecked)
+    header = SimpleNamespace(question=parse_study(cdm.study()).question(), dictionary=dictionary)
+    rng = np.random.default_rng(0)
+    right = 0
+    for _ in range(100):
+        sites = {site: traits(rng, rows, sign if site == "large" else 1) for site, rows in SIZES.items()}
+        right += Mirrors.of(header, sites, len(sites)).doubted == expected
+    assert right >= least
