@@ -35,3 +35,6 @@
 
 Marks of `xfail` are gone from three cases in `open_miscodings`, two in `site_apart`, and one each in `outweighed_sites` and `site_traits`.
 The benchmarks `site_apart`, `miscodings`, `unlike_hospitals` and `combiner` are deleted. `benchmarks/accuracy/hospitals.py` measures faults and families, and `mixes.py` keeps the unlike hospitals for their tests.
+
+`test_a_wide_study_is_declined_before_it_passes_the_memory_limit` has 200 text covariates and 400 MiB, where it had 400 and 600, since the planner now refuses
+the wider study before the site can decline it. The peak may still pass the limit by only a tenth.

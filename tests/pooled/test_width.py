@@ -12,7 +12,7 @@ from fedeffect.study.model import StudyError
 from tests.pooled.hospitals import BINARY, SURVIVAL, hospitals
 
 
-@pytest.mark.parametrize(("study", "most"), [(BINARY, "2,500"), (SURVIVAL, "1,581")])
+@pytest.mark.parametrize(("study", "most"), [(BINARY, "2,500"), (SURVIVAL, "2,236")])
 def test_too_many_levels_are_refused_with_the_cause_and_the_remedy(study, most):
     """The case wide_study_passes_memory_limit."""
     world = hospitals(1, [2000])

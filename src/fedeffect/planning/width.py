@@ -9,14 +9,15 @@ from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
 
-_MOST_CURVATURE = 2 * 2500**2  # models times columns squared
+_MOST_COLUMNS = 2500
+_MOST_CURVATURE = 25_000_000  # models times columns squared. It admits 2,000 flags with a competing event
 _MOST_NAMED = 5
 
 
 def check_width(problem: Problem, encoding: Encoding) -> None:
     """Raises StudyError if a Fit round's curvature would be too large to hold and to open."""
     columns = DesignColumns(problem.covariates)
-    most = math.isqrt(_MOST_CURVATURE // len(problem.models))
+    most = min(math.isqrt(_MOST_CURVATURE // len(problem.models)), _MOST_COLUMNS)
     if columns.treatment <= most:
         return
     counts = Counter(at for at in columns.covariate.tolist() if at < len(encoding.columns))
