@@ -56,16 +56,22 @@ so a ratio under 1 is no gain over a good pooled analysis. The first use of thes
 
 ## The outside cases
 
-On one seed, at `15c26607` and `a9a8d54b`, 235 of 245 were right, with all of `pooled` and `known`. Four were skipped, for want of `faketime` or release 0.2.0. The controls were not run.
+On one seed, at `15c26607` and `a9a8d54b`, 235 of 245 were right, with all of `pooled` and `known`. Four were skipped, for want of `faketime` or release 0.2.0. At `29ba58a1`, `pooled` and `known`
+were right on two more seeds. The control of `rare_harm_missed` was not: it found the harm, at 1.46 times the pooled width for a limit of 1.4. The other folders' controls were not run.
 
 | Wrong | Cause |
 |---|---|
 | `earlier_study_changes_estimate`, `kept_predictions_of_other_models`, `site_snapshot_damaged`, `site_work_damaged` | Each compares the digest of `fedeffect run`, which seals, with that of a deployed network whose policies do not. All four are right when `run` is given `seal = false` |
 | `held_hides_fit_cohort` | It wants `site held` to show `fit_cohort`, which no longer does anything |
-| `wide_study_passes_memory_limit` | A fault: the curvature of 6,000 columns took 1,787 MiB before the site declined |
+| `wide_study_passes_memory_limit` | A fault: the curvature of 6,000 columns took 1,787 MiB before the site declined. It is [fixed](wide-studies.md) |
 
 The first row is a conflict between three aims: one digest in any network, sealing by default in `run`, and no sealing at a deployed site until its hospital agrees. Sealed and unsealed sums have different
 noise, so we kept the last two. Large sites could have protected their own sums always, which would have made those digests agree. But a rare outcome's count would then have each site's noise again.
+
+## The promises
+
+At `29ba58a1`, `benchmarks.promises` recorded 12,651 calls and 101 flat studies on five coordinators, through kills, pauses, empty disks and three removals of a coordinator. No check failed.
+Only two versions had a twin to compare digests with, since sites stop sealing after a removal. [An independent run](second-operation-of-sealing.md) with OMOP studies was earlier.
 
 ## What it costs
 

@@ -24,4 +24,5 @@ Nobody else has checked these.
 | `test_a_site_with_swapped_arms...[small]`, `test_small_sites_allow_for_a_rare_large_harm...` | Expected failures on some draws, with their limits | Both are losses against 0.4.0. A small site's own effect has more noise, now that it is one of two things that the site sends |
 | `test_protocols.py`, the width on treatment | Its limit of 1.8 is an expected failure of its own | It is 1.84. The likely cause is each arm's own weights for stopping, which removed a bias |
 | `test_the_noise_does_not_show_whether_anyone_has_a_value` | 32 draws for 4, with the same limit | Over 96 draws her secret moves it by 0.06, but noise alone gives the gap between two means of four a deviation of 0.16 |
+| The test that a site declines a study too large for its memory | It has 200 covariates and 400 MiB | The planner now refuses its old table |
 | `test_studies_in_turn_get_the_bytes...` | It also compares the sums | It had compared only a summary's open part |
