@@ -29,7 +29,7 @@ figures have more noise, since it also sends sealed sums.
 | Under 400 constants; live source under 3.1 MB | Missed: about 680, and 3.4 MB |
 | The accuracy benchmark passes its limits | Missed, on RHC, IHDP, small sites and one distance from DoubleML. Its older cases were not run |
 | OMOP at 40 and 200 sites | Met: 95 to 96%, with an error of at most 1.07 and a width of at most 1.12, over 12 draws of 80 outcomes |
-| An OMOP site of 8M patients | Met once: 136 s and 1.4 GiB. That was before the sparse stage doubled its rows and gained two models |
+| An OMOP site of 8M patients | Met: 136 s and 1.4 GiB for 6% of them, before the sparse stage doubled its rows and gained two models. After that, a new seed with 3.8% took 90 s and 1.1 GiB, and held the truth |
 | Each estimand and measure, at 80 and 8,000 events | Met for the designs together. Ten of 105 single figures are up to 1.22 times as wide |
 | Within 0.5% of lifelines | Met for the main outcome. A subgroup's standard error is up to 1.6% off |
 | 80 outcomes for twice the cost | Met at 25,000 rows a site. Missed at 1.5M: 2.6 times for survival, and 3.0 for continuous outcomes |
