@@ -630,6 +630,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 
 | Entry | Bug |
 |---|---|
+| [empty-site-counts-in-full](empty-site-counts-in-full.md) | A site with no eligible patients counted at its whole table |
 | [name-inside-a-label](name-inside-a-label.md) | A report with hidden names still gave hospitals away |
 | [negative-controls-mislead](negative-controls-mislead.md) | Empty negative controls passed, and a warning quoted a figure that the result lacked |
 | [omop-records-stop](omop-records-stop.md) | Months without records counted as time without events |

@@ -177,10 +177,9 @@ class SiteService:
         self.decisions.check_lease(site, lease)
         answer = Answer(None, refusal, None, pin, extract)
         with self._components.presence.attending(site, now()):
-            if (active := await self._open_round(site, round)) is None:
+            if await self._open_round(site, round) is None:
                 return await self._compare(site, round, answer)
-            if active.stage.round and active.stage.round.counts_cohorts:
-                answer = replace(answer, cohort_rows=refusal.cohort_rows)
+            answer = replace(answer, cohort_rows=refusal.cohort_rows)
             return await self._settle(site, round, answer)
 
     async def _take(
