@@ -13,7 +13,7 @@ from fedeffect.combining.estimate.types import Estimate, Interval
 from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import ProfileColumns
 from fedeffect.exact.message import Message
-from fedeffect.frozen import LAST_METHOD
+from fedeffect.frozen import LAST_METHOD, method5
 from fedeffect.messages.protocol import BadSummary, NonContributor
 from fedeffect.messages.summaries import check_summary
 
@@ -30,6 +30,10 @@ def recompute(
         from fedeffect.frozen import audit
 
         return audit.recompute(estimate, request.encode(), _encoded(summaries))
+    if stored.method == method5.METHOD:
+        from fedeffect.frozen.method5 import audit as audit5
+
+        return audit5.recompute(estimate, request.encode(), _encoded(summaries), _opened(opening))
     for site, summary in summaries.items():
         try:
             check_summary(request, site, summary)
@@ -50,6 +54,10 @@ def profile_columns(method: int, request: Message, looks_like_a_date: str) -> Pr
         from fedeffect.frozen import predict
 
         return msgspec.json.decode(predict.columns(request.encode()), type=ProfileColumns)
+    if method == method5.METHOD:
+        from fedeffect.frozen.method5 import predict as predict5
+
+        return msgspec.json.decode(predict5.columns(request.encode()), type=ProfileColumns)
     return ProfileColumns.of(request, looks_like_a_date)
 
 
@@ -63,13 +71,19 @@ def answers(
     opening: Message | None = None,
 ) -> list[Interval | str]:
     """An interval for each of the `rows` profiles, or a sentence that says why there is none."""
-    if method > LAST_METHOD:
+    if method > method5.METHOD:
         from fedeffect.combining import prediction
 
         return prediction.answers(request, summaries, profiles, rows, site, opening)
-    from fedeffect.frozen import predict
+    asked, sent, given = request.encode(), _encoded(summaries), _streamed(profiles)
+    if method == method5.METHOD:
+        from fedeffect.frozen.method5 import predict as predict5
 
-    text = predict.answers(request.encode(), _encoded(summaries), method, _streamed(profiles), rows, site)
+        text = predict5.answers(asked, sent, _opened(opening), given, rows, site)
+    else:
+        from fedeffect.frozen import predict
+
+        text = predict.answers(asked, sent, method, given, rows, site)
     found = msgspec.json.decode(text, type=list[Interval | str] | str)
     if isinstance(found, str):
         raise PredictionError(found)
@@ -78,6 +92,10 @@ def answers(
 
 def _encoded(summaries: Mapping[str, Message]) -> dict[str, bytes]:
     return {site: summary.encode() for site, summary in summaries.items()}
+
+
+def _opened(opening: Message | None) -> bytes | None:
+    return opening.encode() if opening else None
 
 
 def _streamed(columns: Mapping[str, np.ndarray]) -> bytes:

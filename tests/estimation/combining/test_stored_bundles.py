@@ -19,6 +19,7 @@ from tests.fixtures.stored_predictions import FOLDER, PREDICTIONS, predictions_d
 STORED = sorted(FOLDER.glob("*.zip"))
 PINNED = json.loads(PREDICTIONS.read_text())
 FROZEN = "434113429b7775f7a2b9a18c086d5bdf8321d8d80d0a29659481a097129912e9"
+FROZEN_5 = "8beab64152f96f90bda470f69aef22f793b1baf9c2422bb0dde52f5511413e48"
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
@@ -40,15 +41,17 @@ def test_a_stored_bundle_predicts_what_it_first_did(name):
     assert predictions_digest(FOLDER / name) == PINNED[name]
 
 
-def test_the_frozen_methods_are_unchanged():
+@pytest.mark.parametrize(("folder", "pinned"), [(".", FROZEN), ("method5", FROZEN_5)], ids=["1-4", "5"])
+def test_the_frozen_methods_are_unchanged(folder, pinned):
     """A change here can alter a published estimate in a branch that no stored bundle reaches."""
-    root = Path(frozen.__file__).parent
+    root = Path(frozen.__file__).parent / folder
     listing = sorted(f"{path.relative_to(root)} {sha256(path.read_bytes())}" for path in root.rglob("*.py"))
-    assert sha256("\n".join(listing).encode()) == FROZEN
+    assert sha256("\n".join(line for line in listing if not line.startswith("method5/")).encode()) == pinned
 
 
 def test_the_frozen_methods_load_nothing_else_of_the_package():
-    script = "import sys, fedeffect.frozen.audit, fedeffect.frozen.predict; print(*sys.modules)"
+    doors = [f"fedeffect.frozen.{door}" for door in ("audit", "predict", "method5.audit", "method5.predict")]
+    script = f"import sys, {', '.join(doors)}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert {name.split(".")[1] for name in loaded if name.startswith("fedeffect.")} == {"frozen"}
 

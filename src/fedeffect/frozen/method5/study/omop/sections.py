@@ -1,0 +1,93 @@
+"""The sections of a study file that define a cohort over OMOP tables. Days count from day 0, the index date.
+
+Every range of days includes both of its ends.
+"""
+
+import datetime
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
+
+ConceptIds = tuple[Annotated[int, Meta(ge=0, lt=2**53)], ...]
+Day = Annotated[int, Meta(ge=-LONGEST_DAYS, le=LONGEST_DAYS)]
+Days = Annotated[int, Meta(ge=0, le=LONGEST_DAYS)]
+Window = tuple[Day, Day]
+
+
+class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
+    """An id stands for itself and its descendants, or for itself alone in a list that ends in `_only`."""
+
+    include: ConceptIds = ()
+    include_only: ConceptIds = ()
+    exclude: ConceptIds = ()
+    exclude_only: ConceptIds = ()
+    results: ConceptIds = ()
+    """A measurement or observation counts only if its `value_as_concept_id` is one of these."""
+    during: str | None = None
+    """Another set. A record counts only on a day that one of that set's records covers."""
+    death: bool | Literal["during"] = False
+    """Whether the patient's death counts as a record too: any death, or only one `during` that set."""
+
+    @property
+    def included(self) -> tuple[int, ...]:
+        return (*self.include, *self.include_only)
+
+
+def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
+    return concepts if isinstance(concepts, ConceptSet) else ConceptSet(include=concepts)
+
+
+class OnTreatment(_Section, frozen=True, kw_only=True):
+    """Ends follow-up `lag_days` after the exposure era that began on day 0."""
+
+    gap_days: Days = 30
+    """The most days in a row that an era may leave uncovered."""
+    lag_days: Days = 0
+    censor_at_switch: bool = True
+
+
+class _Index(_Section, frozen=True, kw_only=True):
+    prior_observation_days: Days = 365
+    covariate_days: tuple[Window, ...] = ((-365, -1), (-30, -1))
+    study_period: tuple[datetime.date, datetime.date] | None = None
+    washout_days: Days | UnsetType = UNSET
+    """A later record can be day 0 too, if it follows so many days without one."""
+    outcome_washout_days: Days | UnsetType = UNSET
+    """An outcome is a prior one only in so many days before the first day at risk."""
+    censor_at: tuple[str, ...] | UnsetType = UNSET
+    """Concept sets whose first record after day 0 ends follow-up."""
+    excluded_covariates: tuple[str, ...] | UnsetType = UNSET
+    """Concept sets that are left out of the history and the common measurements, as the arms' are."""
+
+
+class NewUsers(_Index, frozen=True, kw_only=True):
+    """Day 0 is the first exposure to either of two drugs."""
+
+    target: str
+    comparator: str
+    on_treatment: OnTreatment | None = None
+    landmark_days: Days | UnsetType = UNSET
+
+
+class Entry(_Index, frozen=True, kw_only=True):
+    """Day 0 is the first `event`. Those who are treated by the landmark are compared with the rest."""
+
+    event: str
+    treatment: str
+    landmark_days: Days
+
+
+class Lookback(_Section, frozen=True, kw_only=True):
+    """A column that sums up a concept set's records in a window."""
+
+    concepts: str
+    days: Window = (-LONGEST_DAYS, -1)
+    take: Literal["any", "count", "latest", "days"] = "any"
+    unit: int | None = None
+    """The concept of the unit in which the `latest` value must be recorded; 0 for none."""
