@@ -82,3 +82,5 @@ The simulator's `nuisance` scenario missed this because it asks only the healthy
 
 A tie in safety and in outages. Paxos has a third of the code, needs no second program, and writes about 0.05 s sooner when nothing is wrong.
 That is not enough to give up code that many people have tested, so etcd stays the default, and Paxos stays as a tested choice.
+
+Bad and long links [later reversed that](leaderless-by-default.md).

@@ -43,7 +43,7 @@ class Trial:
     coordinators: int = 3
     scenario: str = "demo"
     scale: float = 0.05
-    arbiter: str = "etcd"
+    arbiter: str = "paxos"
     hosts: bool = False
     encore: Sequence[str] = ()
     """Further faults, while every site is up and only its data is being damaged."""

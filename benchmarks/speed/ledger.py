@@ -162,7 +162,7 @@ async def growth(nodes, records):
 
 @click.command()
 @click.argument("case", type=click.Choice(["outages", "load", "growth"]))
-@click.option("--arbiter", type=click.Choice(["etcd", "paxos"]), default="etcd")
+@click.option("--arbiter", type=click.Choice(["etcd", "paxos"]), default="paxos")
 @click.option("--replicas", default=3)
 @click.option("--repeats", default=10)
 @click.option("--records", default=500_000)

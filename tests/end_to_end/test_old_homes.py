@@ -351,7 +351,7 @@ def opened_by(holder):
 
 
 def test_a_removed_coordinators_etcd_is_refused(stack):
-    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines = Machines(stack, ["c1", "c2", "c3"], "etcd")
     machines.await_coordinators("c1", "c2", "c3")
     port = Home(Path("c1")).network().coordinator("c1").arbiter_port
 

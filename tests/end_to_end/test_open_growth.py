@@ -30,7 +30,7 @@ def test_a_lone_coordinator_goes_on_if_it_grows_with_every_etcd_port_closed(tmp_
     etcd.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     with ExitStack() as stack:
-        machines = Machines(stack, ["c1"])
+        machines = Machines(stack, ["c1"], "etcd")
         machines.follow("fedeffect network grow c2=c2.example.org --authority authority --home operator")
         enrol(Path(), "coordinator", "c2")
         machines.start("c2")

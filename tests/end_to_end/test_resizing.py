@@ -33,7 +33,8 @@ pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
 class Machines:
     """A folder and a loopback address for each machine."""
 
-    def __init__(self, stack, founders):
+    def __init__(self, stack, founders, arbiter=None):
+        self._arbiter = arbiter
         self.running, ports = {}, stack.enter_context(Ports())
         stack.callback(lambda: [self.kill(name) for name in list(self.running)])
         self.port = ports.claim_in_a_row(3)  # members', peers' and etcd's
@@ -58,6 +59,8 @@ class Machines:
         eventually(self.operator.sites)
 
     def start(self, name, role="coordinator"):
+        if self._arbiter and role == "coordinator":
+            Path(name, "coordinator.toml").write_text(f'arbiter = "{self._arbiter}"\n')
         self.running[name] = subprocess.Popen([*COMMAND, role, "--home", name])
 
     def kill(self, name):
@@ -99,7 +102,7 @@ def test_a_growth_is_refused_while_a_port_is_taken_and_can_be_called_off_twice(t
     monkeypatch.chdir(tmp_path)
     grow = "fedeffect network grow c2=c2.example.org --authority authority --home operator"
     with ExitStack() as stack:
-        machines = Machines(stack, ["c1"])
+        machines = Machines(stack, ["c1"], "etcd")
         for offset in (1, 2):
             with socket.create_server(("127.0.0.1", machines.port + offset)):
                 assert "free that port" in machines.follow(grow, expect=2)

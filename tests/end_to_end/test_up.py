@@ -24,7 +24,6 @@ def listening_addresses(pids):
     return {row[1].partition(":")[0] for row in rows if row[3] == "0A" and row[9] in sockets}
 
 
-@needs_etcd
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_however_up_ends_no_node_outlives_it(sites, tmp_path, number):
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:
@@ -43,6 +42,9 @@ def test_however_up_ends_no_node_outlives_it(sites, tmp_path, number):
 
 @needs_etcd
 def test_killing_a_pid_ends_the_whole_node_and_its_argv_brings_it_back(sites, tmp_path):
+    with Network(sites, tmp_path / "home", "--replicas", 3) as network:
+        for name in network.names("coordinator"):
+            Path(network.nodes[name]["data"]).with_name("coordinator.toml").write_text('arbiter = "etcd"\n')
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:
         for node in network.nodes.values():
             assert Path(node["data"]).is_dir()
@@ -130,9 +132,7 @@ def test_a_killed_run_leaves_no_copy_of_a_table(sites, study, tmp_path, kill):
         assert run.wait(PATIENCE_S) == -signal.SIGKILL
 
 
-def test_without_etcd_the_demo_says_so_and_asking_for_replicas_is_an_error(tmp_path):
-    bare = os.environ | {"PATH": str(tmp_path)}
-    demo = fedeffect("demo", env=bare)
-    assert "one embedded coordinator" in demo.stderr
+def test_the_demo_replicates_without_etcd(tmp_path):
+    demo = fedeffect("demo", env=os.environ | {"PATH": str(tmp_path)})
+    assert "3 coordinator replicas" in demo.stderr
     assert "True effect" in demo.stdout
-    assert "etcd" in fedeffect("demo", "--replicas", 3, expect=2, env=bare).stderr

@@ -1,4 +1,4 @@
-"""Three real replicas with etcd, while the link of its leader goes bad and recovers."""
+"""Three real replicas, while one's link goes bad and recovers. With etcd, that one is its leader."""
 
 import asyncio
 from contextlib import AsyncExitStack
@@ -9,22 +9,21 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.coordinator.settings import Settings
 from fedeffect.local.ports import Ports
 from tests.ledger.cluster import Node, all_serving, configure, running
 from tests.ledger.links import BEHIND, Link, leader_among, relayed
 from tests.machine import needs_etcd
 
-pytestmark = needs_etcd
-
 FAULT_S = 12
 FAULTS = {"slow": Link(0.45), "lossy": Link(0.02, loss=0.2), "cut off": Link(is_cut=True)}
 
 
-async def longest_pause_s(folder, fault, usual_s):
+async def longest_pause_s(folder, arbiter, fault, usual_s):
     async with AsyncExitStack() as stack:
         session = await stack.enter_async_context(aiohttp.ClientSession())
         ports = stack.enter_context(Ports())
-        configs = [replace(each, listen_host=BEHIND) for each in configure(folder, 3, "etcd", ports)]
+        configs = [replace(each, listen_host=BEHIND) for each in configure(folder, 3, arbiter, ports)]
         nodes = {config.name: Node(config, session, ports.claim()) for config in configs}
         private = [(peer.name, port) for peer in configs[0].peers for port in (peer.port, peer.arbiter_port)]
 
@@ -38,8 +37,8 @@ async def longest_pause_s(folder, fault, usual_s):
         await all_serving([*nodes.values()])
         await nodes["r0"].retry("create", "first", b"")
         await asyncio.sleep(2)
-        leader = await leader_among(pids())
-        writer, times = next(node for name, node in nodes.items() if name != leader), [monotonic()]
+        struck = await leader_among(pids()) if arbiter == "etcd" else "r0"
+        writer, times = next(node for name, node in nodes.items() if name != struck), [monotonic()]
 
         async def write():
             for number in count():
@@ -50,26 +49,45 @@ async def longest_pause_s(folder, fault, usual_s):
         async with asyncio.TaskGroup() as group:
             writing = group.create_task(write())
             if fault == "slowing":
-                await links.slow_down(leader, FAULTS["slow"].one_way_s)
+                await links.slow_down(struck, FAULTS["slow"].one_way_s)
+            elif fault == "killed":
+                nodes[struck].kill()
             else:
-                links.faulty[leader] = FAULTS[fault]
+                links.faulty[struck] = FAULTS[fault]
             await asyncio.sleep(FAULT_S)
             links.faulty.clear()
             await asyncio.sleep(3)
             writing.cancel()
         pauses = [later - earlier for earlier, later in pairwise([*times, monotonic()])]
-        assert len(await nodes[leader].retry("scan", "key/")) >= len(times) - 1
+        if fault == "killed":
+            nodes[struck].start()
+        assert len(await nodes[struck].retry("scan", "key/")) >= len(times) - 1
         print(f"{fault}, {usual_s}: {len(times)} writes, longest pause {max(pauses):.2f} s")
         return max(pauses)
 
 
 @pytest.mark.parametrize(
+    ("fault", "usual_s"), [*((fault, 0.04) for fault in ("slowing", *FAULTS, "killed")), ("killed", 0.075)]
+)
+async def test_by_default_writes_over_long_links_pause_for_under_two_seconds(tmp_path, fault, usual_s):
+    assert await longest_pause_s(tmp_path, Settings().arbiter, fault, usual_s) < 2
+
+
+@needs_etcd
+@pytest.mark.parametrize(
     ("fault", "usual_s"), [("slowing", 0), ("slow", 0.01), ("lossy", 0), ("cut off", 0.01)]
 )
 async def test_writes_pause_for_under_two_seconds(tmp_path, fault, usual_s):
-    assert await longest_pause_s(tmp_path, fault, usual_s) < 2
+    assert await longest_pause_s(tmp_path, "etcd", fault, usual_s) < 2
 
 
+@needs_etcd
+@pytest.mark.xfail(reason="H6: where etcd is chosen, an election on long links takes seconds")
+async def test_with_etcd_writes_over_long_links_pause_for_under_two_seconds(tmp_path):
+    assert await longest_pause_s(tmp_path, "etcd", "slow", 0.04) < 2
+
+
+@needs_etcd
 async def test_a_busy_replica_whose_etcd_is_prompt_keeps_the_lead(tmp_path):
     async with running(tmp_path, 3, "etcd") as nodes:
         await nodes[0].retry("create", "first", b"")

@@ -1,15 +1,22 @@
 """Large records over links of 10 Mbit/s, on a virtual clock."""
 
 import asyncio
+import math
+import operator
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
+from msgspec import msgpack
+
 from fedeffect.ledger import Unavailable, etcd
+from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
-from fedeffect.ledger.term import fetch
+from fedeffect.ledger.term import Term, fetch
 from tests.simulation.loop import VirtualLoop, now
 from tests.simulation.test_resizing import THREE, serving
 from tests.simulation.world import simulate
@@ -58,6 +65,50 @@ def test_wide_registrations_are_not_sent_again_while_they_travel(monkeypatch):
     link, records = Link(), [Record(f"site/{n}", REGISTRATION) for n in range(3)]
     assert decide(monkeypatch, link, records) == records
     assert link.messages == 3
+
+
+def decide_by_paxos(link, records, seed=0):
+    """Each record is proposed by another of three replicas, which share the link."""
+    names, meshes, stored, random = ("c1", "c2", "c3"), {}, {}, Random(seed)
+
+    async def call(peer, request):
+        await link.carry(len(msgpack.encode(request)))
+        reply = await meshes[peer].answer(request)
+        await link.carry(len(msgpack.encode(reply)))
+        return reply
+
+    async def write(arbiter, term, record):
+        await asyncio.sleep(random.uniform(0, 2 * link.delay_s))
+        decided = await arbiter.decide(term, record)
+        await asyncio.sleep(link.delay_s)
+        stored[decided.key] = decided
+        return decided
+
+    async def work():
+        epoch, writers = Epoch(1, "n", dict.fromkeys(names, ""), voters=names), []
+        store = SimpleNamespace(base=0, check_installed=id, rows=SimpleNamespace(record=stored.get))
+        for name in names:
+            meshes[name] = mesh = Mesh(name, names, SimpleNamespace(call=call), random)
+            mesh.due_at.update(dict.fromkeys(names, math.inf))
+            arbiter, term = PaxosArbiter(mesh), Term(epoch, mesh, store, None, None)
+            await arbiter.run(term, bool)
+            writers.append(partial(write, arbiter, term))
+        return await asyncio.gather(*map(operator.call, writers, records)), now()
+
+    return virtually(work)
+
+
+def test_acceptors_do_not_send_a_wide_registration_back():
+    record = Record("site/0", REGISTRATION)
+    decided, took_s = decide_by_paxos(Link(), [record])
+    assert decided == [record] and took_s < 1
+
+
+def test_three_far_replicas_that_race_for_a_key_agree_within_two_seconds():
+    records = [Record("key", bytes([number])) for number in range(3)]
+    for seed in range(200):
+        decided, took_s = decide_by_paxos(Link(0.075), records, seed)
+        assert decided in [[record] * 3 for record in records] and took_s < 2
 
 
 def test_a_replica_that_is_megabytes_behind_fetches_them_from_two_others():

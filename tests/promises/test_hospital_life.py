@@ -17,12 +17,9 @@ from fedeffect.identity.home import Home
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
 from tests.end_to_end.network import COMMAND, fedeffect
-from tests.ledger.links import BEHIND, FRONT, Link, leader_among, relayed
-from tests.machine import needs_etcd
+from tests.ledger.links import BEHIND, FRONT, Link, relayed
 from tests.promises.scripted import absent, longest_pause_s, recorded, until
 from tests.wire.tinyproxy import needs_tinyproxy, tinyproxy
-
-pytestmark = needs_etcd
 
 
 @needs_tinyproxy
@@ -107,17 +104,14 @@ async def test_one_coordinators_bad_link_pauses_no_write_for_long_and_loses_no_s
     async def prepare(nodes):
         made.append(await stack.enter_async_context(in_front_of(nodes)))
 
-    def leader(nodes):
-        return leader_among({node.name: node.pid for node in nodes[:3]})
-
     async def strike(fleet, nodes):
         (links,) = made
-        for link in (None, Link(0.02, loss=0.1), Link(is_cut=True)):
+        for node, link in zip(nodes[:3], (None, Link(0.02, loss=0.1), Link(is_cut=True)), strict=True):
             await asyncio.sleep(4)
             if link:
-                links.faulty[await leader(nodes)] = link
+                links.faulty[node.name] = link
             else:
-                await links.slow_down(await leader(nodes), 0.45)
+                await links.slow_down(node.name, 0.45)
             await asyncio.sleep(10)
             links.faulty.clear()
 

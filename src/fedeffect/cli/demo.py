@@ -12,7 +12,6 @@ from fedeffect.cli.synth import seed, write_omop, write_tables
 from fedeffect.cli.terminal import note
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import CONTRIBUTED
-from fedeffect.ledger import find_etcd
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import Truth, make_world, omop
 from fedeffect.wire.shown import Shown
@@ -32,11 +31,9 @@ def demo(
 
     Each hospital has one flat table, or with `fedeffect demo omop`, a set of OMOP tables.
 
-    It uses three coordinator replicas if etcd is on the PATH, and otherwise one embedded coordinator.
+    It uses three coordinator replicas, unless --replicas says otherwise.
     """
-    if replicas is None and not find_etcd():
-        note("etcd is not on the PATH, so the demo uses one embedded coordinator, without replication.")
-    replicas = replicas or (3 if find_etcd() else 1)
+    replicas = replicas or 3
     world = omop.SCENARIOS["omop"].network(seed=seed) if tables == "omop" else make_world("demo", seed=seed)
     coordinators = f"{replicas} coordinator replicas" if replicas > 1 else "one embedded coordinator"
     note(f"{len(world.sites)} synthetic hospitals and {coordinators}, each in a process of its own.")

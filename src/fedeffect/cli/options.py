@@ -48,9 +48,7 @@ version = click.option("--version", type=click.IntRange(min=1), metavar="V", hel
 out = click.option("--out", type=NEW_FILE, required=True, help="The file to write.")
 study_file = click.argument("study", type=EXISTING_FILE)
 study_id = click.argument("study", metavar="ID")
-replicas = click.option(
-    "--replicas", type=click.Choice([1, 3, 5]), help="Coordinators. More than one need etcd on the PATH."
-)
+replicas = click.option("--replicas", type=click.Choice([1, 3, 5]), help="How many coordinators to run.")
 
 
 node_home = click.option(

@@ -12,7 +12,7 @@ Positive = Annotated[int, Meta(ge=1)]
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     listen: str | None = None
     """The address to bind, where that is not the host that others dial."""
-    arbiter: Literal["etcd", "paxos"] = "etcd"
+    arbiter: Literal["etcd", "paxos"] = "paxos"
     workers: Positive | None = None
     """Processes for the planner and the combiner. Unless given, one fewer than the cores, up to 7."""
     running_studies: Positive | None = None

@@ -45,7 +45,7 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
     veterans: tuple[str, ...] = ()
     """Peers that are known to have voted, whatever this replica's disk says."""
     credentials: Credentials | None = None
-    arbiter: Literal["etcd", "paxos"] = "etcd"
+    arbiter: Literal["etcd", "paxos"] = "paxos"
     listen_host: str | None = None
     """The address to bind, where that is not the host that the others dial."""
 

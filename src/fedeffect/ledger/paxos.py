@@ -16,6 +16,7 @@ from fedeffect.ledger.term import Term
 Ballot = tuple[int, str]
 
 ATTEMPTS = 8  # ballots for one key, with random back-off, by judgement
+SHORTEST_TRIP_S, LONGEST_TRIP_S = 0.002, 0.25  # bound the back-off, since a stall is no round trip
 TIDY_EVERY = 256  # new keys between sweeps of the votes on keys that are stored, by judgement
 
 
@@ -65,16 +66,18 @@ class PaxosArbiter:
             accepted = Vote(request.ballot, request.ballot, request.record)
             vote = accepted if request.record else replace(vote, promised=request.ballot)
         self._votes[request.key] = vote
-        return vote
+        return replace(vote, record=None) if request.record else vote  # only a prepare needs the record
 
     async def _ask_acceptors(self, term: Term, request: PaxosRequest) -> list[Vote]:
         return await term.quorum(lambda name: self._mesh.ask(name, request))
 
     async def decide(self, term: Term, record: Record) -> Record:
-        number = 0
+        """A proposer that is outbid rests for a few round trips, in which its rival can finish."""
+        number, clock, trip_s = 0, asyncio.get_running_loop().time, LONGEST_TRIP_S
         for attempt in range(ATTEMPTS):
-            ballot = (number + 1, self._mesh.token())
+            ballot, began = (number + 1, self._mesh.token()), clock()
             votes = await self._ask_acceptors(term, PaxosRequest(term.nonce, record.key, ballot, None))
+            trip_s = min(trip_s, max(clock() - began, SHORTEST_TRIP_S))
             if all(vote.promised == ballot for vote in votes):
                 proposal = max(votes, key=lambda vote: vote.accepted).record or record
                 votes = await self._ask_acceptors(
@@ -86,5 +89,5 @@ class PaxosArbiter:
                 if vote.decided and vote.record:
                     return vote.record
             number = max(vote.promised[0] for vote in votes)
-            await asyncio.sleep(self._mesh.random.uniform(0, 0.004 * 2**attempt))
+            await asyncio.sleep(trip_s * self._mesh.random.uniform(1, 2 + attempt))
         raise Unavailable(f"too many replicas are creating {record.key} at once")

@@ -23,7 +23,7 @@ from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.identity.revocations import is_revoked
 from fedeffect.identity.roles import Role
-from fedeffect.ledger import LedgerError, find_etcd
+from fedeffect.ledger import LedgerError
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import PolicyError, open_policy, read_policy, write_policy
@@ -115,11 +115,6 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
         raise LayoutError(f"{folder} is the authority of a deployed network. Choose another home.")
     if replicas not in (None, had):
         raise LayoutError(f"The network in {home} has --replicas {had}. Keep that, or choose another home.")
-    if had > 1 and not find_etcd():
-        raise LayoutError(
-            f"{had} replicas need etcd, which is not on the PATH. Install it (Debian: apt install "
-            "etcd-server; conda-forge: etcd), or use --replicas 1."
-        )
 
     def claimed(old: Replica) -> Replica:
         return Replica(old.name, LOOPBACK, *map(ports.claim, (old.port, old.peer_port, old.arbiter_port)))
