@@ -28,10 +28,11 @@ class Link:
     """What was put on it takes its time, even if the sender has given up."""
 
     def __init__(self, delay_s=0.04):
-        self.delay_s, self.busy_until, self.messages = delay_s, 0.0, 0
+        self.delay_s, self.busy_until, self.messages, self.bytes = delay_s, 0.0, 0, 0
 
     async def carry(self, size):
         self.messages += 1
+        self.bytes += size
         self.busy_until = max(self.busy_until, now()) + size / 1.25e6
         await asyncio.sleep(self.busy_until - now() + self.delay_s)
 
@@ -99,9 +100,9 @@ def decide_by_paxos(link, records, seed=0):
 
 
 def test_acceptors_do_not_send_a_wide_registration_back():
-    record = Record("site/0", REGISTRATION)
-    decided, took_s = decide_by_paxos(Link(), [record])
-    assert decided == [record] and took_s < 1
+    link, record = Link(), Record("site/0", REGISTRATION)
+    assert decide_by_paxos(link, [record])[0] == [record]
+    assert link.bytes // len(REGISTRATION) == 2
 
 
 def test_three_far_replicas_that_race_for_a_key_agree_within_two_seconds():
