@@ -67,7 +67,7 @@ async def test_a_rejection_outlasts_the_hold(site, later):
     site.script.post("s", PROFILE)
     await until(lambda: operator.held_studies(site.home.path))
     site.kill()
-    operator.reject(site.home.path, "s")
+    await asyncio.to_thread(operator.reject, site.home.path, "s")
     site.home.policy_file.write_text(later)
     site.start()
     assert "declined it" in (await site.script.answer("s")).refusal.reason

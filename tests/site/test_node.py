@@ -264,7 +264,7 @@ async def test_held_studies_wait_for_the_hospital(site):
     assert len(site.script.sent("summary", "refuse")) == 1
 
     operator.approve(site.home.path, "yes")
-    operator.reject(site.home.path, "no")
+    await asyncio.to_thread(operator.reject, site.home.path, "no")
     assert (await site.script.answer("yes")).route == "summary"
     assert (await site.script.answer("no")).refusal.status == "declined"
     with pytest.raises(operator.NotFound):

@@ -18,6 +18,7 @@ from fedeffect.site.access.coordinators import Coordinators, Seating
 from fedeffect.site.home import SiteHome
 
 _SEVERITY_STYLES = {"error": "bold red", "warning": "yellow", "note": "dim"}
+_NOT_TOLD = "The network has NOT been told. Leave the node running until it is, or run this command again."
 
 
 @options.node_command
@@ -124,14 +125,20 @@ def approve(study: str, home: Path) -> None:
 @options.study_id
 @options.node_home
 def reject(study: str, home: Path) -> None:
-    """Decline a held or approved study. Nothing more of it will leave this site."""
-    operator.reject(home, study)
+    """Decline a study, or stop one that is running. Nothing more of it will leave this site."""
+    if not operator.reject(home, study):
+        note(_NOT_TOLD)
     with suppress(operator.LogBroken):
         if any((entry.study, entry.kind) == (study, "summary") for entry in operator.release_log(home)):
             raise Failure(
-                f"Nothing more of {study} will leave, but summaries have already left, and a result may hold "
-                "them. `site log --study` lists them.",
+                f"Nothing more of {study} will leave, but summaries have already left, and a version that "
+                "was published before now may hold them. `site log --study` lists them.",
                 FAILED,
+            )
+        if operator.is_unheard_of(home, study):
+            raise Failure(
+                f"This site has not seen a study {study!r}, so check the id. If one comes, it is declined.",
+                BAD_INPUT,
             )
     note(f"Declined {study}.")
 
@@ -143,8 +150,9 @@ def coordinators(home: Path, accept: str | None) -> None:
     """Show the network's coordinators, and those that this site has accepted to seal its sums to."""
     known = Coordinators(SiteHome(home))
     committee = asyncio.run(known.fetch())
-    if accept is not None:
-        known.accept(committee, [name.strip() for name in accept.split(",")])
+    names = [name.strip() for name in (accept or "").split(",")]
+    if accept is not None and not operator.accept_coordinators(home, committee, names):
+        note("The network has NOT been told. Run this command again.")
     present, accepted = Seating.of(committee), known.accepted()
     show(text(f"Present:  {_seated(present)}\nAccepted: {_seated(accepted)}"))
     if accepted and accepted.seats != present.seats:
@@ -172,7 +180,7 @@ def withdraw(home: Path) -> None:
         "This site has withdrawn, and its copies of the table are gone. `fedeffect site rejoin` undoes that."
     )
     if not is_told:
-        note("The network has NOT been told. Leave the node running until it is, or run this command again.")
+        note(_NOT_TOLD)
 
 
 @site.command()

@@ -111,6 +111,7 @@ class SiteNode:
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
         self._membership = Membership(home, events, self._exchange, self._note_standing)
         self._machine, self._is_withdrawn = self._membership.machine, self._membership.store.is_withdrawn
+        self._membership.store.reject(*self._responder.approvals.rejected_here())
         self._link = Link(home, gate, self._dialler, events, self._membership)
         self._may_answer = asyncio.Event()
         self._worker = Worker(

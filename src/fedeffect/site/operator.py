@@ -1,21 +1,23 @@
 """What a hospital's operator can do to its site, whether or not the node is running."""
 
 import asyncio
+import re
 import sqlite3
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from fedeffect.identity.addresses import HomeError
-from fedeffect.site.access.approvals import Approvals, Decision, HeldStudy
+from fedeffect.site.access.approvals import Approvals, HeldStudy
+from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.decisions.machine import Machine
-from fedeffect.site.decisions.membership import reconcile
+from fedeffect.site.decisions.membership import node_name, reconcile
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
@@ -26,7 +28,8 @@ from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
 from fedeffect.study.model import Question
 from fedeffect.support.disk import NO_ROOM
-from fedeffect.wire.decisions import Exchange
+from fedeffect.wire.committee import Committee
+from fedeffect.wire.decisions import Exchange, place_of
 from fedeffect.wire.dial import Dialler, Rejected, Unreachable
 
 __all__ = [
@@ -36,10 +39,12 @@ __all__ = [
     "LogEntry",
     "NodeSilent",
     "NotFound",
+    "accept_coordinators",
     "approve",
     "check_table",
     "held_studies",
     "in_words",
+    "is_unheard_of",
     "reject",
     "rejoin",
     "release_log",
@@ -50,6 +55,7 @@ __all__ = [
 
 _TELLING_S, _ASKING_S, _DELETING_S, _LOOK_S = 4.0, 10.0, 60.0, 0.1
 """How long a command waits for a running node to do each, and how often it looks; all judgements."""
+_STUDY_ID = re.compile(r"[\w.-]{1,64}")
 
 
 class NodeSilent(Exception):
@@ -78,8 +84,8 @@ def released_bytes(home: Path, sha256: str) -> bytes:
 
 
 def held_studies(home: Path) -> list[HeldStudy]:
-    with _database(home) as database:
-        return Approvals(database).held()
+    with _approvals(home) as approvals:
+        return approvals.held()
 
 
 def in_words(home: Path, question: Question) -> list[str]:
@@ -90,11 +96,48 @@ def in_words(home: Path, question: Question) -> list[str]:
 
 
 def approve(home: Path, study: str) -> None:
-    _decide(home, study, "approved")
+    """An approval is of what one machine has shown, so it counts only on the machine that answers."""
+    site = _site(home)
+    if not _is_running(site):
+        _is_in_step(site)
+    if _another_answers(site):
+        raise NotFound(
+            f"Another of this hospital's machines answers now, so {study!r} was not approved. "
+            "Run `fedeffect site held` and `approve` there."
+        )
+    with _approvals(home) as approvals:
+        if not approvals.is_rejected(study) and approvals.decide(study, "approved"):
+            return
+        if study in approvals.waiting():
+            raise NotFound(
+                f"The study {study!r} now asks another question, or passes the budget. "
+                "Read it with `fedeffect site held`."
+            )
+        raise NotFound(f"No study {study!r} is waiting for approval at this site.")
 
 
-def reject(home: Path, study: str) -> None:
-    _decide(home, study, "rejected")
+def reject(home: Path, study: str) -> bool:
+    """Stops any study, on every machine of the hospital. Returns whether the network has been told."""
+    site = _site(home)
+    if not _STUDY_ID.fullmatch(study):
+        raise NotFound(f"{study!r} is not the id of a study.")
+    BookStore(site).reject(study)
+    with _approvals(home) as approvals:
+        approvals.decide(study, "rejected")
+    return _is_in_step(site)
+
+
+def is_unheard_of(home: Path, study: str) -> bool:
+    """Whether this machine answers for the site, and has neither held nor answered the study."""
+    with _approvals(home) as approvals:
+        was_held = approvals.was_held(study)
+    return not (was_held or _another_answers(_site(home)) or any(e.study == study for e in release_log(home)))
+
+
+def accept_coordinators(home: Path, committee: Committee, names: Collection[str]) -> bool:
+    """Returns whether the network has been told."""
+    site = _site(home)
+    return _decide_in_step(site, lambda: Coordinators(site).accept(committee, names))
 
 
 def withdraw(home: Path) -> bool:
@@ -137,20 +180,36 @@ def withdraw(home: Path) -> bool:
 
 
 def rejoin(home: Path) -> bool:
-    """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told.
-
-    It asks the network first, since a rejoining ends only what its machine knows.
-    """
+    """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told."""
     site = _site(home)
+    return _decide_in_step(site, BookStore(site).rejoin)
 
-    def exchange() -> bool:
-        with suppress(Unreachable, Rejected, LogBroken):
-            return _exchange(site, _ASKING_S)
-        return False
 
-    is_current = exchange()
-    BookStore(site).rejoin()
-    return is_current and exchange()
+def _decide_in_step(site: SiteHome, decide: Callable[[], None]) -> bool:
+    """Asks the network first, since an entry ends only what its machine knows. Returns whether it is told."""
+    is_current = _is_in_step(site)
+    decide()
+    return is_current and _is_in_step(site)
+
+
+def _is_in_step(site: SiteHome) -> bool:
+    """Reconciles the log with the network's, and says whether that worked."""
+    with suppress(Unreachable, Rejected, LogBroken):
+        return _exchange(site, _ASKING_S)
+    return False
+
+
+def _is_running(site: SiteHome) -> bool:
+    try:
+        with suppress(DatabaseDamaged, LogBroken), open_gate(site, briefly=True):
+            pass
+    except AlreadyRunning:
+        return True
+    return False
+
+
+def _another_answers(site: SiteHome) -> bool:
+    return BookStore(site).read().answering not in ("", place_of(node_name(site)))
 
 
 def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lambda: None) -> bool:
@@ -188,24 +247,17 @@ def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lam
     return False
 
 
-def _decide(home: Path, study: str, decision: Decision) -> None:
-    with _database(home) as database:
-        approvals = Approvals(database)
-        if approvals.decide(study, decision):
-            return
-        if study in approvals.waiting():
-            raise NotFound(
-                f"The study {study!r} now asks another question, or passes the budget. "
-                "Read it with `fedeffect site held`."
-            )
-        raise NotFound(f"No study {study!r} is waiting for approval at this site.")
-
-
 def _site(path: Path) -> SiteHome:
     home = SiteHome(path)
     if not home.policy_file.exists():
         raise HomeError(f"{path} is not the home of a site: it has no policy.toml")
     return home
+
+
+@contextmanager
+def _approvals(path: Path) -> Iterator[Approvals]:
+    with _database(path) as database:
+        yield Approvals(database, BookStore(SiteHome(path)).rejected)
 
 
 @contextmanager

@@ -20,10 +20,13 @@ PAGE_BYTES = 256 << 10
 NOT_LEASED = 412
 """The status with which a registration or an answer is refused, if its lease is not the ledger's."""
 
-Kind = Literal["withdrawal", "rejoining", "policy", "seating", "removal", "return", "doubt"]
-"""A hospital makes the first four. A `seating` holds the coordinators that it seals its sums to. A `removal`
-is an operator's, and a `return` is the registration that ends it.
-A `doubt` says that entries may have been lost, and stands until a rejoining."""
+Kind = Literal["withdrawal", "rejoining", "policy", "seating", "rejection", "removal", "return", "doubt"]
+"""A hospital makes the first five. A `seating` holds the coordinators that it seals its sums to. A
+`rejection` is named `rejection/STUDY`, and stands for good. A `removal` is an operator's, and a `return` is
+the registration that ends it. A `doubt` says that entries may have been lost, and stands until a
+rejoining."""
+
+REJECTED = "The hospital reviewed this study and declined it."
 
 
 class Decision(Wire, frozen=True, omit_defaults=True):
@@ -63,6 +66,7 @@ class Log:
             for entry in self.entries.values()
             if entry.name not in (ended if entry.kind == "removal" else proved)
         ]
+        self.rejected = {entry.name.removeprefix("rejection/") for entry in self.standing("rejection")}
 
     def standing(self, *kinds: Kind) -> list[Decision]:
         return [entry for entry in self._standing if entry.kind in kinds]
@@ -79,6 +83,11 @@ class Log:
 
 def names(entries: Iterable[Decision]) -> tuple[str, ...]:
     return tuple(sorted({entry.name for entry in entries}))
+
+
+def rejection(study: str) -> Decision:
+    """Every machine that rejects the study makes the same entry."""
+    return Decision(kind="rejection", name=f"rejection/{study}")
 
 
 def stamped_withdrawal(stamp: int) -> Decision:
@@ -103,6 +112,11 @@ class Lease(Wire, frozen=True):
 
     def __str__(self) -> str:
         return f"{self.log}/{self.node}"
+
+
+def place_of(node: str) -> str:
+    """What all runs of a node on one machine have in common."""
+    return node.partition(".")[0]
 
 
 class Exchange(Wire, frozen=True):

@@ -1,11 +1,19 @@
 """What a hospital is told of its own decisions and log, and whether it may change its mind."""
 
+import asyncio
+import shutil
+
+import pytest
 from click.testing import CliRunner
 
 from fedeffect.cli.site import log, reject
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from tests.site.harness import Hospital, question, until
+
+
+async def rejected(site, study):
+    return await asyncio.to_thread(CliRunner().invoke, reject, [study, "--home", str(site.home.path)])
 
 
 async def test_an_approval_can_be_taken_back(tmp_path):
@@ -15,8 +23,8 @@ async def test_an_approval_can_be_taken_back(tmp_path):
         site.script.post("s", first_step(question()))
         await until(lambda: operator.held_studies(site.home.path))
         site.kill()
-        operator.approve(site.home.path, "s")
-        operator.reject(site.home.path, "s")
+        await asyncio.to_thread(operator.approve, site.home.path, "s")
+        await asyncio.to_thread(operator.reject, site.home.path, "s")
         site.start()
         assert (await site.script.answer("s")).refusal.status == "declined"
 
@@ -44,4 +52,45 @@ async def test_a_rejection_says_if_summaries_have_already_left(tmp_path):
         await until(lambda: operator.held_studies(site.home.path))
         operator.approve(site.home.path, "s")
         await site.script.answer("s")
-        assert "already left" in CliRunner().invoke(reject, ["s", "--home", str(site.home.path)]).output
+        assert "already left" in (await rejected(site, "s")).output
+
+
+@pytest.mark.parametrize("where", ["here", "on a standby"])
+async def test_a_study_that_was_never_held_is_stopped_by_a_rejection_on_any_machine(tmp_path, where):
+    async with Hospital(tmp_path) as site:
+        site.start()
+        assert (await site.script.ask("s", first_step(question()))).route == "summary"
+        home = site.home.path
+        if where != "here":
+            site.kill()
+            home = shutil.copytree(home, tmp_path / "standby")
+            site.start()
+        assert await asyncio.to_thread(operator.reject, home, "s")
+        assert site.script.log.rejected == {"s"}
+        assert "declined it" in (await site.script.ask("s", first_step(question()), 1)).refusal.reason
+
+
+async def test_a_mistyped_rejection_does_not_pass_for_the_one_that_was_meant(tmp_path):
+    async with Hospital(tmp_path) as site:
+        done = await rejected(site, "typo")
+        assert done.exit_code == 2 and "check the id" in done.output
+
+
+async def test_an_earlier_releases_rejection_enters_the_log(tmp_path):
+    async with Hospital(tmp_path) as site:
+        with operator._database(site.home.path) as database:
+            database.change("INSERT INTO approvals VALUES ('s', '', 'ann', '', '', 'rejected')")
+        site.start()
+        assert await until(lambda: site.script.log.rejected) == {"s"}
+
+
+async def test_a_machine_that_no_longer_answers_takes_no_approval(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nhold = true\n')
+        site.start()
+        site.script.post("s", first_step(question()))
+        await until(lambda: operator.held_studies(site.home.path))
+        site.kill()
+        site.script.node = "elsewhere.1"
+        with pytest.raises(operator.NotFound, match="Another of this hospital's machines"):
+            await asyncio.to_thread(operator.approve, site.home.path, "s")

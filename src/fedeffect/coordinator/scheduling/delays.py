@@ -19,7 +19,8 @@ Both limits are judgements."""
 
 
 def awaited(components: Components, active: ActiveStudy) -> set[str]:
-    return active.silent - components.ledger_cache.roster.withdrawn
+    basis = active.basis(components.ledger_cache.roster)
+    return (active.silent - basis.withdrawn - basis.rejecting) | basis.unconfirmed
 
 
 def delays(components: Components, active: ActiveStudy) -> dict[str, api.Delay]:

@@ -279,6 +279,8 @@ class Driver:
 
     def _at_end_of_round(self, active: ActiveStudy, time: float) -> Action | None:
         basis = active.basis(self._ledger_cache.roster)
+        if basis.unconfirmed:
+            return None
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
         if verdict.action == "wait":
             return partial(self._components.stages.end, active) if _is_stranded(active) else None

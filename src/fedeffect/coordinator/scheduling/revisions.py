@@ -59,7 +59,8 @@ class Revisions:
             self._components.ledger_cache.roster,
             self._components.answer_store.entries(late.key),
         )
-        return frozenset(roster.withdrawn), [(entries.get(site), roster.entry(site)) for site in late.absent]
+        consent = [*map(frozenset, (roster.withdrawn, roster.rejecting(late.id), roster.unconfirmed))]
+        return consent, [(entries.get(site), roster.entry(site)) for site in late.absent]
 
     async def _revise(self, late: LateStudy) -> None:
         circumstances = self._circumstances(late)

@@ -32,7 +32,7 @@ its patients, which is a judgement. It is also if only with them can a miscoded 
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 HELD = "It held the study until its hospital approves it, or accepts the coordinators."
-WITHDRAWN = Answer(refusal=Refusal(status="declined", reason="It has withdrawn from the network."))
+WITHDRAWN = "It has withdrawn from the network."
 MAX_NAMED = 8
 
 
@@ -99,9 +99,9 @@ def can_spare(
     return rule.wait_s < math.inf and _shortfall(rule, _rows(participants, answers), without) is None
 
 
-def withdrawal(answer: Answer | None) -> Answer:
-    """What stands for the answer of a site that has withdrawn. A cohort that it told still counts."""
-    return replace(answer or WITHDRAWN, summary=None, refusal=WITHDRAWN.refusal)
+def declined(answer: Answer | None, reason: str) -> Answer:
+    """What stands for the answer of a site that has left the study. A cohort that it told still counts."""
+    return replace(answer or Answer(), summary=None, refusal=Refusal(status="declined", reason=reason))
 
 
 def version_gap_s(sites: int, version: int) -> float:

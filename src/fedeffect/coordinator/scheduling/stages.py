@@ -127,6 +127,9 @@ class Stages:
 
     async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
+        if closing.basis.unconfirmed:
+            active.held_on = closing.basis
+            return
         participants = rounds.close(closing.participants, closing.answers)
         round, silent = active.stage.round, active.silent - closing.answers.keys()
         assert round is not None
@@ -360,7 +363,7 @@ class Stages:
         return (
             all(view.get(roster.next_key(site)) is None for site in closing.participants)
             and view.count(records.DECISIONS) <= len(roster.decisions)
-            and active.basis(roster).withdrawn == closing.basis.withdrawn
+            and active.basis(roster).has_the_consent_of(closing.basis)
         )
 
     async def _count(

@@ -17,6 +17,7 @@ from fedeffect.wire.decisions import (
     Exchanged,
     Kind,
     names,
+    place_of,
     stamped_withdrawal,
 )
 
@@ -92,7 +93,7 @@ class DecisionService:
 
     def _may_take_over(self, site: str, exchange: Exchange) -> bool:
         holder = self._roster.lease(site).node
-        is_same_place = holder.partition(".")[0] == exchange.node.partition(".")[0]
+        is_same_place = place_of(holder) == place_of(exchange.node)
         is_restart = exchange.starting and is_same_place and holder != exchange.node
         return is_restart or self.is_vacant(site, exchange.node)
 
@@ -113,12 +114,14 @@ class DecisionService:
 
     async def _make_final(self, site: str) -> None:
         """No entry is shown or acknowledged before this, whoever wrote it."""
-        if site in self._roster.withdrawn:
+        log, has_left = self._roster.log(site), site in self._roster.withdrawn
+        if has_left or log.rejected:
             self._wake(site)
-            await self._fence_versions(f"{records.FENCED}{site}/{self._roster.log(site).digest}")
+            key = f"{records.FENCED}{site}/{log.digest}"
+            await self._fence_versions(key, lambda study: has_left or study in log.rejected)
         await self._keeper.secure()
 
-    async def _fence_versions(self, key: str) -> None:
+    async def _fence_versions(self, key: str, is_out_of: Callable[[str], bool]) -> None:
         """A coordinator may have read the register just before a withdrawal, and be about to publish.
 
         One that begins from a later stage reads it afterwards. `key` notes that this has been done, since a
@@ -134,7 +137,6 @@ class DecisionService:
                 if stage.round and (stage.round.final or submitted.dry_run) and not stage.closed:
                     await self._components.stages.fence(study, number, stage)
 
-        await for_each(
-            (line.id for line in self._ledger_cache.order if not line.closed), fence, FENCES_AT_ONCE
-        )
+        studies = [line.id for line in self._ledger_cache.order if not line.closed and is_out_of(line.id)]
+        await for_each(studies, fence, FENCES_AT_ONCE)
         await self._components.ledger.create(key, b"")

@@ -12,6 +12,7 @@ from fedeffect.coordinator.state.records import Answer, Participants, Stage, Sub
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.study.model import Study
 from fedeffect.wire.api import PROTOCOL
+from fedeffect.wire.decisions import REJECTED
 from fedeffect.wire.site_api import Need, Task
 
 _UNTOLD = Answer()
@@ -22,6 +23,12 @@ class Basis(NamedTuple):
 
     changes: int  # to its answers and its bounds
     withdrawn: frozenset[str]
+    rejecting: frozenset[str]
+    unconfirmed: frozenset[str]
+    """The sites whose summaries may not be used yet, since a restore may have lost a decision of theirs."""
+
+    def has_the_consent_of(self, other: "Basis") -> bool:
+        return self == other._replace(changes=self.changes)
 
 
 class ActiveStudy:
@@ -111,11 +118,17 @@ class ActiveStudy:
         return rounds.can_spare(self.rule, self.participants, self.answers, missing)
 
     def basis(self, roster: Roster) -> Basis:
-        return Basis(self._changes, frozenset(self._asked & roster.withdrawn))
+        withdrawn = frozenset(self._asked & roster.withdrawn)
+        rejecting = frozenset(self._asked & roster.rejecting(self.id))
+        doubted = (site for site in roster.unconfirmed if self.answers.get(site, _UNTOLD).summary)
+        return Basis(self._changes, withdrawn, rejecting, frozenset(doubted) - withdrawn - rejecting)
 
     def answers_on(self, basis: Basis) -> dict[str, Answer]:
-        """The answers, with none from a site that has withdrawn, even if it had answered."""
-        return self.answers | {site: rounds.withdrawal(self.answers.get(site)) for site in basis.withdrawn}
+        """The answers, with none from a site that has withdrawn or rejected it, even if it had answered."""
+        left = dict.fromkeys(basis.rejecting, REJECTED) | dict.fromkeys(basis.withdrawn, rounds.WITHDRAWN)
+        return self.answers | {
+            site: rounds.declined(self.answers.get(site), why) for site, why in left.items()
+        }
 
     def unbounded(self, roster: Roster) -> list[str]:
         """The sites that have not told their cohorts' sizes, and have no bound from their latest tables."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from contextlib import suppress
 from functools import cache, partial
 
@@ -148,6 +148,9 @@ class Roster:
         self.turn_seen_at: dict[str, float] = {}
         self.withdrawn: set[str] = set()
         """The sites that have registered, and have a withdrawal or a removal that stands."""
+        self.unconfirmed: set[str] = set()
+        """The sites with a doubt that stands, whose hospitals may have withdrawn."""
+        self._rejecting: dict[str, set[str]] = {}  # by study
         self.unprofiled: set[str] = set()
         """The members that have not registered since a release that sent no standing profile."""
         self.revoked: set[str] = set()
@@ -183,6 +186,10 @@ class Roster:
         if entry.id not in (held := self.log(site).entries):
             self.logs[site] = Log((*held.values(), entry))
             self.decisions.append(SiteDecision(site, entry))
+            log = self.logs[site]
+            (self.unconfirmed.add if log.standing("doubt") else self.unconfirmed.discard)(site)
+            for study in log.rejected:
+                self._rejecting.setdefault(study, set()).add(site)
             if site in self.sites and self._is_out(site) != (site in self.withdrawn):
                 self._note_change(site)
 
@@ -210,6 +217,9 @@ class Roster:
 
     def _is_out(self, site: str) -> bool:
         return bool(self.log(site).standing("withdrawal", "removal"))
+
+    def rejecting(self, study: str) -> Set[str]:
+        return self._rejecting.get(study, frozenset())
 
     def log(self, site: str) -> Log:
         return self.logs.get(site, _NO_DECISIONS)

@@ -1,5 +1,6 @@
 """Studies that wait for the hospital's own decision."""
 
+from collections.abc import Callable
 from datetime import datetime
 from typing import Literal
 
@@ -28,8 +29,9 @@ class HeldStudy(msgspec.Struct, frozen=True):
 class Approvals:
     """The hospital's decisions. Each covers only the question that was shown, even under one study id."""
 
-    def __init__(self, database: Database) -> None:
-        self._database = database
+    def __init__(self, database: Database, rejected: Callable[[], set[str]] = set) -> None:
+        """`rejected` gives the studies that the hospital's log rejects, whichever machine entered them."""
+        self._database, self._rejected = database, rejected
 
     def ask(
         self, task: Task, question: Question, since: datetime, *, over_budget: bool = False
@@ -57,9 +59,17 @@ class Approvals:
 
     def is_rejected(self, study: str) -> bool:
         """A rejection holds for the whole study, whatever the policy has become."""
-        return bool(
+        return study in self._rejected() or bool(
             self._database.value("SELECT 1 FROM approvals WHERE study = ? AND decision = 'rejected'", study)
         )
+
+    def rejected_here(self) -> list[str]:
+        """Releases up to 0.5.0 kept these nowhere else."""
+        rows = self._database.rows("SELECT DISTINCT study FROM approvals WHERE decision = 'rejected'")
+        return [study for (study,) in rows]
+
+    def was_held(self, study: str) -> bool:
+        return bool(self._database.value("SELECT 1 FROM approvals WHERE study = ?", study))
 
     def held(self) -> list[HeldStudy]:
         """The studies that wait, which then count as shown to the hospital."""
@@ -67,6 +77,7 @@ class Approvals:
             "SELECT study, analyst, title, strftime('%Y-%m-%dT%H:%M:%S+00:00', since), question, "
             "(study, question) IN over_budget FROM approvals WHERE decision IS NULL ORDER BY since, rowid"
         )
+        rows = [row for row in rows if row[0] not in self._rejected()]
         with self._database.transaction() as database:
             database.executemany(
                 "INSERT OR IGNORE INTO shown VALUES (?, ?)", [(row[0], row[4]) for row in rows]
@@ -77,9 +88,8 @@ class Approvals:
         ]
 
     def waiting(self) -> set[str]:
-        return {
-            study for (study,) in self._database.rows("SELECT study FROM approvals WHERE decision IS NULL")
-        }
+        rows = self._database.rows("SELECT study FROM approvals WHERE decision IS NULL")
+        return {study for (study,) in rows} - self._rejected()
 
     def decide(self, study: str, decision: Decision) -> bool:
         """Records a decision. Returns False if there is none to make. An approval can be taken back.

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.support.caching import cached_property
-from fedeffect.wire.decisions import Decision, Log, names
+from fedeffect.wire.decisions import Decision, Log, names, rejection
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,8 @@ class Book:
     """The fingerprint of the policy file, as it was when last entered or cut."""
     applied: tuple[str, ...] = ()
     """The names of the policies that the file has been kept within. A change to it replaces just these."""
+    answering: str = ""
+    """The place of the machine that had the lease, as of the last exchange."""
 
     @cached_property
     def log(self) -> Log:
@@ -35,6 +37,10 @@ class Book:
         ends = names(self.log.standing("withdrawal", "removal", "doubt"))
         entry = Decision(kind="rejoining", name=f"rejoining/{nonce}", number=self.log.next_number, ends=ends)
         return self.learn(signer, [signer.signed(entry)])
+
+    def reject(self, signer: Signer, studies: Iterable[str]) -> "Book":
+        news = sorted({*studies} - self.log.rejected)
+        return self.learn(signer, [signer.signed(rejection(study)) for study in news])
 
     def accept_seating(self, signer: Signer, nonce: str, content: bytes) -> "Book":
         ends = names(self.log.standing("seating"))

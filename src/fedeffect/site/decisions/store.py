@@ -16,7 +16,7 @@ from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.home import SiteHome
 from fedeffect.support.caching import cached_property
-from fedeffect.wire.decisions import Decision, Exchanged
+from fedeffect.wire.decisions import Decision, Exchanged, place_of
 
 
 class BookStore:
@@ -58,6 +58,12 @@ class BookStore:
     def rejoin(self) -> None:
         self._change(lambda book: book.rejoin(self._signer, secrets.token_hex(8)))
 
+    def reject(self, *studies: str) -> None:
+        self._change(lambda book: book.reject(self._signer, studies))
+
+    def rejected(self) -> set[str]:
+        return self.read().log.rejected
+
     def accept_seating(self, content: bytes) -> None:
         self._change(lambda book: book.accept_seating(self._signer, secrets.token_hex(8), content))
 
@@ -68,7 +74,11 @@ class BookStore:
         return [e.content for e in entries if e.kind == "seating" and self._signer.is_hospitals(e)]
 
     def learn(self, reply: Exchanged) -> Book:
-        return self._change(lambda book: book.learn(self._signer, reply.entries))
+        def learn(book: Book) -> Book:
+            book = book.learn(self._signer, reply.entries)
+            return dataclasses.replace(book, answering=place_of(reply.lease.node))
+
+        return self._change(learn)
 
     def carry_over(self) -> Book:
         return self._change(lambda book: book)

@@ -8,7 +8,7 @@ blanked summary.
 import dataclasses
 import re
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
@@ -42,9 +42,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of, uses
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.committee import Committee, Parcel
-from fedeffect.wire.decisions import Exchange
-
-REJECTED = "The hospital reviewed this study and declined it."
+from fedeffect.wire.decisions import REJECTED, Exchange
 
 # The lengths here are judgements, within what the API and the ledger allow.
 REASON_LENGTH = 600
@@ -111,10 +109,12 @@ Outgoing = (
 
 
 class Gate:
-    def __init__(self, site: str, log: ReleaseLog, database: Database) -> None:
+    def __init__(
+        self, site: str, log: ReleaseLog, database: Database, rejected: Callable[[], set[str]] = set
+    ) -> None:
         self._site, self.log = site, log
         self._outbox, self._budget = Outbox(database), Budget(database)
-        self._approvals, self._writing = Approvals(database), threading.Lock()
+        self._approvals, self._writing = Approvals(database, rejected), threading.Lock()
         self._witness = Witness(database)
         self._witness.mark_any_gap(log)
         last = log.time_when_opened  # rounded down to a second

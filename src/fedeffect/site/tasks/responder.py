@@ -35,13 +35,14 @@ from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.copies import cohorts_folder, drop_copies
 from fedeffect.site.database import Database
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.site.omop.permitted import PermittedCohort, check_usable
-from fedeffect.site.release.gate import REJECTED, ProposedRefusal, ProposedSummary, denied_use
+from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary, denied_use
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables import repeats
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -66,6 +67,7 @@ from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.faults import is_inherent
 from fedeffect.wire import site_api
+from fedeffect.wire.decisions import REJECTED
 
 _OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
 _ROOM_EVERY_S = 2.0
@@ -140,7 +142,7 @@ class Responder:
         self._names: tuple[str, ...] = ()  # of the columns that were last offered
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self._snapshots, home.pins_folder)
-        self.approvals = Approvals(database)
+        self.approvals = Approvals(database, BookStore(home).rejected)
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
         self.cores = Offloader(events)
