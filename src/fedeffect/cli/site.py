@@ -4,6 +4,7 @@ import asyncio
 import sys
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
@@ -93,23 +94,30 @@ def held(home: Path, as_json: bool) -> None:
     if as_json:
         return options.print_json(studies)
     for study in studies:
-        plain = msgspec.to_builtins(study.question)
-        asked = {key: value for key, value in plain.items() if value not in (None, (), {})}
+        plain = _without_nulls(msgspec.to_builtins(study.question))
+        asked = {key: value for key, value in plain.items() if value not in ([], {})}
         if not study.question.seed:
             del asked["seed"]
-        for section in asked.keys() & {"follow_up", "proxies", "new_users", "entry"}:
-            asked[section] = {key: value for key, value in asked[section].items() if value is not None}
-        for lookback in asked.get("lookbacks", {}).values():
-            if lookback["unit"] is None:
-                del lookback["unit"]
         heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
         if study.over_budget:
             heading += "\nWith this analyst's other recent studies, it could single out a patient."
         words = operator.in_words(home, study.question) if study.question.is_omop else []
         show(text(heading, "bold"), *words, tomli_w.dumps(asked))
+    if unsealed := operator.waiting_to_seal(home):
+        note(
+            f"This site has too few patients to answer {', '.join(unsealed)} without sealing its sums, and "
+            "may not seal to the present coordinators. See `fedeffect site coordinators`."
+        )
     if studies:
         return note("Answer with `fedeffect site approve ID` or `reject ID`.")
-    return note("No study is waiting. If an analyst sees one held here, try `fedeffect site coordinators`.")
+    return note("No study is waiting for approval.")
+
+
+def _without_nulls(value: Any) -> Any:
+    """TOML has none."""
+    if isinstance(value, dict):
+        return {key: _without_nulls(each) for key, each in value.items() if each is not None}
+    return [*map(_without_nulls, value)] if isinstance(value, list | tuple) else value
 
 
 @site.command()

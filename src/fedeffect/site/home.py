@@ -92,6 +92,11 @@ class SiteHome(Home):
         return self.data / "in-hand.json"
 
     @cached_property
+    def waits_to_seal_file(self) -> Path:
+        """By this a running node tells `site held` of the studies that wait until it may seal."""
+        return self.record_folder / "waits-to-seal"
+
+    @cached_property
     def copies_gone_file(self) -> Path:
         """By this a running node tells `site withdraw` that it has deleted them."""
         return self.record_folder / "withdrawal-copies-gone"

@@ -49,6 +49,7 @@ __all__ = [
     "rejoin",
     "release_log",
     "released_bytes",
+    "waiting_to_seal",
     "withdraw",
 ]
 
@@ -88,6 +89,14 @@ def held_studies(home: Path) -> list[HeldStudy]:
         return approvals.held()
 
 
+def waiting_to_seal(home: Path) -> list[str]:
+    """The studies that the running node can answer only sealed, while it may not seal."""
+    site = _site(home)
+    with suppress(FileNotFoundError):
+        return site.waits_to_seal_file.read_text().split() if _is_running(site) else []
+    return []
+
+
 def in_words(home: Path, question: Question) -> list[str]:
     """Sentences that say what a study of OMOP tables asks, with its concepts' names."""
     from fedeffect.site.omop import wording  # which loads DuckDB
@@ -110,8 +119,8 @@ def approve(home: Path, study: str) -> None:
             return
         if study in approvals.waiting():
             raise NotFound(
-                f"The study {study!r} now asks another question, or passes the budget. "
-                "Read it with `fedeffect site held`."
+                f"The study {study!r} has not been shown, or now asks another question, or passes the "
+                "budget. Read it with `fedeffect site held`."
             )
         raise NotFound(f"No study {study!r} is waiting for approval at this site.")
 

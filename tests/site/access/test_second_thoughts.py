@@ -3,12 +3,14 @@
 import asyncio
 import shutil
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
-from fedeffect.cli.site import log, reject
+from fedeffect.cli.site import held, log, reject
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
+from fedeffect.study.model import Question
 from tests.site.harness import Hospital, question, until
 
 
@@ -94,3 +96,32 @@ async def test_a_machine_that_no_longer_answers_takes_no_approval(tmp_path):
         site.script.node = "elsewhere.1"
         with pytest.raises(operator.NotFound, match="Another of this hospital's machines"):
             await asyncio.to_thread(operator.approve, site.home.path, "s")
+
+
+def test_a_held_study_is_shown_whatever_it_leaves_unset(tmp_path, monkeypatch):
+    follow_up = {"time": "days", "horizon": 90, "on_treatment": {"stop": "stopped"}}
+    asked = msgspec.to_builtins(question()) | {"outcome_type": "survival", "follow_up": follow_up}
+    study = operator.HeldStudy("s", "ann", "", "today", msgspec.convert(asked, Question))
+    monkeypatch.setattr(operator, "held_studies", lambda _: [study])
+    (tmp_path / "policy.toml").touch()
+    assert 'stop = "stopped"' in CliRunner().invoke(held, ["--home", str(tmp_path)]).output
+
+
+WAITS_TO_SEAL = """
+from fedeffect.site.tasks.scheduler import Scheduler
+update = Scheduler.update
+def waiting(self, *told):
+    update(self, *told)
+    for job in self.jobs.values():
+        job.state = "waits_to_seal"
+Scheduler.update = waiting
+"""
+
+
+async def test_a_study_that_waits_until_the_site_may_seal_is_named(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start(WAITS_TO_SEAL)
+        site.script.post("small", first_step(question()))
+        await until(lambda: operator.waiting_to_seal(site.home.path))
+        said = CliRunner().invoke(held, ["--home", str(site.home.path)]).output
+        assert "small" in said and "seal" in said

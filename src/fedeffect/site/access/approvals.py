@@ -94,12 +94,11 @@ class Approvals:
     def decide(self, study: str, decision: Decision) -> bool:
         """Records a decision. Returns False if there is none to make. An approval can be taken back.
 
-        Once a question has been shown under an id, approving that id covers no other.
+        An approval covers only a question that has been shown.
         """
         statement = "UPDATE approvals SET decision = ? WHERE study = ?"
         if decision == "approved":
-            statement += " AND decision IS NULL"
-            statement += " AND ((study, question) IN shown OR study NOT IN (SELECT study FROM shown))"
+            statement += " AND decision IS NULL AND (study, question) IN shown"
         return self._database.change(statement, decision, study) > 0
 
     def forget_undecided(self, study: str) -> None:
