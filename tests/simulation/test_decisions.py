@@ -4,8 +4,18 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.toy import HomeInMemory, install
-from tests.simulation.decision_scenario import Events, History, HospitalMachine, denied_by
+from fedeffect.wire import site_api
+from fedeffect.wire.decisions import SealedPolicy
+from tests.coordinator.toy import COLUMNS, HomeInMemory, install
+from tests.simulation.decision_scenario import (
+    SEAL,
+    SITE,
+    Events,
+    History,
+    HospitalMachine,
+    denied_by,
+    policy_denying,
+)
 from tests.simulation.restore_scenario import relabelled, restart
 from tests.simulation.world import simulate
 
@@ -58,5 +68,22 @@ def test_a_withdrawal_outlasts_any_one_home_from_the_moment_that_it_is_acknowled
         assert [entry.kind for entry in standby.disk.book.log.standing("withdrawal", "doubt")] == [
             "withdrawal"
         ]
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("call", ["register", "received"])
+def test_a_policy_that_is_tightened_on_a_machine_with_no_log_binds_an_upgraded_standby(call):
+    async def scenario(world):
+        history, main, standby = await begin(world)
+        policy = SealedPolicy(number=2, content=SEAL.sealed(policy_denying(["hiv"]), "2"), key=SEAL.key)
+        message = {
+            "register": site_api.Registration(rows=100, columns=COLUMNS, protocol=4, policy=policy),
+            "received": site_api.Enquiry(policy=policy),
+        }[call]
+        await main.ask(lambda sites: getattr(sites, call)(SITE, message))
+        standby.start()
+        await asyncio.sleep(15)
+        assert history.answers and denied_by(standby.disk.policy) == {"hiv"}
 
     simulate(scenario, 0, sizes=(3,))

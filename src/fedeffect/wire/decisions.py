@@ -100,6 +100,14 @@ def numbered_policy(key: str, number: int, content: bytes) -> Decision:
     return Decision(kind="policy", name=f"policy/{key}/{number}", key=key, content=content)
 
 
+class SealedPolicy(Wire, frozen=True):
+    """A policy as release 0.4.0 seals it. A hospital may tighten one before it has upgraded."""
+
+    number: Count
+    content: Annotated[bytes, Meta(max_length=PAGE_BYTES)]
+    key: Annotated[str, Meta(max_length=64)] = ""
+
+
 class Lease(Wire, frozen=True):
     """The one `node` that may answer for a site, for as long as the site's `log` has this digest.
 

@@ -19,7 +19,7 @@ from fedeffect.wire.api import (
     Trouble,
     Wire,
 )
-from fedeffect.wire.decisions import Lease
+from fedeffect.wire.decisions import Lease, SealedPolicy
 
 
 class Column(Wire, frozen=True):
@@ -44,6 +44,7 @@ class Registration(Wire, frozen=True):
     A site of OMOP tables has no columns. Its rows are its people, and `concepts` counts its common concepts.
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
     A site that an operator removed is refused until its `protocol` is at least the coordinators'.
+    Only a site that keeps no log of decisions sends its `policy`.
     """
 
     rows: Count
@@ -55,6 +56,7 @@ class Registration(Wire, frozen=True):
     most_rows: Count | None = None
     table: Annotated[str, Meta(max_length=64)] | None = None
     protocol: Count = 1
+    policy: SealedPolicy | msgspec.UnsetType | None = msgspec.UNSET
 
 
 class Entry(Wire, frozen=True):
@@ -179,9 +181,13 @@ def unzipped(carried: bytes | None) -> bytes | None:
 
 
 class Enquiry(Wire, frozen=True):
-    """Asks for the site's own answers to the study `since` and all later ones, or to every study."""
+    """Asks for the site's own answers to the study `since` and all later ones, or to every study.
+
+    `policy` is as in a registration.
+    """
 
     since: Name | None = None
+    policy: SealedPolicy | msgspec.UnsetType | None = msgspec.UNSET
 
 
 class ReceivedAnswer(Wire, frozen=True):

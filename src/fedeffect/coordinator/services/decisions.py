@@ -7,6 +7,7 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import sha256
 from fedeffect.ledger.tasks import for_each
 from fedeffect.wire import api
 from fedeffect.wire.decisions import (
@@ -16,6 +17,7 @@ from fedeffect.wire.decisions import (
     Exchange,
     Exchanged,
     Kind,
+    SealedPolicy,
     names,
     place_of,
     stamped_withdrawal,
@@ -54,6 +56,16 @@ class DecisionService:
             await self._keeper.enter(site, [stamped_withdrawal(stamp)])
         elif not self._roster.log(site).standing("withdrawal"):
             await self._append(site, "withdrawal")
+        await self._make_final(site)
+
+    async def keep_policy(self, site: str, policy: SealedPolicy) -> None:
+        """Likewise. Two machines may use one number, so the name has a hash too."""
+        await self._catch_up()
+        if all(entry.content != policy.content for entry in self._roster.log(site).entries.values()):
+            name = f"policy/{policy.key}/{sha256(policy.content)[:16]}/{policy.number}"
+            await self._keeper.enter(
+                site, [Decision(kind="policy", name=name, key=policy.key, content=policy.content)]
+            )
         await self._make_final(site)
 
     async def remove(self, site: str) -> None:

@@ -52,6 +52,8 @@ class SiteService:
     async def register(
         self, site: str, registration: site_api.Registration, lease: str | None = None
     ) -> site_api.Registered:
+        if registration.policy:
+            await self.decisions.keep_policy(site, registration.policy)
         columns = msgspec.Raw(msgspec.json.encode(registration.columns))
         try:
             profile = msgspec.convert(registration.profile, dict[str, ColumnProfile])
@@ -144,6 +146,8 @@ class SiteService:
 
     async def received(self, site: str, enquiry: site_api.Enquiry) -> site_api.Received:
         with self._components.presence.attending(site, now()):
+            if enquiry.policy:
+                await self.decisions.keep_policy(site, enquiry.policy)
             return await receipts.received_from(self._ledger_cache, site, enquiry.since)
 
     async def request(self, site: str, round: RoundKey) -> str:

@@ -9,13 +9,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import View
-from fedeffect.wire.decisions import Decision, numbered_policy, stamped_withdrawal
-
-
-class _SealedPolicy(msgspec.Struct):
-    number: int
-    content: bytes
-    key: str = ""
+from fedeffect.wire.decisions import Decision, SealedPolicy, numbered_policy, stamped_withdrawal
 
 
 class _Stored(msgspec.Struct):
@@ -25,7 +19,7 @@ class _Stored(msgspec.Struct):
     by_operator: bool = False
     left_at: int = 0
     left_before: tuple[int, ...] = ()
-    policies: tuple[_SealedPolicy, ...] = ()
+    policies: tuple[SealedPolicy, ...] = ()
     digest: str = ""
 
 

@@ -16,17 +16,11 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.home import SiteHome
-from fedeffect.wire.decisions import Decision, names, numbered_policy, stamped_withdrawal
-
-
-class _SealedPolicy(msgspec.Struct):
-    number: int
-    content: bytes
-    key: str = ""
+from fedeffect.wire.decisions import Decision, SealedPolicy, names, numbered_policy, stamped_withdrawal
 
 
 class _Seen(msgspec.Struct):
-    sealed: _SealedPolicy
+    sealed: SealedPolicy
     own: Policy
 
 
