@@ -398,7 +398,7 @@ async def test_a_running_site_holds_a_campaign_until_the_hospital_decides(tmp_pa
             running = asyncio.create_task(site.script.run(study, aimed[1]))
             (held,) = await until(lambda: operator.held_studies(site.home.path))
             assert (held.study, held.over_budget) == (study, True)
-            decide(site.home.path, study)
+            await asyncio.to_thread(decide, site.home.path, study)
             assert (answer := (await running)[-1][1]).route == route
         site.kill()
         site.home.database_file.unlink()
