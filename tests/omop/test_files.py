@@ -72,7 +72,7 @@ def test_odd_files_give_the_same_cohort(tmp_path, database):
         ),
         ("person", "1950", "secret", "person.year_of_birth holds a value that is not a whole number"),
         ("person", "year_of_birth", "born", "does not name the column year_of_birth"),
-        ("person", "1950", "1950,secret", "Cannot read the OMOP tables"),
+        ("person", "1950", "1950,secret", r"Row 2 of .*person\.csv has 4 cells"),
     ],
 )
 def test_a_faulty_table_is_named(tmp_path, database, file, old, new, message):

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from fedeffect.data.omop import compiler, extracts, shelf
 from fedeffect.data.omop.cdm import EVENTS, PERSON
+from fedeffect.data.omop.files import FileStore
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.opening import opened
-from fedeffect.data.omop.tables import Among, FileStore, Tables
+from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import Source
 from fedeffect.site.access.policy import Resources, open_policy
 from fedeffect.site.omop.cohorts import Cohorts

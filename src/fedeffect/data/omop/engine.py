@@ -21,9 +21,6 @@ from fedeffect.support import checkpoints
 
 T = TypeVar("T")
 
-UNREADABLE = "Unreadable: "
-"""Begins the errors that queries raise themselves, which quote no patient's value."""
-
 _FILES = "files"
 _NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
@@ -99,14 +96,14 @@ class Engine:
         try:
             while not wait([result], _LOOK_EVERY_S).done:
                 checkpoints.check()
-                self._check_disk()
+                self.check_disk()
         finally:
             while not result.done():
                 (interrupt or self._connection.interrupt)()
                 wait([result], _LOOK_EVERY_S)
         return result.result()
 
-    def _check_disk(self) -> None:
+    def check_disk(self) -> None:
         """DuckDB's own limit does not count the files of `folder`."""
         with suppress(FileNotFoundError):
             if sum(file.stat().st_size for file in self._spill.rglob("*")) > self.disk_bytes:
@@ -167,6 +164,4 @@ def _explained(error: Exception) -> Exception:
         return checkpoints.OverLimit()
     if isinstance(error, OSError) and error.errno:
         return error
-    if UNREADABLE in words and "CSV Error" not in words:
-        return TableError(words.partition(UNREADABLE)[2].splitlines()[0])
     return TableError(f"Cannot read the OMOP tables: {type(error).__name__}.", words)

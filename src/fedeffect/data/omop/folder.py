@@ -6,42 +6,34 @@ from pathlib import Path
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.sources import folders
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.files import Stamp, stamp
+from fedeffect.data.sources.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, TableError, Unreadable
 
-_TEXT = re.compile(r"\.[ct]sv(\.gz)?$", re.IGNORECASE)
 _SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
-_NAMES = {table.name for table in cdm.TABLES}
-
-Stamp = tuple[str, int, int, int, int]
+_NAMES = {table.name: table for table in cdm.TABLES}
+_NAMED = re.compile(f"({'|'.join(sorted(_NAMES, reverse=True))})(?![a-z])(.*)")
+_NUMBERED = re.compile(r"([ ._-]*(part|chunk|of)?[ ._-]*\d+(?!\d))+")
+_DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
+_YEAR = re.compile(r"(?<!\d)(19|20)\d\d")
 
 
 def is_omop(folder: Path) -> bool:
     """One table is enough, so that a folder which is being refreshed is never read as a flat table."""
-    return folder.is_dir() and not _NAMES.isdisjoint(map(_table_name, folder.iterdir()))
-
-
-def is_text(file: Path) -> bool:
-    return bool(_TEXT.search(file.name))
+    names = [_SUFFIX.sub("", path.name).lower() for path in folder.iterdir()] if folder.is_dir() else []
+    return any(name in _NAMES or name.startswith(cdm.PERIOD.name) for name in names)
 
 
 def table_files(folder: Path) -> dict[str, list[Path]]:
     """By the table's name. A table that is not read is not listed."""
-    places: dict[str, Path] = {}
-    paths = sorted(folder.iterdir())
-    for path in paths:
-        name = _table_name(path)
-        if name in places:
-            raise TableError(f"{folder} has the table {name} twice: {places[name].name} and {path.name}.")
-        if name in _NAMES:
-            places[name] = path
-    for path in paths:
-        name = path.name.split(".")[0].lower()
-        if name in _NAMES and name not in places:
-            raise TableError(f"{path} cannot be read as the table {name}. Save it as Parquet or CSV.")
+    named: dict[str, dict[Path, str]] = {}
+    for path in sorted(folder.iterdir()):
+        if found := _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower()):
+            named.setdefault(found[1], {})[path] = found[2]
+    tables = {name: files for name, endings in named.items() if (files := _files(folder, name, endings))}
     for table in (cdm.PERSON, cdm.PERIOD):
-        if table.name not in places:
+        if table.name not in tables:
             raise TableError(f"{folder} holds OMOP tables, but not the table {table.name}.")
-    return {name: _parts(path) for name, path in places.items()}
+    return tables
 
 
 def signature(folder: Path) -> list[Stamp]:
@@ -49,27 +41,53 @@ def signature(folder: Path) -> list[Stamp]:
     return [stamp(file) for files in table_files(folder).values() for file in files]
 
 
-def stamp(file: Path) -> Stamp:
-    state = file.stat()
-    return str(file), state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns
+def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
+    """The table's own file or folder, and its numbered ones. `endings` has what follows the table's name.
 
-
-def _table_name(path: Path) -> str:
-    return _SUFFIX.sub("", path.name).lower()
-
-
-def _parts(path: Path) -> list[Path]:
-    if not path.is_dir():
-        return [path]
-    files = list(folders.walk(path))
-    if not files:
-        raise TableError(f"{path} holds no Parquet or CSV file.")
-    if not any(map(is_text, files)):
-        _check(path, tuple(map(stamp, [path, *files])))
+    Whatever else may hold its rows is asked about, unless it is marked as a copy.
+    """
+    readable = [path for path in endings if path.is_dir() or _SUFFIX.search(path.name)]
+    own = [path for path in readable if not endings[path]]
+    if len(own) > 1:
+        raise Unreadable(f"{folder} has the table {name} twice: {own[0].name} and {own[1].name}.")
+    another_export = _YEAR if own else _DATED
+    places = own + [
+        path
+        for path in readable
+        if _NUMBERED.fullmatch(endings[path]) and not another_export.search(endings[path])
+    ]
+    for path in sorted(endings.keys() - {*places}):
+        if path not in readable:
+            is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path])
+            if is_piece or (not places and endings[path].startswith(".")):
+                raise Unreadable(f"{path} cannot be read as the table {name}. Save it as Parquet or CSV.")
+        elif not (places and (_NAMES[name].is_vocabulary or folders.COPY_MARK.search(endings[path]))):
+            _check_other(name, path, tuple(map(stamp, _within(path)[:1])))
+    files = []
+    for path in places:
+        if not (within := _within(path)):
+            raise TableError(f"{path} holds no Parquet or CSV file.")
+        files += within
+    if files != own:
+        _check(folder, tuple(map(stamp, places)), tuple(map(stamp, files)))
     return files
 
 
-@lru_cache(maxsize=len(_NAMES))
-def _check(path: Path, stamps: tuple[Stamp, ...]) -> None:
+def _within(path: Path) -> list[Path]:
+    return list(folders.walk(path)) if path.is_dir() else [path]
+
+
+@lru_cache(maxsize=256)
+def _check_other(name: str, path: Path, first: tuple[Stamp, ...]) -> None:
+    needed = {field.column for field in _NAMES[name].fields.values() if not field.is_optional}
+    if first and needed and needed <= folders.names_in(Path(first[0].path)):
+        raise Unreadable(
+            f"{path} has the columns of the table {name}. If it is a part of it, put all the parts in a "
+            f"folder named {name}. If not, move it, or begin its name with an underscore."
+        )
+
+
+@lru_cache(maxsize=2 * len(_NAMES))
+def _check(folder: Path, places: tuple[Stamp, ...], files: tuple[Stamp, ...]) -> None:
     """It reads the end of every file, and a site asks every few seconds."""
-    folders.check(path, [Path(name) for name, *_ in stamps[1:]])
+    folders.check(folder, [Path(file.path) for file in files], (*PARQUET_SUFFIXES, *TEXT_SUFFIXES))

@@ -7,10 +7,11 @@ from pathlib import Path
 from fedeffect.data.omop import folder, sources
 from fedeffect.data.omop.engine import Engine, engine
 from fedeffect.data.omop.extracts import Extracts
+from fedeffect.data.omop.files import FileStore
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.postgres import SchemaStore
 from fedeffect.data.omop.shelf import Shelf
-from fedeffect.data.omop.tables import FileStore, Store, Tables
+from fedeffect.data.omop.tables import Store, Tables
 from fedeffect.data.sources import postgres
 from fedeffect.data.sources.files import existing
 from fedeffect.data.sources.source import Source, TableError
@@ -31,9 +32,9 @@ def opened(
         return
     path = existing(source)
     before = sources.state(source)
-    files = {name: [file.resolve() for file in parts] for name, parts in folder.table_files(path).items()}
-    folders = {file.parent for parts in files.values() for file in parts}
+    files = folder.table_files(path)
+    folders = {file.resolve().parent for parts in files.values() for file in parts}
     with engine(allowance, spill, folders) as running:
-        yield running, tables(FileStore(running, files), running)
+        yield running, tables(FileStore(running, files, source), running)
     if sources.state(source) != before:
         raise TableError(f"The tables in {path} changed while they were read. They will be read again.")

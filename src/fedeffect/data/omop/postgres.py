@@ -1,12 +1,15 @@
 """OMOP tables in a PostgreSQL schema. One read-only transaction copies just the rows that a query needs."""
 
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Collection, Hashable
 from typing import Any, NamedTuple
 
-from fedeffect.data.omop import cdm
+import pyarrow as pa
+
+from fedeffect.data.omop import cdm, fields
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among
+from fedeffect.data.sources import datetimes
 from fedeffect.data.sources.source import Source, TableError
 
 _CATALOGUE = """
@@ -17,6 +20,8 @@ _CATALOGUE = """
 """Unlike information_schema it lists tables that the role may not read, so none passes for absent."""
 
 _WHOLE = ("int2", "int4", "int8")
+_FLOATS = ("float4", "float8")
+_HEAD_ROWS = 1 << 14
 _DATED = ("date", "timestamp", "timestamptz")
 
 
@@ -25,19 +30,20 @@ class _Column(NamedTuple):
     kind: str
 
     @property
-    def copied(self) -> tuple[str, str]:
-        """How the server gives it, and DuckDB's type for that."""
+    def copied(self) -> str:
+        """How the server gives it. An instant is read on the server's clock."""
         if self.kind in _DATED:
-            return f"CASE WHEN isfinite({self.name}) THEN {self.name}::date END", "DATE"
-        if self.kind in _WHOLE:
-            return f"{self.name}::int8", "BIGINT"
-        return f"{self.name}::text", "VARCHAR"
+            return f"({datetimes.WITHIN_TIME.format(self.name)})::timestamp"
+        return (
+            f"{self.name}::{'int8' if self.kind in _WHOLE else self.kind if self.kind in _FLOATS else 'text'}"
+        )
 
 
 class SchemaStore:
     def __init__(self, engine: Engine, cursor: Any, source: Source) -> None:
         self._engine = engine
         self._cursor = cursor
+        self._spelling = fields.Spelling.of(source)
         self._names: dict[str, str] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
         cursor.execute("SET LOCAL DateStyle = ISO")
@@ -57,29 +63,49 @@ class SchemaStore:
             if schema and table.name not in self._names:
                 raise TableError(f"The PostgreSQL schema {schema!r} has no table {table.name}.")
 
-    def types(self, table: cdm.CdmTable) -> Mapping[str, str] | None:
-        if table.name not in self._columns:
-            return None
-        return {name: column.copied[1] for name, column in self._columns[table.name].items()}
+    def has(self, table: cdm.CdmTable) -> bool:
+        return table.name in self._columns
+
+    def columns(self, table: cdm.CdmTable) -> Collection[str]:
+        fields.check_columns(table, self._columns[table.name], self._names[table.name])
+        return self._columns[table.name].keys()
 
     def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
         """Tables of events are read one at a time, so each takes the place of the last."""
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
-        read = [field.column for field in table.fields.values() if field.column in columns]
-        selected = [f"{columns[name].copied[0]} AS {name}" for name in read] or ["1 AS one"]
+        read = [field.column for field in table.fields.values() if field.column in self.columns(table)]
+        moved = [name for name in read if self._is_moved(table, columns[name])]
+        selected = [f"{columns[name].copied} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
         if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
-            [(ids,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({among.query}) ids(id)")
-            query += f" WHERE {key.name} IN (SELECT unnest('{{{ids or ''}}}'::int8[]))"
+            query += f" WHERE {key.name} IN (SELECT unnest({self._array(among, key)}))"
         self._engine.run(f"DROP TABLE IF EXISTS {copy}")
         self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
         reader = self._cursor.fetch_record_batch()
-        batch = reader.schema.empty_table()
+        batch = pa.RecordBatch.from_pylist([], reader.schema)
         while batch is not None:
-            self._engine.append(copy, batch)
+            stored = dict(zip(batch.schema.names, batch.columns, strict=True))
+            self._engine.append(
+                copy, fields.typed(table, stored, self._spelling, moved, self._names[table.name])
+            )
             batch = self._engine.watched(lambda: next(reader, None), self._cursor.adbc_cancel)
         return copy
+
+    def _array(self, among: Among, key: _Column) -> str:
+        """A `numeric` column may hold an id as an unsigned number."""
+        ids = f"SELECT id FROM ({among.query}) ids(id)"
+        if key.kind == "numeric":
+            ids += f" UNION ALL SELECT id::HUGEINT + {2**64} FROM ({ids}) WHERE id < 0"
+        [(listed,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({ids})")
+        return f"'{{{listed or ''}}}'::{'int8' if key.kind in _WHOLE else 'numeric'}[]"
+
+    def _is_moved(self, table: cdm.CdmTable, column: _Column) -> bool:
+        if column.kind != "timestamptz":
+            return False
+        query = f"SELECT {column.copied} AS head FROM {self._names[table.name]} LIMIT {_HEAD_ROWS}"
+        self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
+        return datetimes.are_eastern_midnights(self._cursor.fetch_arrow_table()["head"].combine_chunks())
 
     def has_rows(self, table: cdm.CdmTable) -> bool:
         query = f"SELECT 1 AS one FROM {self._names[table.name]} LIMIT 1"

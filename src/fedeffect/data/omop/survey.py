@@ -67,7 +67,7 @@ class Fault(NamedTuple):
 def draw_sample(engine: Engine, tables: Tables) -> Sample:
     """Leaves the tables `people` and `sampled`. Raises TableError if any table lacks a column."""
     for table in cdm.TABLES:
-        tables.fields(table)
+        tables.check_columns(table)
     engine.run(
         f"""CREATE TEMP TABLE people AS SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}
             WHERE person IS NOT NULL"""

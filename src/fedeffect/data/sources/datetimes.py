@@ -8,15 +8,27 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 DATE, TIME = pa.timestamp("us"), pa.duration("us")
+FIRST_DATE, LAST_DATE = "0001-01-01", "9999-12-31"
+"""These stand for `-infinity` and `infinity`, and for any date beyond them, so such dates compare rightly."""
+WITHIN_TIME = (
+    f"CASE WHEN {{0}} >= DATE '10000-01-01' THEN '{LAST_DATE}' "
+    f"WHEN {{0}} < DATE '{FIRST_DATE}' THEN '{FIRST_DATE}' ELSE {{0}} END"
+)
+"""The same in SQL."""
+FURTHEST_EAST = pa.scalar(13 * 3600, pa.duration("s"))
 
+_TICKS = {"s": 1, "ms": 10**3, "us": 10**6}  # in a second
+_HOUR = 3600 * _TICKS["us"]
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _MONTH = rf"(?:{'|'.join(_MONTHS)})[a-z]*\.?"
 _CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m)?"
-_ZONE = r" ?(?:z|utc|[-+]\d\d(?::?\d\d)?)"
+_ZONE = r" ?(?:z|utc|gmt|[-+]\d\d(?::?\d\d)?)"
+ZONED = rf"({_CLOCK})({_ZONE})$"
 _DAYS = (
     r"\d{4}[-/.]\d\d?[-/.]\d\d?",
     r"\d\d?[-/.]\d\d?[-/.]\d{4}",
@@ -50,6 +62,7 @@ def from_typed(cells: Any) -> Any:
     """A timestamp is read on its own zone's clock, as a CSV file would have it."""
     if pa.types.is_time(cells.type):
         return cells.cast(pa.time64("us"), safe=False).view(TIME)
+    cells = _within_time(cells)
     if zone := getattr(cells.type, "tz", None):
         if offset := _OFFSET.fullmatch(zone):  # older releases of Arrow look for a zone of that name
             seconds = int(offset[1] + "60") * (60 * int(offset[2]) + int(offset[3]))
@@ -57,6 +70,39 @@ def from_typed(cells: Any) -> Any:
         else:
             cells = pc.local_timestamp(cells)
     return cells.cast(DATE, safe=False)
+
+
+def _within_time(cells: Any) -> Any:
+    unit = getattr(cells.type, "unit", "ms")
+    if unit not in _TICKS:  # nanoseconds cannot reach so far
+        return cells
+    is_days = cells.type == pa.date32()
+    day = 1 if is_days else 86_400 * _TICKS[unit]
+    ticks = cells.view(pa.int32() if is_days else pa.int64())
+    first, last = (day * int(np.datetime64(date).astype(int)) for date in (FIRST_DATE, LAST_DATE))
+    ticks = pc.if_else(pc.less(ticks, first), pa.scalar(first, ticks.type), ticks)
+    return pc.if_else(pc.less(ticks, last + day), ticks, pa.scalar(last, ticks.type)).view(cells.type)
+
+
+def with_ends_of_time(texts: Any) -> Any:
+    for word, date in (("-infinity", FIRST_DATE), ("infinity", LAST_DATE)):
+        texts = pc.if_else(pc.equal(texts, word), date, texts)
+    return texts
+
+
+def as_days(dates: Any) -> Any:
+    """Whole days from 1970."""
+    return pc.floor_temporal(dates, unit="day").cast(pa.date32()).view(pa.int32())
+
+
+def are_eastern_midnights(instants: Any) -> bool:
+    """Whether they are dates, saved as the midnights of a zone to the east of the one that they state.
+
+    Spark and DuckDB save Berlin's dates so: as 22:00 or 23:00 in UTC on the day before. Noon is left alone.
+    """
+    left = np.unique(-instants.drop_null().view(pa.int64()).to_numpy() % (24 * _HOUR))
+    is_one_zone = len(left) and not (left % (_HOUR // 4)).any() and np.ptp(left) <= 2 * _HOUR
+    return bool(is_one_zone and 0 < left[-1] <= 13 * _HOUR and left.tolist() != [12 * _HOUR])
 
 
 def from_text(texts: Any, order: str | None) -> Any:
@@ -67,7 +113,7 @@ def from_text(texts: Any, order: str | None) -> Any:
         texts[:8].cast(DATE)  # a failed cast is slow, so fail early
         return texts.cast(DATE)
     except pa.ArrowInvalid:
-        texts = pc.replace_substring_regex(texts, rf"({_CLOCK}){_ZONE}$", r"\1")
+        texts = pc.replace_substring_regex(texts, ZONED, r"\1")
     for pattern, replacement in (*([(_SLASHED, _ORDERS[order])] if order else []), *_YEAR_FIRST):
         texts = pc.replace_substring_regex(texts, pattern, replacement)
     moments = pc.utf8_rtrim(texts, " apm").cast(DATE)

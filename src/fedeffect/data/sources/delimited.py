@@ -16,7 +16,7 @@ import pyarrow.csv
 
 from fedeffect.data.sources import headers, stray_quotes
 from fedeffect.data.sources.files import check_tail
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.study.table import fold
 
 _SEPARATORS = ",;\t|"
@@ -29,10 +29,22 @@ _latest_options: deque[Any] = deque(maxlen=1)
 """Keeps the row handler alive. If Arrow's own thread frees it while Python is exiting, the process aborts."""
 
 
-def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Collection[str]) -> Iterator[Any]:
+def read_cells(
+    path: Path,
+    source: Source,
+    keep_blank_rows: bool,
+    expected: Collection[str],
+    *,
+    is_bare: bool = False,
+    is_all_read: bool = True,
+) -> Iterator[Any]:
+    """A bare file has tabs, and its quotes are text. Unless all is read, the caller checks for UTF-8."""
     csv.field_size_limit(_LONGEST_CELL)
     check_tail(path, _MOST_ZEROS)
-    lines = list(itertools.islice(_lines(path, source), headers.SAMPLE_ROWS + (source.skip_lines or 0)))
+    all_lines = functools.partial(_lines, path, source, "strict" if is_all_read else "replace")
+    lines = list(
+        itertools.islice(all_lines(), 1 if is_bare else headers.SAMPLE_ROWS + (source.skip_lines or 0))
+    )
     separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
     skipped, header = _find_header(path, lines, separator, source, expected)
     ragged: list[Any] = []
@@ -45,7 +57,8 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
 
     options = pyarrow.csv.ParseOptions(
         delimiter=separator,
-        newlines_in_values=True,
+        quote_char=not is_bare and '"',
+        newlines_in_values=not is_bare,
         ignore_empty_lines=not (keep_blank_rows and len(header) == 1),  # as a lone blank cell is saved
         invalid_row_handler=on_ragged_row,
     )
@@ -60,14 +73,16 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
             column_names=names,
             encoding=source.encoding,
         )
-        as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string()))
+        as_text = pyarrow.csv.ConvertOptions(
+            column_types=dict.fromkeys(names, pa.string()), check_utf8=is_all_read
+        )
         return pyarrow.csv.open_csv(_bytes(path), reading, options, as_text)
 
     @functools.cache
     def check_quotes() -> None:
-        body = itertools.islice(_lines(path, source), skipped, None)
+        body = itertools.islice(all_lines(), skipped, None)
         if line := stray_quotes.first_line(body, separator, len(header), {"", *map(fold, source.missing)}):
-            raise TableError(
+            raise Unreadable(
                 f'A quote (") in row {skipped + line} of {path} takes in the rows after it. '
                 "Close it or remove it."
             )
@@ -86,7 +101,7 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
                 totals, ends_in_total = totals + is_total.true_count, is_total[-1].as_py()
     except (pa.ArrowInvalid, UnicodeError) as error:
         if ragged:
-            raise TableError(
+            raise (TableError if _is_cut(path, ragged[0].text) else Unreadable)(
                 f"Row {ragged[0].number} of {path} has {ragged[0].actual_columns} cells, but the header "
                 f"has {len(header)}. Look for a footer, a cut line or an unquoted {separator!r}, "
                 "or set `separator` or `skip_lines`."
@@ -96,7 +111,13 @@ def read_cells(path: Path, source: Source, keep_blank_rows: bool, expected: Coll
     if has_line_breaks:
         check_quotes()
     if ends_in_total and totals <= max(_MOST_TOTALS * rows, 1):
-        raise TableError(f"The last row of {path} is a total, not a patient. Remove it.")
+        raise Unreadable(f"The last row of {path} is a total, not a patient. Remove it.")
+
+
+def begins_bare(path: Path, source: Source) -> bool:
+    """Whether its first line has tabs, and no quote."""
+    header = next(_lines(path, source, "replace"), "")
+    return "\t" in header and '"' not in header
 
 
 def _batches(
@@ -117,7 +138,14 @@ def _batches(
             if "straddl" not in str(error):
                 raise
         check_quotes()
-    raise TableError(f"A row of {path} is longer than {_BLOCK_BYTES[-1] >> 20} MiB. Leave out its long text.")
+    raise Unreadable(f"A row of {path} is longer than {_BLOCK_BYTES[-1] >> 20} MiB. Leave out its long text.")
+
+
+def _is_cut(path: Path, row: str) -> bool:
+    """Whether the file stops within that row, as one that is still being copied does."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - len(row.encode()), 0))
+        return file.read() == row.encode()
 
 
 def _bytes(path: Path) -> Any:
@@ -125,17 +153,17 @@ def _bytes(path: Path) -> Any:
     return pa.input_stream(path, compression="gzip" if path.suffix.lower() == ".gz" else None)
 
 
-def _not_text(path: Path, source: Source) -> TableError:
-    return TableError(
+def _not_text(path: Path, source: Source) -> Unreadable:
+    return Unreadable(
         f"{path} is not {source.encoding} text. Save it as UTF-8, "
         'or set `encoding`, such as "cp1252" or "utf-16".'
     )
 
 
-def _lines(path: Path, source: Source) -> Iterator[str]:
+def _lines(path: Path, source: Source, errors: str) -> Iterator[str]:
     try:
         encoding = "utf-8-sig" if codecs.lookup(source.encoding).name == "utf-8" else source.encoding
-        with io.TextIOWrapper(_bytes(path), encoding, newline="") as text:
+        with io.TextIOWrapper(_bytes(path), encoding, errors, newline="") as text:
             yield from text
     except (UnicodeError, LookupError):
         raise _not_text(path, source) from None
@@ -162,7 +190,7 @@ def _find_header(
             if not (is_named or {*names} & {*expected}) and headers.is_a_row(row, rows[at + 1 :]):
                 break
             return start + reader.line_num, row
-    raise TableError(
+    raise (Unreadable if lines else TableError)(
         f"{path} has no header row of column names. Add one, or set `skip_lines`. Its first row looks "
         f"like a patient's values. {headers.IF_A_HEADER}"
     )

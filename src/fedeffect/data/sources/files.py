@@ -3,9 +3,25 @@
 import datetime
 import hashlib
 from pathlib import Path
+from typing import NamedTuple
 
 from fedeffect.data.sources import folders
 from fedeffect.data.sources.source import Source, TableError
+
+
+class Stamp(NamedTuple):
+    """One version of a file."""
+
+    path: str
+    inode: int
+    size: int
+    modified_ns: int
+    changed_ns: int
+
+
+def stamp(file: Path) -> Stamp:
+    state = file.stat()
+    return Stamp(str(file), state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns)
 
 
 def signature(source: Source) -> object:
@@ -14,8 +30,7 @@ def signature(source: Source) -> object:
         from fedeffect.data.sources import postgres
 
         return postgres.checksum(source)
-    states = ((str(file), file.stat()) for file in files(source))
-    return [(name, s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for name, s in states]
+    return [stamp(file) for file in files(source)]
 
 
 def digests(source: Source) -> list[str]:

@@ -1,6 +1,7 @@
 """Which files of a folder are its table. The same list is signed and read."""
 
 import filecmp
+import gzip
 import os
 import re
 import zlib
@@ -9,10 +10,10 @@ from itertools import islice
 from pathlib import Path
 from urllib.parse import unquote
 
-from fedeffect.data.sources.source import PARQUET_SUFFIXES, TableError
+from fedeffect.data.sources.source import PARQUET_SUFFIXES, TableError, Unreadable, is_text
 
 _TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
-_COPY_MARK = re.compile(
+COPY_MARK = re.compile(
     r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
 )
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
@@ -23,41 +24,41 @@ _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
     """Every file, through links, but for those that writers hide with a leading full stop or underscore."""
     if (real := os.path.realpath(folder)) in within:
-        raise TableError(f"{folder} is a link to a folder that holds it. Remove the link.")
+        raise Unreadable(f"{folder} is a link to a folder that holds it. Remove the link.")
     for path in sorted(folder.iterdir()):
         if not path.name.startswith((".", "_")) or (path.name[0] == "_" and "=" in path.name):
             yield from walk(path, (*within, real)) if path.is_dir() else [path]
 
 
-def check(folder: Path, files: Sequence[Path]) -> None:
+def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQUET_SUFFIXES) -> None:
     """Refuses a folder whose files are not each a different part of the table as it now is."""
     paths = [file.relative_to(folder) for file in files]
     for inner in {Path(), *(parent for path in paths for parent in path.parents)}:
         if any(next((folder / inner).glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
-            raise TableError(
+            raise Unreadable(
                 f"{folder / inner} is a Delta, Hudi or Iceberg table, whose files also hold deleted and "
                 "replaced rows. Export its current rows as plain Parquet."
             )
     if not files:
         raise TableError(f"{folder} holds no Parquet file.")
     known, seen, alike = {*paths}, dict[str, Path](), dict[object, Path]()
-    has_suffixes = any(path.suffix.lower() in PARQUET_SUFFIXES for path in paths)  # Hive's files have none
+    endings = [path.suffix.lower() for path in paths if path.name.lower().endswith(suffixes)]
     for path in paths:
-        original = Path(_COPY_MARK.sub("", path.as_posix()).lstrip("/"))
+        original = Path(COPY_MARK.sub("", path.as_posix()).lstrip("/"))
         if original == path or original not in known:
             original = seen.setdefault(os.path.realpath(folder / path), path)
         if original == path:
             peer = alike.setdefault((_ending(folder / path), *partition(path).items()), path)
             original = peer if peer != path and _is_copy(folder / path, folder / peer) else path
         if original != path:
-            raise TableError(
+            raise Unreadable(
                 f"{folder / path} seems to be a copy of {original}, whose patients it would repeat. Move it "
                 "out of the folder, or rename it if it has other patients."
             )
-        if has_suffixes and path.suffix.lower() not in PARQUET_SUFFIXES:
-            raise TableError(
-                f"{folder / path} does not end in .parquet, as the table's other files do. Move it out of "
-                "the folder, or begin its name with an underscore."
+        if endings and not path.name.lower().endswith(suffixes):  # Hive's files have none
+            raise Unreadable(
+                f"{folder / path} does not end in {endings[0]}, as the table's other files do. Move it out "
+                "of the folder, or begin its name with an underscore."
             )
 
 
@@ -74,11 +75,31 @@ def _is_copy(file: Path, other: Path) -> bool:
 
     if not filecmp.cmp(file, other, shallow=False):
         return False
+    if is_text(file):
+        return len({*_first_lines(file)[1:]}) > 1
     with pq.ParquetFile(file) as parquet:
         columns = (
             column for batch in islice(parquet.iter_batches(_SAMPLE_ROWS), 1) for column in batch.columns
         )
         return any(len(column) > 1 and column[1:] != column[:-1] for column in columns)
+
+
+def _first_lines(file: Path) -> list[bytes]:
+    with (gzip.open if file.suffix.lower() == ".gz" else open)(file, "rb") as opened:
+        return opened.read(_ENDING_BYTES).splitlines()
+
+
+def names_in(file: Path) -> set[str]:
+    """The words of its header, in lower case. A file that is no table has none."""
+    import pyarrow.parquet as pq
+
+    try:
+        header = (
+            str(_first_lines(file)[0], errors="replace") if is_text(file) else str(pq.read_schema(file).names)
+        )
+    except (ValueError, IndexError, EOFError):
+        return set()
+    return set(re.findall(r"\w+", header.lower()))
 
 
 def partition(path: Path) -> dict[str, str | None]:

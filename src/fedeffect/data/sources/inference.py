@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes
+from fedeffect.data.sources.cells import as_numbers, with_points
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
 _FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
@@ -21,21 +22,6 @@ _MOST_NOTES = 3  # different words, such as "not done", that may outnumber a mea
 _MOST_CODES = 20
 """A column with more distinct numbers than this is a measurement, and not a set of codes. It is a judgement.
 """
-
-
-def _to_numbers(cells: Any, decimal: str) -> Any:
-    """Raises ArrowInvalid unless every cell is a number, true, false or null."""
-    cells = _with_points(cells, decimal)
-    try:
-        return cells.cast(pa.float64())
-    except pa.ArrowInvalid:
-        digits = pc.replace_substring(pc.replace_substring(cells, "true", "1"), "false", "0")
-        return digits.cast(pa.float64())
-
-
-def _with_points(cells: Any, decimal: str) -> Any:
-    """Turns decimal commas into points. A point may then mark thousands, so it is made unreadable."""
-    return cells if decimal == "." else pc.replace_substring(pc.replace_substring(cells, ".", "'"), ",", ".")
 
 
 def _rows(chosen: Any, counts: NDArray[np.intp]) -> int:
@@ -78,10 +64,12 @@ class TypeTally:
     def add(self, cells: Any, counts: NDArray[np.intp]) -> Any:
         """Each cell stands for `counts` rows. Gives them as numbers, dates or times, or None for text."""
         try:
-            _to_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
-            read, plain = _to_numbers(cells, self.decimal), cells.is_valid()
+            as_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
+            read, plain = as_numbers(cells, self.decimal), cells.is_valid()
         except pa.ArrowInvalid:
-            plain = pc.match_substring_regex(_with_points(cells, self.decimal), _NUMBER)
+            if pc.ends_with(cells, "infinity").true_count and _any(cells, datetimes.LOOKS_LIKE):
+                cells = datetimes.with_ends_of_time(cells)
+            plain = pc.match_substring_regex(with_points(cells, self.decimal), _NUMBER)
             if not plain.false_count:
                 raise
             read = self._add_others(cells, pc.invert(plain), counts)

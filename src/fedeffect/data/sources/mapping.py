@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes, identifier_names
+from fedeffect.data.sources.cells import UNREADABLE, is_string
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
 from fedeffect.data.sources.source import Source, TableError
@@ -30,7 +31,6 @@ may, it is also read as ordinary values, under its plain name."""
 
 _CODE = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
 _NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
-_UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
 
 T = TypeVar("T")
 MappedColumns = Mapping[str, Iterator[Any]]
@@ -163,7 +163,7 @@ class MappedSource:
             return self._set_aside(name, problem, cells)
         try:
             return self._values(name, cells, tally, recode)
-        except _UNREADABLE:
+        except UNREADABLE:
             return self._set_aside(name, "has cells that cannot be read, as when text is not UTF-8", cells)
 
     def _set_aside(self, name: str, problem: str, cells: Any) -> Any:
@@ -171,7 +171,7 @@ class MappedSource:
         return pa.nulls(len(cells))
 
     def _values(self, name: str, cells: Any, tally: TypeTally | None, recode: bool) -> Any:
-        if pa.types.is_dictionary(cells.type) and not _is_string(cells.type.value_type):
+        if pa.types.is_dictionary(cells.type) and not is_string(cells.type.value_type):
             cells = cells.dictionary_decode()
         if name in self._codes and recode:
             cells = self._recoded(name, as_text(cells))
@@ -291,10 +291,6 @@ def _with_starts(pieces: Iterable[Any]) -> Iterator[tuple[int, Any]]:
 def _column_name(written: str) -> str:
     """The identifier is known by any spelling, so that it is never taken for an ordinary column."""
     return IDENTIFIER if re.fullmatch(r"patient[ _.-]?id", fold(written)) else fold(written)
-
-
-def _is_string(kind: Any) -> bool:
-    return kind in (pa.string(), pa.large_string())
 
 
 def _in_hexadecimal(cells: Any) -> Any:

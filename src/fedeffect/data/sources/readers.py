@@ -20,9 +20,9 @@ from fedeffect.data.sources.files import existing, files
 from fedeffect.data.sources.source import (
     PARQUET_SUFFIXES,
     STATISTICAL_SUFFIXES,
-    TEXT_SUFFIXES,
     Source,
     TableError,
+    is_text,
 )
 from fedeffect.data.sources.texts import as_text
 from fedeffect.data.sources.unusable import problem_of
@@ -66,7 +66,7 @@ def read_parts(
         return _named(_parquet_folder(path, files(source)), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return _named(iter([_ParquetFile(path, {})]), source)
-    if path.name.lower().endswith(TEXT_SUFFIXES):
+    if is_text(path):
         return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
         return _gathered(statistical.read_batches(path, source))
@@ -91,9 +91,11 @@ def is_number(kind: Any) -> bool:
 
 
 def _holds_codes(source: Source, column: str) -> bool:
+    identifier = fold(source.identifier or IDENTIFIER)
     names = {fold(ours) for ours, theirs in source.columns.items() if fold(theirs) == fold(column)}
-    coded = {IDENTIFIER, *map(fold, (*source.text, *source.codes))}
-    return any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
+    coded = {IDENTIFIER, identifier, *map(fold, (*source.text, *source.codes))}
+    is_coded = any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
+    return is_coded or fold(column) == identifier
 
 
 def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
@@ -203,16 +205,19 @@ class _ParquetFile:
         return self._threads.reader
 
     def _open(self, as_dictionaries: list[str]) -> Any:
-        """With Arrow's defaults a reader would hold about the whole file in memory."""
-        return pq.ParquetFile(
-            self._file,
-            metadata=self._metadata,
-            pre_buffer=False,
-            buffer_size=1 << 16,
-            read_dictionary=as_dictionaries,
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
-        )
+        return open_parquet(self._file, metadata=self._metadata, read_dictionary=as_dictionaries)
+
+
+def open_parquet(file: Any, **options: Any) -> Any:
+    """With Arrow's defaults a reader would hold about the whole file in memory."""
+    return pq.ParquetFile(
+        file,
+        pre_buffer=False,
+        buffer_size=1 << 16,
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
+        **options,
+    )
 
 
 def _joined(pieces: Iterable[Any]) -> Iterator[Any]:

@@ -2,6 +2,7 @@
 
 import datetime
 import importlib
+from pathlib import Path
 from types import ModuleType
 from typing import Literal
 
@@ -23,6 +24,21 @@ class TableError(ValueError):
     def __init__(self, message: str, private: str = "") -> None:
         super().__init__(f"{message} `fedeffect site check` says more." if private else message)
         self.in_full = f"{message} {private}".rstrip()
+
+
+class Unreadable(TableError):
+    """The fault is in the table's bytes, so it lasts until they change. Any other TableError may pass.
+
+    Its `reason` may be released.
+    """
+
+    def __init__(
+        self, message: str, private: str = "", reason: str = "The site's table cannot be read."
+    ) -> None:
+        super().__init__(message, private)
+        self.reason = reason
+        self.is_lasting = False
+        """Whether the table is known to be no half-written one."""
 
 
 class TableLocked(TableError):
@@ -73,6 +89,10 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:
             raise ValueError("`separator` must be one ASCII character")
+
+
+def is_text(file: Path) -> bool:
+    return file.name.lower().endswith(TEXT_SUFFIXES)
 
 
 def optional(module: str, extra: str) -> ModuleType:

@@ -17,8 +17,8 @@ from msgspec import Struct
 
 from fedeffect.data.omop import cdm, folder, sources
 from fedeffect.data.omop.manifest import Access, Allowance
-from fedeffect.data.sources.files import existing
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.files import Stamp, existing, stamp
+from fedeffect.data.sources.source import Source, TableError, is_text
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tasks.workspaces import RELEASE
 from fedeffect.support import checked
@@ -32,7 +32,7 @@ _DEVIATIONS = 5  # by which a loss must also pass what two samples of people dif
 
 
 class _Table(Struct, frozen=True):
-    files: list[folder.Stamp]
+    files: list[Stamp]
     people: int
     coverage: float
 
@@ -103,7 +103,7 @@ class Refreshes:
         dated = [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
         files = folder.table_files(existing(source))
         names = [table.name for table in (cdm.PERSON, cdm.PERIOD, *dated)]
-        stamps = {name: [folder.stamp(file) for file in files.get(name, ())] for name in names}
+        stamps = {name: [stamp(file) for file in files.get(name, ())] for name in names}
         if stamps == {name: table.files for name, table in before.items()}:
             return before
         coverages = self.survey(source, access, allowed).coverages
@@ -117,5 +117,5 @@ def _has_lost(before: _Table, now: _Table) -> bool:
 
 def _is_replaced(before: _Table, now: _Table) -> bool:
     """Whether every file is new and none is missing. A Parquet file that was cut short would not open."""
-    is_parquet = not any(folder.is_text(Path(name)) for name, *_ in now.files)
+    is_parquet = not any(is_text(Path(name)) for name, *_ in now.files)
     return is_parquet and len(now.files) >= len(before.files) and {*now.files}.isdisjoint(before.files)

@@ -6,8 +6,9 @@ from typing import Any
 
 import numpy as np
 
+from fedeffect.data.sources.cells import MOST_ROUND
 from fedeffect.data.sources.identifier_names import is_sure, rank
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import Unreadable
 from fedeffect.data.sources.texts import count_rounded
 from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
@@ -17,8 +18,6 @@ from fedeffect.study.model import IDENTIFIER
 _FEWEST_PATIENTS = 50
 """By judgement, a column with fewer values is more likely a flag, a ward or a trial's name than a list of
 people."""
-
-_MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
 _MOST_ROWS, _STANDS_OUT = 10_000, 10
 """By judgement, no patient has more rows than this, unless so many others have at least a tenth as many."""
@@ -74,13 +73,13 @@ class Candidate:
 def choose(candidates: Iterable[Candidate]) -> Candidate | None:
     """The identifier column, or None if there is none. Raises if rows repeat patients ambiguously."""
     chosen = _surest(candidates)
-    if chosen and chosen.rounded > _MOST_ROUND and chosen.count()[1]:
-        raise TableError(
+    if chosen and chosen.rounded > MOST_ROUND and chosen.count()[1]:
+        raise Unreadable(
             f"{chosen.name} holds long numbers that have lost their last digits, as 1.23457E+12 has, so "
             "different patients share one. Export it again as text."
         )
     if chosen and chosen.has_placeholder():
-        raise TableError(
+        raise Unreadable(
             f"One value of {chosen.name} has over {_MOST_ROWS:,} rows, far more than most, so it seems to "
             "stand for unknown patients. Give each of those rows its own value, or remove them."
         )
@@ -111,20 +110,20 @@ def _surest(candidates: Iterable[Candidate]) -> Candidate | None:
         elif not unrepeated:
             return each
     if doubts and not unrepeated:
-        raise TableError(doubts[0])
+        raise Unreadable(doubts[0])
     return unrepeated
 
 
 def _check_stated(stated: Candidate, others: list[Candidate]) -> None:
     """Refuses a `patient_id` that has blanks, or that only numbers the rows while another id repeats."""
     if stated.first_blank:
-        raise TableError(
+        raise Unreadable(
             f"{IDENTIFIER} is blank in data row {stated.first_blank:,}. Fill it in, or remove the row."
         )
     for each in others:
         values, repeats = each.count()
         if repeats and values >= _FEWEST_PATIENTS and not stated.count()[1]:
-            raise TableError(
+            raise Unreadable(
                 f"Rows repeat patients by {each.name}, but each has its own {IDENTIFIER}. Under [columns], "
                 f'set {IDENTIFIER} = "{each.name}" or {IDENTIFIER} = "{IDENTIFIER}" to say which is right.'
             )

@@ -1,0 +1,113 @@
+"""Gives stored rows of an OMOP table the names and types that queries use."""
+
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedeffect.data.omop.cdm import CdmTable, Field
+from fedeffect.data.sources import cells as reading
+from fedeffect.data.sources import datetimes
+from fedeffect.data.sources.source import Source, Unreadable
+from fedeffect.data.sources.texts import as_text
+from fedeffect.study.table import USUAL_BLANKS
+
+SQL_TYPES = {"id": "BIGINT", "day": "INTEGER", "number": "DOUBLE", "text": "VARCHAR"}
+_TYPES = {"id": pa.int64(), "day": pa.int32(), "number": pa.float64(), "text": pa.string()}
+_WANTED = {
+    "id": "a whole number",
+    "day": "a date that begins with its year",
+    "number": "a number",
+    "text": "text in the source's `encoding`",
+}
+
+
+class Spelling(NamedTuple):
+    """The settings that say how values are written."""
+
+    missing: frozenset[str]  # besides the usual blanks
+    decimal: str
+    date_order: str | None
+    encoding: str
+    separator: str | None
+    skip_lines: int | None
+
+    @classmethod
+    def of(cls, source: Source) -> "Spelling":
+        missing = frozenset(source.missing).difference(USUAL_BLANKS)
+        return cls(
+            missing, source.decimal, source.date_order, source.encoding, source.separator, source.skip_lines
+        )
+
+
+def check_columns(table: CdmTable, columns: Collection[str], where: object) -> None:
+    for field in table.fields.values():
+        if not field.is_optional and field.column not in columns:
+            raise Unreadable(
+                f"{where} does not name the column {field.column}.",
+                reason=f"The site's table {table.name}, or a part of it, has no column {field.column}.",
+            )
+
+
+def typed(
+    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, moved: Collection[str], where: object
+) -> Any:
+    """One batch, from its columns by name. The `moved` ones hold the midnights of a zone further east."""
+    rows = max(map(len, stored.values()), default=0)
+    columns = {}
+    for name, field in table.fields.items():
+        try:
+            cells = stored.get(field.column, pa.nulls(rows))
+            columns[name] = _values(field, cells, spelling, field.column in moved)
+        except reading.UNREADABLE as error:
+            fault = f"{table.name}.{field.column} {_fault(field, error)}"
+            raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
+    return pa.table(columns)
+
+
+def _fault(field: Field, error: Exception) -> str:
+    if isinstance(error, reading.LostDigits):
+        return "holds long numbers that have lost their last digits. Export them as whole numbers or text."
+    remedy = "Correct it, or list it under `missing` in the source's settings if it means a blank."
+    may_be_blank = field.kind in ("day", "number")
+    return f"holds a value that is not {_WANTED[field.kind]}. {remedy * may_be_blank}".strip()
+
+
+def _values(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any:
+    if cells.null_count == len(cells):
+        return pa.nulls(len(cells), _TYPES[field.kind])
+    if pa.types.is_dictionary(cells.type):
+        cells = cells.dictionary_decode()
+    if not reading.is_string(cells.type):
+        return _converted(field, cells, spelling, is_moved)
+    cells = cells.cast(pa.string())
+    if field.kind == "id":
+        if not pc.ascii_is_decimal(cells).false_count:
+            with suppress(pa.ArrowInvalid):
+                return cells.cast(pa.int64())
+        return reading.as_ids(reading.blanked(cells, USUAL_BLANKS))
+    coded = cells.dictionary_encode()  # so that each different cell is read once
+    coded.dictionary.validate(full=True)
+    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, is_moved).take(
+        coded.indices
+    )
+
+
+def _converted(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any:
+    """The source's codes for a blank do not apply to ids: 999 may be a patient's number."""
+    if field.kind == "id":
+        return reading.as_ids(cells)
+    if field.kind == "text":
+        return pc.utf8_trim_whitespace(cells.cast(pa.string()))
+    if spelling.missing:
+        cells = reading.blanked(cells, spelling.missing)
+    if field.kind == "number":
+        return reading.as_numbers(
+            as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
+        )
+    dates = reading.as_dates(cells, spelling.date_order)
+    days = datetimes.as_days(pc.add(dates, datetimes.FURTHEST_EAST) if is_moved else dates)
+    blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
+    return pc.if_else(pc.is_in(days, blanks), None, days)

@@ -1,0 +1,230 @@
+"""OMOP tables in Parquet or CSV files. Each file is checked alone, and read as a flat table's would be.
+
+The engine scans a file where it lies only if its values need no interpreting. Any other is copied first.
+"""
+
+import glob
+import secrets
+import zlib
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedeffect.data.omop import cdm, fields
+from fedeffect.data.omop.engine import Engine, quoted
+from fedeffect.data.omop.shelf import Parts
+from fedeffect.data.omop.tables import Among, Store
+from fedeffect.data.sources import cells, datetimes, delimited, folders
+from fedeffect.data.sources.files import Stamp, stamp
+from fedeffect.data.sources.readers import open_parquet
+from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
+from fedeffect.study.table import USUAL_BLANKS, fold
+from fedeffect.support import checkpoints
+from fedeffect.support.caching import cached_property
+
+_BATCH_ROWS = 1 << 17
+_MOST_PARTS = 1 << 15  # whose descriptions are remembered
+_TABLES = {table.name: table for table in cdm.TABLES}
+_BLANKS = ", ".join(quoted(fold(blank)) for blank in USUAL_BLANKS)
+_AS_STORED = {
+    "id": "{0}::BIGINT",
+    "number": "{0}::DOUBLE",
+    "text": f"CASE WHEN lower(trim({{0}})) NOT IN ({_BLANKS}) THEN trim({{0}}) END",
+    "day": f"({datetimes.WITHIN_TIME.format('{0}::DATE')} - DATE '1970-01-01')::INTEGER",
+}
+
+
+class Part:
+    """One version of one file."""
+
+    def __init__(self, version: Stamp, table: str, keys: tuple[Any, ...], spelling: fields.Spelling) -> None:
+        """`keys` are the names and values of its Hive partition."""
+        self.identity = version, spelling
+        self.size = version.size
+        self.path = Path(version.path)
+        self._table = _TABLES[table]
+        self._wanted = {field.column for field in self._table.fields.values()}
+        self._keys = {fold(key): value for key, value in keys if fold(key) in self._wanted}
+        self._spelling = spelling
+        self.columns = frozenset(next(self._stored()))
+        fields.check_columns(self._table, self.columns, self.path)
+
+    @cached_property
+    def has_rows(self) -> bool:
+        return bool(self._head())
+
+    @cached_property
+    def plain_types(self) -> str | None:
+        """Its columns' types, if a bare cast reads every value as `fields` does."""
+        if is_text(self.path) or self._keys or self._spelling.missing or self._moved:
+            return None
+        types = {name: column.type for name, column in next(self._stored()).items()}
+        kinds = {field.column: field.kind for field in self._table.fields.values()}
+        doubted = [name for name, stored in types.items() if not _is_exact(kinds[name], stored)]
+        if not all(kinds[name] == "id" and _is_exact("number", types[name]) for name in doubted):
+            return None
+        try:
+            for batch in self._stored() if doubted else ():
+                for name in doubted:
+                    if cells.as_ids(batch[name]) != batch[name].cast(pa.int64()):
+                        return None
+        except cells.UNREADABLE:
+            return None
+        return str(sorted(types.items()))
+
+    def batches(self) -> Iterator[Any]:
+        """At least one."""
+        for batch in self._stored():
+            yield fields.typed(self._table, batch, self._spelling, self._moved, self.path)
+
+    @cached_property
+    def _moved(self) -> frozenset[str]:
+        dated = {field.column for field in self._table.fields.values() if field.kind == "day"}
+        return frozenset(
+            name
+            for name, head in self._head().items()
+            if name in dated and datetimes.are_eastern_midnights(cells.instants_among(head))
+        )
+
+    def _head(self) -> dict[str, Any]:
+        return next((batch for batch in self._stored() if any(map(len, batch.values()))), {})
+
+    def _stored(self) -> Iterator[dict[str, Any]]:
+        """Batches of the wanted columns, as they are stored. The first has no rows."""
+        try:
+            for batch in self._text() if is_text(self.path) else self._parquet():
+                checkpoints.check()
+                names = [fold(name) for name in batch.schema.names]
+                for name in sorted(name for name in self._wanted if names.count(name) > 1):
+                    raise Unreadable(f"{self.path} has two columns named {name}.")
+                keys = {
+                    key: pa.repeat(pa.scalar(value, pa.string()), len(batch))
+                    for key, value in self._keys.items()
+                }
+                yield keys | {name: batch.column(at) for at, name in enumerate(names) if name in self._wanted}
+        except Unreadable as error:
+            error.reason = f"The site's table {self._table.name} cannot be read."
+            raise
+        except (pa.ArrowInvalid, OSError, EOFError, zlib.error) as error:
+            if getattr(error, "errno", None):
+                raise
+            raise TableError(f"Cannot read {self.path}. It may be unfinished.", str(error)) from None
+
+    def _text(self) -> Iterator[Any]:
+        """Athena's vocabulary files have tabs, and quote nothing."""
+        spelling = self._spelling
+        source = Source(
+            encoding=spelling.encoding, separator=spelling.separator, skip_lines=spelling.skip_lines
+        )
+        if is_bare := self._table.is_vocabulary and delimited.begins_bare(self.path, source):
+            source = Source(encoding=spelling.encoding, separator="\t")
+        return delimited.read_cells(
+            self.path, source, False, self._wanted, is_bare=is_bare, is_all_read=False
+        )
+
+    def _parquet(self) -> Iterator[Any]:
+        """Spark's INT96 states no zone, but is in UTC."""
+        with open_parquet(self.path) as file:
+            in_utc = {column.path for column in file.schema if column.physical_type == "INT96"}
+            schema = pa.schema(
+                field.with_type(pa.timestamp("us", "UTC")) if field.name in in_utc else field
+                for field in file.schema_arrow
+                if fold(field.name) in self._wanted
+            )
+            yield pa.RecordBatch.from_pylist([], schema)
+            for batch in file.iter_batches(_BATCH_ROWS, columns=schema.names, use_threads=False):
+                yield batch.cast(schema) if in_utc else batch
+
+
+_part = lru_cache(_MOST_PARTS)(Part)
+
+
+def _is_exact(kind: str, stored: Any) -> bool:
+    if kind == "text":
+        return cells.is_string(stored)
+    if kind == "day":
+        return bool(
+            pa.types.is_date(stored) or (pa.types.is_timestamp(stored) and stored.tz in (None, "UTC"))
+        )
+    is_whole = pa.types.is_integer(stored) or pa.types.is_null(stored)
+    if kind == "id":
+        return bool(is_whole and stored != pa.uint64())
+    return bool(is_whole or pa.types.is_floating(stored) or pa.types.is_decimal(stored))
+
+
+class FileStore:
+    def __init__(self, engine: Engine, files: Mapping[str, Sequence[Path]], source: Source) -> None:
+        self._engine = engine
+        self._files = files
+        self._source = source
+        self._found: dict[str, list[Part]] = {}
+        self._views: dict[str, str] = {}
+
+    def has(self, table: cdm.CdmTable) -> bool:
+        return table.name in self._files
+
+    def columns(self, table: cdm.CdmTable) -> Collection[str]:
+        return {column for part in self._parts(table) for column in part.columns}
+
+    def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
+        if table.name not in self._views:
+            view = f"stored_{secrets.token_hex(8)}"
+            self._engine.run(f"CREATE TEMP VIEW {view} AS {' UNION ALL '.join(self._scans(table, view))}")
+            self._views[table.name] = view
+        return self._views[table.name]
+
+    def has_rows(self, table: cdm.CdmTable) -> bool:
+        return any(part.has_rows for part in self._parts(table))
+
+    def is_columnar(self, table: cdm.CdmTable) -> bool:
+        return all(part.plain_types for part in self._parts(table))
+
+    def parts(self, table: cdm.CdmTable) -> Parts:
+        return {part.identity: part.size for part in self._parts(table)}
+
+    def only(self, table: cdm.CdmTable, parts: Collection[Hashable]) -> Store:
+        files = [part.path for part in self._parts(table) if part.identity in parts]
+        return FileStore(self._engine, {table.name: files}, self._source)
+
+    def _parts(self, table: cdm.CdmTable) -> list[Part]:
+        def part(file: Path) -> Part:
+            keys = folders.partition(file.relative_to(self._source.path or ""))
+            return _part(stamp(file), table.name, tuple(keys.items()), fields.Spelling.of(self._source))
+
+        if table.name not in self._found:
+            self._found[table.name] = [part(file) for file in self._files[table.name]]
+        return self._found[table.name]
+
+    def _scans(self, table: cdm.CdmTable, view: str) -> Iterator[str]:
+        """Only files of the same types are scanned together, or the engine would cast one to another's."""
+        alike: dict[str | None, list[Part]] = {}
+        for part in self._parts(table):
+            alike.setdefault(part.plain_types, []).append(part)
+        if others := alike.pop(None, None):
+            yield _scan([self._copied(others, view)])
+        for parts in alike.values():
+            selected = (
+                f"{_AS_STORED[field.kind].format(field.column)} AS {name}"
+                if field.column in parts[0].columns
+                else f"NULL::{fields.SQL_TYPES[field.kind]} AS {name}"
+                for name, field in table.fields.items()
+            )
+            yield f"SELECT {', '.join(selected)} {_scan([part.path.resolve() for part in parts])}"
+
+    def _copied(self, parts: Sequence[Part], name: str) -> Path:
+        copy = self._engine.folder() / name
+        batches = (batch for part in parts for batch in part.batches())
+        with pq.ParquetWriter(copy, next(batches).schema, use_dictionary=False) as writer:
+            for batch in batches:
+                writer.write_table(batch)
+                self._engine.check_disk()
+        return copy
+
+
+def _scan(files: Sequence[Path]) -> str:
+    names = ", ".join(quoted(glob.escape(str(file))) for file in files)
+    return f"FROM read_parquet([{names}], hive_partitioning = false)"

@@ -1,0 +1,97 @@
+"""Reads cells of any stored type as the kind of value that their column is known to hold.
+
+A cell is read as it was meant, or raises ArrowInvalid. None becomes a blank or another value.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedeffect.data.sources import datetimes
+from fedeffect.data.sources.texts import as_text, count_rounded, without_zero_decimals
+from fedeffect.study.table import fold
+
+UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
+MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
+
+
+class LostDigits(pa.ArrowInvalid):  # type: ignore[misc]
+    """Long ids were saved as a spreadsheet or a floating-point column rounds them."""
+
+
+def is_string(kind: Any) -> bool:
+    return kind in (pa.string(), pa.large_string(), pa.string_view())
+
+
+def blanked(cells: Any, blanks: Iterable[str]) -> Any:
+    return pc.if_else(pc.is_in(as_text(cells), pa.array(["", *map(fold, blanks)])), None, cells)
+
+
+def as_numbers(cells: Any, decimal: str) -> Any:
+    """Text must be folded. True and false are 1 and 0."""
+    if not is_string(cells.type):
+        return cells.cast(pa.float64(), safe=False)
+    cells = with_points(cells, decimal)
+    try:
+        return cells.cast(pa.float64())
+    except pa.ArrowInvalid:
+        digits = pc.replace_substring(pc.replace_substring(cells, "true", "1"), "false", "0")
+        return digits.cast(pa.float64())
+
+
+def with_points(texts: Any, decimal: str) -> Any:
+    """Turns decimal commas into points. A point may then mark thousands, so it is made unreadable."""
+    return texts if decimal == "." else pc.replace_substring(pc.replace_substring(texts, ".", "'"), ",", ".")
+
+
+def as_ids(cells: Any) -> Any:
+    """Whole numbers of 64 bits. An unsigned one keeps its bits, so that no two become one."""
+    if pa.types.is_floating(cells.type):
+        numbers = pc.if_else(pc.is_nan(cells), None, cells).cast(pa.float64())
+        if (pc.max(pc.abs(numbers)).as_py() or 0) >= 2 ** (53 if cells.type == pa.float64() else 24):
+            raise LostDigits
+        return numbers.cast(pa.int64())
+    if pa.types.is_integer(cells.type):
+        return cells.cast(pa.int64(), safe=False)
+    if pa.types.is_decimal(cells.type):
+        with suppress(pa.ArrowInvalid):
+            return cells.cast(pa.int64())
+    texts = without_zero_decimals(as_text(cells))
+    for kind in (pa.int64(), pa.uint64()):
+        with suppress(pa.ArrowInvalid):
+            return as_ids(texts.cast(kind))
+    if count_rounded(texts) > max(MOST_ROUND, len(texts) / 2):
+        raise LostDigits
+    is_short = pc.match_substring(texts, "e")  # as R writes 100000, and Java a decimal 0
+    if not is_short.true_count:
+        raise pa.ArrowInvalid
+    short = as_ids(pc.if_else(is_short, texts, None).cast(pa.float64()))
+    return pc.coalesce(short, as_ids(pc.if_else(is_short, None, texts)))
+
+
+def as_dates(cells: Any, order: str | None) -> Any:
+    """On their own clock. Since the column is known to hold dates, eight digits are one."""
+    if datetimes.is_moment(cells.type):
+        moments = datetimes.from_typed(cells)
+    else:
+        texts = pc.replace_substring_regex(as_text(cells), r"^(\d{4})(\d\d)(\d\d)(\.0+)?$", r"\1-\2-\3")
+        texts = pc.replace_substring_regex(texts, r"(\d) [a-z]{3,4}$", r"\1")  # a zone's name, such as CET
+        texts = datetimes.with_ends_of_time(texts)
+        if pc.match_substring_regex(texts, datetimes.LOOKS_LIKE).false_count:
+            raise pa.ArrowInvalid
+        moments = datetimes.from_text(texts, order)
+    if moments.type != datetimes.DATE:
+        raise pa.ArrowInvalid
+    return moments
+
+
+def instants_among(cells: Any) -> Any:
+    """Those that state their zone, on its clock."""
+    if is_string(cells.type):
+        with suppress(*UNREADABLE):
+            texts = as_text(pc.unique(cells.cast(pa.string())))
+            return as_dates(texts.filter(pc.match_substring_regex(texts, datetimes.ZONED)), None)
+    return as_dates(cells, None) if getattr(cells.type, "tz", None) else pa.array([], datetimes.DATE)

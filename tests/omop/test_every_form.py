@@ -1,0 +1,222 @@
+"""One set of OMOP tables gives one cohort, however its values, files and folders were saved."""
+
+import datetime
+import gzip
+import random
+from decimal import Decimal
+
+import duckdb
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from fedeffect.data.sources.source import Source, TableError, Unreadable
+from tests.omop import hospitals
+from tests.omop import records as cdm
+
+ZONES = ("Europe/Berlin", "Europe/London", "Asia/Kolkata", "Pacific/Auckland", "America/Denver")
+CONDITIONS = "condition_occurrence"
+
+
+@pytest.fixture(scope="module")
+def database():
+    return hospitals.hospital(0, 150)[0]
+
+
+@pytest.fixture(scope="module")
+def clean(database, tmp_path_factory):
+    return cdm.compiled(database, tmp_path_factory.mktemp("clean"), hospitals.STUDY)
+
+
+def spelt(cells, spell, kind=None):
+    return pa.array(
+        [None if each is None else spell(each) for each in cells.to_pylist()], kind or pa.string()
+    )
+
+
+def dates_as(draw, days):
+    midnights = pc.assume_timezone(days.cast(pa.timestamp("us")), draw.choice(ZONES))
+    in_utc = midnights.cast(pa.timestamp("us", "UTC"))
+    return draw.choice(
+        [
+            days,
+            pc.add(days.cast(pa.timestamp("ms")), datetime.timedelta(seconds=86_399)),
+            midnights,
+            in_utc,
+            spelt(midnights, datetime.datetime.isoformat),
+            spelt(in_utc, lambda moment: f"{moment:%Y-%m-%dT%H:%M:%S}.000Z"),
+            spelt(days, lambda day: int(f"{day:%Y%m%d}"), pa.int32()),
+            spelt(days, lambda day: float(f"{day:%Y%m%d}"), pa.float64()),
+            spelt(days, f"{{:{draw.choice(['%Y/%m/%d', '%Y%m%d.0', '%d%b%Y', '%d.%m.%Y'])}}}".format),
+        ]
+    )
+
+
+def numbers_as(draw, cells):
+    forms = [
+        cells,
+        cells.cast(pa.float64()),
+        spelt(cells, " {} ".format),
+        spelt(cells, lambda n: str(float(n))),
+    ]
+    forms.append(spelt(cells, lambda number: Decimal(str(number)), pa.decimal128(38, 10)))
+    return draw.choice([*forms, cells.cast(pa.uint64())] if pa.types.is_integer(cells.type) else forms)
+
+
+def save(draw, rows, stem):
+    columns = {}
+    for name in draw.sample(rows.column_names, rows.num_columns):
+        cells = rows[name].combine_chunks()
+        if not pa.types.is_string(cells.type):
+            cells = (dates_as if name.endswith("_date") else numbers_as)(draw, cells)
+        columns[draw.choice([name, name.upper()])] = cells
+    columns[f"note_{draw.randrange(9)}"] = pa.array(['a "café", or\ntwo'] * len(rows), pa.string())
+    stem.parent.mkdir(parents=True, exist_ok=True)
+    suffix = draw.choice([".parquet", ".parquet", ".parquet", ".csv", ".tsv", ".csv.gz"])
+    if suffix == ".parquet":
+        as_spark = draw.random() < 0.3
+        options = {"use_deprecated_int96_timestamps": as_spark, "store_schema": not as_spark}
+        pq.write_table(pa.table(columns), f"{stem}{suffix}", **options)
+        return
+    frame = pd.DataFrame({name: cells.to_pylist() for name, cells in columns.items()}, dtype=object)
+    text = frame.to_csv(index=False, sep=draw.choice(",;|"), na_rep=draw.choice(["", "NA", "NULL", "\\N"]))
+    content = text.encode(draw.choice(["utf-8", "utf-8-sig", "cp1252"]))
+    stem.with_name(stem.name + suffix).write_bytes(gzip.compress(content) if "gz" in suffix else content)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_tables_that_are_saved_in_any_way_give_one_cohort(tmp_path, database, clean, seed):
+    draw = random.Random(seed)
+    for name in cdm.COLUMNS:
+        rows = database.table(name)
+        rows = rows.take(pa.array(draw.sample(range(len(rows)), len(rows)), pa.int64()))
+        stems = draw.choice(
+            [["{}"], ["{}", "{}.2"], ["{}_000", "{}_001"], ["{}/a", "{}/b"], ["{}/x=1/part", "{}/x=2/part"]]
+        )
+        for at, stem in enumerate(stems):
+            save(draw, rows[at :: len(stems)], tmp_path / "cdm" / stem.format(name))
+    assert cdm.compiled(tmp_path / "cdm", tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.fixture
+def folder(tmp_path, database):
+    """Without its conditions."""
+    (database.write(tmp_path / "cdm") / f"{CONDITIONS}.parquet").unlink()
+    return tmp_path / "cdm"
+
+
+def test_a_column_may_be_a_partition_s_key_and_a_file_a_link(tmp_path, folder, database, clean):
+    pq.write_to_dataset(database.table(CONDITIONS), folder / CONDITIONS, ["condition_concept_id"])
+    (folder / "person.parquet").unlink()
+    database.table("person").to_pandas().to_csv(tmp_path / "3f9a1c")
+    (folder / "person.csv").symlink_to(tmp_path / "3f9a1c")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.mark.parametrize("as_csv", [False, True])
+def test_unsigned_ids_lose_no_patient(tmp_path, database, clean, as_csv):
+    (folder := tmp_path / "cdm").mkdir()
+    for name in cdm.COLUMNS:
+        frame = database.table(name).to_pandas()
+        if "person_id" in frame:
+            frame["person_id"] = frame.person_id.astype("uint64") + (2**63 - 70)
+        frame.to_csv(folder / f"{name}.csv") if as_csv else frame.to_parquet(folder / f"{name}.parquet")
+    table = cdm.compiled(folder, tmp_path, hospitals.STUDY)
+    assert sorted(table.read("days_to_bleed", 0, 999)) == sorted(clean.read("days_to_bleed", 0, 999))
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "fault"),
+    [
+        ("person_id", 1.5, "not a whole number"),
+        ("person_id", "1.5", "not a whole number"),
+        ("person_id", Decimal(2**70), "not a whole number"),
+        ("person_id", 2.0**60, "lost their last digits"),
+        ("person_id", "1.23457E+11", "lost their last digits"),
+        ("condition_start_date", 43831, "not a date"),
+        ("condition_start_date", "01/02/2020", "not a date"),
+        ("condition_start_date", "2020-02-30", "not a date"),
+    ],
+)
+def test_no_value_becomes_a_blank_or_another_value(tmp_path, folder, database, column, value, fault):
+    rows = database.table(CONDITIONS)
+    pq.write_table(rows, folder / f"{CONDITIONS}.1.parquet")
+    odd = rows.drop_columns(column).append_column(column, pa.array([value] * len(rows)))
+    pq.write_table(odd, folder / f"{CONDITIONS}.2.parquet")
+    with pytest.raises(Unreadable, match=rf"2\.parquet, {CONDITIONS}\.{column} .*{fault}"):
+        cdm.compiled(folder, tmp_path)
+
+
+def test_each_part_needs_the_table_s_columns(tmp_path, folder, database):
+    rows = database.table(CONDITIONS)
+    (folder / CONDITIONS).mkdir()
+    pq.write_table(rows[::2], folder / CONDITIONS / "wards.parquet")
+    pq.write_table(rows[1::2].drop_columns("condition_start_date"), folder / CONDITIONS / "clinics.parquet")
+    with pytest.raises(Unreadable, match=r"clinics\.parquet does not name the column condition_start_date"):
+        cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("own", "other"),
+    [
+        ("/part.csv", "/part.old.csv"),
+        ("/a.csv", "/b.csv"),
+        (".csv", "_clinics.csv"),
+        (".csv", "_20240131.csv"),
+        (".csv", ".csv.001"),
+    ],
+)
+def test_a_file_that_may_be_a_part_or_a_copy_is_asked_about(tmp_path, folder, database, own, other):
+    for ending in (own, other):
+        (file := folder / (CONDITIONS + ending)).parent.mkdir(exist_ok=True)
+        database.table(CONDITIONS).to_pandas().to_csv(file)
+    with pytest.raises(Unreadable, match=other):
+        cdm.compiled(folder, tmp_path)
+
+
+def test_marked_copies_and_other_tables_are_passed_over(tmp_path, database, clean):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    for name in ("person.old.csv", "person (1).csv", "person.csv.bak", "person.csv.md5", "personnel.csv"):
+        (folder / name).write_text("person_id,gender_concept_id,year_of_birth\n1,0,1800\n")
+    (folder / "death_cause.csv").write_text("person_id,cause\n1,2\n")
+    (folder / "CONCEPT_CPT4.csv").write_text("concept_id\tconcept_name\n1\t\n")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
+def test_a_gzip_file_that_is_cut_short_is_waited_for(tmp_path, folder, database):
+    packed = gzip.compress(database.table(CONDITIONS).to_pandas().to_csv().encode())
+    (folder / f"{CONDITIONS}.csv.gz").write_bytes(packed[:-8])
+    with pytest.raises(TableError, match="unfinished") as raised:
+        cdm.compiled(folder, tmp_path)
+    assert not isinstance(raised.value, Unreadable)
+
+
+def test_stray_quotes_swallow_no_records(tmp_path, folder, database):
+    lines = database.table(CONDITIONS).to_pandas().assign(note="x").to_csv(sep="\t").splitlines()
+    lines[10], lines[300] = lines[10].replace("x", '"burning'), lines[300].replace("x", 'cut of 2"')
+    (folder / f"{CONDITIONS}.csv").write_text("\n".join(lines))
+    with pytest.raises(Unreadable, match=r"quote .* in row 11"):
+        cdm.compiled(folder, tmp_path)
+
+
+def test_the_source_s_settings_say_how_values_are_written(tmp_path, database, clean):
+    folder = database.write(tmp_path / "cdm")
+    (folder / "measurement.parquet").unlink()
+    frame = database.table("measurement").to_pandas(date_as_object=False)
+    text = frame.to_csv(index=False, sep=";", decimal=",", date_format="%m/%d/%Y")
+    (folder / "measurement.csv").write_text(f"{text}1;{cdm.CREATININE};01/02/2030;<0,5;;\n")
+    source = Source(path=str(folder), decimal=",", date_order="mdy", missing=("<0,5",))
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_an_exposure_that_ends_at_infinity_goes_on(tmp_path, suffix, kind):
+    folder = cdm.Database().patient(1, (cdm.TARGET, 0)).write(tmp_path / "cdm")
+    (folder / "drug_exposure.parquet").rename(tmp_path / "drugs.parquet")
+    rows = f"SELECT * REPLACE ('infinity'::{kind} AS drug_exposure_end_date) FROM '{tmp_path}/drugs.parquet'"
+    duckdb.connect().execute(f"COPY ({rows}) TO '{folder}/drug_exposure.{suffix}'")
+    table = cdm.compiled(folder, tmp_path, cdm.study(new_users={"on_treatment": {}}))
+    assert cdm.values(table, 1, "days_at_risk") == (365,)
