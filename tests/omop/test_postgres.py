@@ -1,5 +1,7 @@
 """Runs against a real PostgreSQL server, and skips where none is installed."""
 
+from pathlib import Path
+
 import pytest
 import tomli_w
 from pyarrow import csv
@@ -126,3 +128,53 @@ def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_
     ratios = [each["estimands"]["hazard_ratio"] for each in (result, by_history)]
     assert all(ratio["low"] < eunomia.PUBLISHED_RATIO < ratio["high"] for ratio in ratios)
     assert sum(ratio["estimate"] for ratio in ratios) / 2 == pytest.approx(eunomia.RATIO_IN_EVERYONE, abs=0.1)
+
+
+@pytest.mark.parametrize("table", ["condition_occurrence", "concept"])
+def test_a_table_that_is_reloaded_meanwhile_does_not_pass_for_empty(server, tmp_path, monkeypatch, table):
+    source = loaded(server, f"re_{table}", cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.BLEED, 4)))
+    name = f"{source.vocabulary_schema if table in VOCABULARY else source.schema}.{table}"
+    execute(server, f"CREATE TABLE {name}_new AS TABLE {name}")
+
+    def meanwhile(*arguments, resolve=compiler.vocabulary.resolve):
+        execute(server, f"DO $$ BEGIN TRUNCATE {name}; INSERT INTO {name} TABLE {name}_new; END $$")
+        return resolve(*arguments)
+
+    with monkeypatch.context() as patched, pytest.raises(TableError, match="reloaded while it was read"):
+        patched.setattr(compiler.vocabulary, "resolve", meanwhile)
+        cdm.compiled(source, tmp_path)
+    assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)
+
+
+def test_no_cohort_of_a_foreign_table_is_reused(server, tmp_path):
+    source = loaded(server, "abroad", cdm.Database().patient(1, (cdm.TARGET, 0)))
+    file = Path(server.partition("host=")[2], "conditions.csv")
+    execute(
+        server,
+        "CREATE EXTENSION file_fdw",
+        "CREATE SERVER files FOREIGN DATA WRAPPER file_fdw",
+        "DROP TABLE abroad.condition_occurrence",
+        "CREATE FOREIGN TABLE abroad.condition_occurrence (person_id int, condition_concept_id int, "
+        f"condition_start_date date) SERVER files OPTIONS (filename '{file}', format 'csv')",
+        "GRANT SELECT ON abroad.condition_occurrence TO abroad",
+    )
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    for day in (4, 5, 6):
+        file.write_text(f"1,{cdm.BLEED},{cdm.date(day)}\n")
+        assert cdm.values(cohorts.compiled(design, open_policy()), 1, "days_to_bleed") == (day,)
+
+
+def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tmp_path):
+    source = loaded(server, "odd", cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.BLEED, 4)))
+    people = (name for name, columns in cdm.COLUMNS.items() if "person_id" in columns)
+    execute(
+        server,
+        *(
+            f"ALTER TABLE odd.{name} ALTER person_id TYPE numeric USING {2**64} - person_id"
+            for name in people
+        ),
+        "UPDATE odd.observation_period SET observation_period_end_date = 'infinity'",
+        "ALTER TABLE odd.drug_exposure ALTER drug_exposure_start_date TYPE timestamptz "
+        "USING drug_exposure_start_date::timestamp AT TIME ZONE 'Europe/Berlin'",
+    )
+    assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)

@@ -341,3 +341,22 @@ def test_the_budget_counts_an_earlier_study_only_against_those_who_were_in_its_t
     new = compiled("new", range(1, 30))
     assert exposed(new) > 0
     assert exposed(compiled("strangers", range(30, 60))) == 0
+
+
+async def test_a_value_that_cannot_be_read_ends_the_site_s_part_with_its_column(site):
+    site.start("from fedeffect.site.tables import faults; faults.SETTLED_S = 0.5")
+    await until(lambda: site.script.registered)
+    (site.tables / "measurement.2.csv").write_text(
+        "person_id,measurement_concept_id,measurement_date,value_as_number\n1,30,2000-01-01,<0.5\n"
+    )
+    refusal = (await site.script.ask("study", first_step(question()))).refusal
+    assert refusal.status == "not_estimable" and "measurement.value_as_number" in refusal.reason
+    (site.tables / "measurement.2.csv").unlink()
+    assert (await site.script.ask("again", first_step(question()))).route == "summary"
+
+
+def test_a_kept_cohort_takes_a_corrected_extract_date(tmp_path):
+    path = str(hospitals.hospital(0, 100)[0].write(tmp_path / "cdm"))
+    cohorts = Cohorts(tmp_path / "cohorts", lambda: Source(path=path, extract_date=stated))
+    for stated in map(cdm.date, (9000, 9365, 9000)):
+        assert cohorts.compiled(design_of(question()), ALLOWED).extract_date == stated

@@ -62,7 +62,7 @@ class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
 
     def changes_values_at(self, site: str, *, holds_numbers: bool) -> bool:
         """Whether a study reads other values there than the table holds."""
-        is_recoded = holds_numbers and (self.is_coded or self.blank == "zero")
+        is_recoded = (holds_numbers and self.is_coded) or self.blank == "zero"
         return is_recoded or bool(self.missing) or self.is_lacking_at(site)
 
 

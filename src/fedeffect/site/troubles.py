@@ -5,7 +5,7 @@ import sqlite3
 
 import msgspec
 
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.site.access.policy import PolicyError
 from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire import api
@@ -19,11 +19,18 @@ class MachineFault(Exception):
 
 PASSING_FAULTS = (OSError, sqlite3.Error, TableError, MachineFault, MemoryError)
 """Faults that a site waits out and never turns into a refusal: a full disk, a machine short of memory, or a
-table that is out of reach or half copied."""
+table that is out of reach or half copied. But see `lasting_reason`."""
 _SHORTAGES = (errno.EAGAIN, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAULTS)
 """The errors after which the node tries again. Any other is a bug, and stops it."""
+
+
+def lasting_reason(error: BaseException) -> str | None:
+    """What to tell a study of a table that no waiting will mend."""
+    if isinstance(error, Unreadable) and error.is_lasting:
+        return f"{error.reason} `fedeffect site check` at the hospital says more."
+    return None
 
 
 def trouble_of(error: BaseException) -> api.Trouble | None:

@@ -66,7 +66,7 @@ def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, 
         pins.snapshot(SimpleNamespace(study="s", pin=token("s", version), submitted=0)),
         snapshots.current(),
     )
-    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 4)
+    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 5)
     assert_same_rows(pinned, fresh)
     assert pins.snapshot(SimpleNamespace(study="s", pin=None, submitted=0)).version == fresh.version
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedeffect.data.sources import postgres
 from fedeffect.data.sources.postgres import _with_timeouts
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.planning.planner import first_step
@@ -110,7 +111,8 @@ def test_each_type_is_read_as_it_is_shown(server, tmp_path):
     numbers = {"charge": 12.5, "cost": 12.5, "lab": 1.25, "day": 10, "moment": 1.25, "clock": 8.5, "flag": 1}
     assert {name: table.read(name, 0, 1)[0] for name in numbers} == numbers
     assert [table.read(name, 0, 1).levels for name in ("sex", "ward")] == [("f",), ("a",)]
-    assert (table.kinds["never"], list(table.problems)) == ("blank", ["list"])
+    assert (table.kinds["never"], list(table.problems)) == ("date", ["list"])
+    assert table.read("never", 0, 1)[0] == np.datetime64("9999-12-31").astype(int)
 
 
 def test_long_numeric_identifiers_stay_apart(server, tmp_path):
@@ -362,3 +364,46 @@ def test_a_new_query_is_run_at_once_and_a_broken_one_offers_no_old_rows(server, 
     for _ in range(2):
         with pytest.raises(TableError, match="misspelt"):
             snapshots.recent()
+
+
+def test_a_declared_numeric_identifier_keeps_its_digits(server, tmp_path):
+    query = "SELECT 1e18 + generate_series(0, 199) / 2 AS chi, 1 AS age"
+    table = Snapshots(tmp_path, Source(postgres=server, query=query, identifier="CHI")).current()
+    assert len(set(table.keys(0, 200))) == 100
+
+
+def test_an_instant_is_read_on_the_server_s_clock(server, tmp_path):
+    query = "SELECT timestamp '2024-01-31 18:00' AS admitted, timestamptz '2024-01-31 14:00Z' AS dosed"
+    address = f"{server}&options=-cTimeZone%3DAustralia/Brisbane"
+    table = Snapshots(tmp_path, Source(postgres=address, query=query)).current()
+    assert table.read("dosed", 0, 1) - table.read("admitted", 0, 1) == [0.25]
+
+
+@pytest.mark.parametrize(
+    ("name", "reload"),
+    [
+        ("emptied", "TRUNCATE {0}_b"),
+        ("remade", "DROP TABLE {0}_b; CREATE TABLE {0}_b PARTITION OF {0} DEFAULT"),
+    ],
+)
+def test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost(
+    server, tmp_path, monkeypatch, name, reload
+):
+    execute(
+        server,
+        f"CREATE TABLE {name} (age int) PARTITION BY RANGE (age)",
+        f"CREATE TABLE {name}_a PARTITION OF {name} FOR VALUES FROM (0) TO (50)",
+        f"CREATE TABLE {name}_b PARTITION OF {name} DEFAULT",
+        f"INSERT INTO {name} SELECT generate_series(0, 99)",
+    )
+    reloads = [
+        f"DO $$ BEGIN {reload.format(name)}; INSERT INTO {name} SELECT generate_series(50, 99); END $$"
+    ] * 2
+
+    def meanwhile(*arguments, columns=postgres._columns):
+        if reloads:
+            execute(server, reloads.pop())
+        return columns(*arguments)
+
+    monkeypatch.setattr(postgres, "_columns", meanwhile)
+    assert Snapshots(tmp_path, Source(postgres=server, query=f"TABLE {name}")).current().rows == 100

@@ -1,5 +1,6 @@
 """A site's table as the dictionary says to read it."""
 
+from bisect import bisect_left
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -9,12 +10,15 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.table.cache import CachedTable, TableCache
 from fedeffect.dictionary.model import Entry
+from fedeffect.dictionary.origins import origin_of
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.codes import as_number, as_text
 from fedeffect.study.table import Kind, Labels, Listed, Table, Values, spans, to_precision
 
 MOST_CODES = 100_000  # different numbers in a column that is declared to hold codes
+_SAMPLED_ROWS = 1 << 16
+_NEIGHBOURS, _STANDS_OUT = 10, 3  # values on each side, and times as many rows as the commonest of them
 
 
 class AsDeclared(CachedTable):
@@ -34,6 +38,7 @@ class AsDeclared(CachedTable):
         changes = tuple((column, json.encode(entry).decode()) for column, entry in self._changed.items())
         super().__init__(table, table_cache and replace(table_cache, derived=changes))
         self.kinds = {**table.kinds, **{column: self._kind(column) for column in self._changed}}
+        self._missing: dict[str, Floats] = {}
         self._codes: dict[str, tuple[Floats, Labels]] = {}
 
     def read(self, column: str, start: int, stop: int) -> Values:
@@ -65,14 +70,31 @@ class AsDeclared(CachedTable):
         values = super().read(column, start, stop)
         if entry.is_lacking_at(self._mark):
             return np.full(len(values), np.nan)
-        missing = to_precision(np.array(entry.missing or (), float)).astype(np.float64)
-        if isinstance(values, Labels):
-            is_missing = np.isin([*map(as_number, values.levels), np.nan], missing)
-            return Labels(np.where(is_missing[values.codes], np.int32(-1), values.codes), values.levels)
         if self.kinds[column] in ("date", "time"):
             return values
+        missing = self._missing_of(column)
+        if isinstance(values, Labels):
+            is_missing = np.isin([*map(as_number, values.levels), np.nan], missing)[values.codes]
+            labels = _with_zeros(values) if entry.blank == "zero" else values
+            return Labels(np.where(is_missing, np.int32(-1), labels.codes), labels.levels)
         filled = np.nan_to_num(values) if entry.blank == "zero" else values
         return np.where(np.isin(values, missing), np.nan, filled)
+
+    def _missing_of(self, column: str) -> Floats:
+        """Its codes for a blank, as the table holds them.
+
+        In a hospital's own units a code may be a true value, as a creatinine of 99 is in micromoles.
+        """
+        if column not in self._missing:
+            codes = self._changed[column].missing or ()
+            held = to_precision(np.array(codes, float)).astype(np.float64)
+            if codes and (origin := origin_of(self._table, column)).scale != 1:
+                values = np.asarray(self._table.read(column, 0, _SAMPLED_ROWS))
+                held = np.append(
+                    held, [code for code in origin.scaled(codes) if not _is_ordinary(code, values)]
+                )
+            self._missing[column] = held
+        return self._missing[column]
 
     def _codes_of(self, column: str) -> tuple[Floats, Labels]:
         """The column's rising numbers, and each one's text. A blank sorts after them all."""
@@ -90,3 +112,18 @@ class AsDeclared(CachedTable):
             labels = Labels(np.append(places, -1).astype(np.int32), tuple(levels.tolist()))
             self._codes[column] = numbers, labels
         return self._codes[column]
+
+
+def _is_ordinary(number: float, values: Floats) -> bool:
+    """Whether it lies among the values, and is about as common as those beside it."""
+    distinct, counts = np.unique(values, return_counts=True)
+    below, above = counts[distinct < number][-_NEIGHBOURS:], counts[distinct > number][:_NEIGHBOURS]
+    is_among = len(below) == len(above) == _NEIGHBOURS
+    return is_among and counts[distinct == number].sum() <= _STANDS_OUT * max(below.max(), above.max())
+
+
+def _with_zeros(labels: Labels) -> Labels:
+    zero = next((level for level in labels.levels if as_number(level) == 0 or level == "false"), "0")
+    levels = tuple(sorted({*labels.levels, zero}))
+    places = np.array([bisect_left(levels, level) for level in (*labels.levels, zero)], np.int32)
+    return Labels(places[labels.codes], levels)

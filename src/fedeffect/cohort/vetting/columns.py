@@ -14,6 +14,7 @@ from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.vetting import (
     blanks,
     code_systems,
+    dates,
     declarations,
     digit_dates,
     follow_up,
@@ -63,6 +64,7 @@ def _vet(header: Header, inquiry: Inquiry) -> Vetted:
     lost_text.check(inquiry)
     digit_dates.check(inquiry)
     missing_codes.check(inquiry, {each.column for each in conventions if isinstance(each, Positive)})
+    dates.check(inquiry)
     if header.question.follow_up:
         follow_up.check(inquiry, header.question.follow_up)
     checked = frozenset(filter(inquiry.is_checked_here, used))

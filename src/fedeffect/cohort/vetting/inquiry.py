@@ -22,6 +22,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Table, Values, read_columns, spans
 from fedeffect.support.caching import cached_property
 
+ADJUSTED = ("covariate", "modifier", "proxy")  # in these a code is one more value, and misleads nobody
 _ENOUGH_ROWS = 1 << 18  # of the cohort, which are a uniform sample of it
 
 

@@ -14,9 +14,10 @@ from msgspec.structs import replace
 from fedeffect.cohort.flat.selection import numbers
 from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
-from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, as_numbers
+from fedeffect.cohort.vetting.inquiry import ADJUSTED, Batch, Inquiry, as_numbers
 from fedeffect.dictionary.lines import add, line
 from fedeffect.dictionary.model import Dictionary, Entry
+from fedeffect.dictionary.origins import Origin, origin_of
 from fedeffect.dictionary.usual_codes import NAMEABLE_CODES, USUAL_CODES
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.description import FEW_VALUES
@@ -26,13 +27,12 @@ from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import LARGEST_OUTCOME, Question
 from fedeffect.study.roles import Role, condition_of, conditions, every_test, formulas, measures, operands
-from fedeffect.study.table import Table, spans, to_precision
+from fedeffect.study.table import Table, Values, spans, to_precision
 
 _CODES = to_precision(np.array(USUAL_CODES)).astype(np.float64)
-_ADJUSTED = ("covariate", "modifier", "proxy")  # in these a code is one more value, and misleads nobody
 _SELECTING = ("cohort", "subgroup")
 _LEAST_VALUES = 20  # other values that are needed to judge a code against
-_MOST_MISREAD = 0.005  # of the patients whom a condition reads; fewer cannot move an estimate noticeably
+MOST_MISREAD = 0.005  # of the patients whom a condition reads; fewer cannot move an estimate noticeably
 _FIRST_DAY = -25_566  # 2 January 1900, in days from 1970. A date far ahead already reads as never
 
 
@@ -44,17 +44,17 @@ def check(inquiry: Inquiry, positive: Collection[str]) -> None:
     question = inquiry.question
     whole = [*conditions(question)]
     seen = {test for _, condition in whole for test in condition.tests()}
-    within = [each for each in every_test(question) if each[1] not in seen and each[0] not in _ADJUSTED]
+    within = [each for each in every_test(question) if each[1] not in seen and each[0] not in ADJUSTED]
     for role, condition in (*whole, *dict.fromkeys(within)):
         _check_condition(inquiry, role, condition, positive)
     for role, column in operands(question):
-        if role not in _ADJUSTED:
+        if role not in ADJUSTED:
             codes = [*_suspects(inquiry, column, column in positive), *_third_answers(inquiry, column)]
             _ask(inquiry, column, codes, "operand")
     for column in _summed(question, inquiry.table):  # a few codes move a mean, so every row is looked at
-        if not _is_settled(inquiry.entry(column)):
+        if not is_settled(inquiry.entry(column)):
             codes = [
-                *_whole_column_codes(inquiry.table, column),
+                *_whole_column_codes(inquiry.table, column, origin_of(inquiry.stored, column)),
                 *_suspects(inquiry, column, column in positive),
             ]
             _ask(inquiry, column, codes, "summed", share=0.0)
@@ -86,7 +86,7 @@ def _ask(
     codes: list[float],
     use: str,
     among: Condition | None = None,
-    share: float = _MOST_MISREAD,
+    share: float = MOST_MISREAD,
 ) -> None:
     """Refuses if over this share of the cohort has one of the codes, of those who meet `among`."""
     entry = inquiry.entry(column)
@@ -102,7 +102,7 @@ def _ask(
     coded, patients = dict.fromkeys(codes, 0), 0
     wanted = {column, *(among.columns() if among else ())}
     for batch in inquiry.batches(wanted, CHECKED_PATIENTS if share else math.inf):
-        values, rows = as_numbers(batch.columns[column]), is_read(batch)
+        values, rows = _as_written(inquiry, column, batch.columns[column]), is_read(batch)
         patients += batch.patients(rows)
         for code in codes:
             coded[code] += batch.patients((values == code) & rows)
@@ -129,17 +129,23 @@ def _doubt(column: str, entry: Entry, is_common: Callable[[float], bool]) -> Not
     )
 
 
-def _is_settled(entry: Entry) -> bool:
+def is_settled(entry: Entry) -> bool:
     """A list of some codes does not settle it, since another site may have another."""
     return entry.missing == () or entry.checked
 
 
 def _values(inquiry: Inquiry, column: str) -> Floats:
     """Its leading numbers in order, or none if it is not in question."""
-    if _is_settled(inquiry.entry(column)) or column in formulas(inquiry.question):
+    if is_settled(inquiry.entry(column)) or column in formulas(inquiry.question):
         return np.zeros(0)
-    values = as_numbers(inquiry.leading(column))
+    values = _as_written(inquiry, column, inquiry.leading(column))
     return np.zeros(0) if values is None else in_order(values)
+
+
+def _as_written(inquiry: Inquiry, column: str, values: Values) -> Floats | None:
+    """A code is known by the number that the hospital wrote, before any `scale`."""
+    found = as_numbers(values)
+    return None if found is None else origin_of(inquiry.stored, column).unscaled(found)
 
 
 def _suspects(inquiry: Inquiry, column: str, may_zero_be_one: bool) -> list[float]:
@@ -208,9 +214,12 @@ def with_stray_codes(dictionary: Dictionary, question: Question, table: Table, m
     entries = dict(dictionary.columns)
     for column in _summed(question, table):
         entry = dictionary.entry(column)
-        if _is_settled(entry):
+        if is_settled(entry):
             continue
-        codes = memo.recall(("codes", column, repr(entry)), partial(_whole_column_codes, table, column))
+        origin = origin_of(table, column)
+        codes = memo.recall(
+            ("codes", column, repr(entry), origin), partial(_whole_column_codes, table, column, origin)
+        )
         low, high = entry.range or (0, 0)
         if stray := [code for code in codes if code != -1 and not low <= code <= high]:
             entries[column] = replace(entry, missing=(*(entry.missing or ()), *stray))
@@ -224,7 +233,7 @@ def _summed(question: Question, table: Table) -> list[str]:
     return [name for name in read if name not in formulas(question) and table.kinds[name] == "number"]
 
 
-def _whole_column_codes(table: Table, column: str) -> list[float]:
+def _whole_column_codes(table: Table, column: str, origin: Origin) -> list[float]:
     """The leading rows set the range."""
     leading = numbers(table, column, 0, CHECKED_PATIENTS)
     leading = leading[np.abs(leading) < LARGEST_OUTCOME]
@@ -233,4 +242,4 @@ def _whole_column_codes(table: Table, column: str) -> list[float]:
     for span in spans(table) if table.rows > CHECKED_PATIENTS else ():
         values = numbers(table, column, *span)
         outer.append(values[((values < low) | (values > high)) & (np.abs(values) < LARGEST_OUTCOME)])
-    return list(codes_among(np.concatenate(outer)).tolist())
+    return list(codes_among(origin.unscaled(np.concatenate(outer))).tolist())

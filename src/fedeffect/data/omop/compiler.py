@@ -36,8 +36,8 @@ def compile_cohort(
     folder: Path,
     shelf: Shelf | None = None,
     copies: bool = False,
-) -> None:
-    """Fills a folder. The same rows give the same files, in any order and from any format.
+) -> object | None:
+    """Fills a folder, and gives the tables' state. The same rows give the same files, in any order or format.
 
     Raises `Unusable` without the sets of the arms, main outcome or censoring; `TableError` for faulty tables.
     """
@@ -83,6 +83,7 @@ def compile_cohort(
         extract_date=sources.extract_date(source),
     )
     checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
+    return tables.state
 
 
 def _measurement_names(engine: Engine, tables: Tables, stored: Iterable[str]) -> dict[str, str]:

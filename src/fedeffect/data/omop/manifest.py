@@ -5,11 +5,12 @@ import datetime
 import numpy as np
 from msgspec import Struct
 
+from fedeffect.data.sources.source import Verdict
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
 
 FORMAT = 2
-"""Raise it when the same tables and design would compile to other files."""
+"""Of the files' layout. A node compiles afresh after a restart, so new rules need no new format."""
 
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
 PRIOR = -1
@@ -41,7 +42,7 @@ class Problem(Struct, frozen=True):
     is_denied: bool = False
 
 
-class Unusable(Exception):
+class Unusable(Verdict):
     """A study needs a concept set that has a problem."""
 
     def __init__(self, problem: Problem) -> None:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from fedeffect.data.omop import cdm, fields
+from fedeffect.data.omop import cdm, fields, sources
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among
@@ -44,11 +44,12 @@ class SchemaStore:
         self._engine = engine
         self._cursor = cursor
         self._spelling = fields.Spelling.of(source)
+        self.looked_at: set[str] = set()
         self._names: dict[str, str] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
         cursor.execute("SET LOCAL DateStyle = ISO")
-        cursor.execute("SELECT txid_current_snapshot()::text")
-        self._moment = source.postgres, source.schema, cursor.fetchall()[0]
+        self.state = sources.schema_state(cursor, source)
+        self._moment = source.postgres, source.schema, self._spelling, self.state or object()
         assert source.schema is not None
         self._list(source.schema, [table for table in cdm.TABLES if not table.is_vocabulary])
         self._list(
@@ -72,6 +73,7 @@ class SchemaStore:
 
     def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
         """Tables of events are read one at a time, so each takes the place of the last."""
+        self.looked_at.add(table.name)
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
         read = [field.column for field in table.fields.values() if field.column in self.columns(table)]
@@ -108,9 +110,14 @@ class SchemaStore:
         return datetimes.are_eastern_midnights(self._cursor.fetch_arrow_table()["head"].combine_chunks())
 
     def has_rows(self, table: cdm.CdmTable) -> bool:
+        self.looked_at.add(table.name)
         query = f"SELECT 1 AS one FROM {self._names[table.name]} LIMIT 1"
         self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
         return bool(self._cursor.fetchall())
+
+    def filled(self) -> set[str]:
+        """The tables that have been looked at, and have rows."""
+        return {table.name for table in cdm.TABLES if table.name in self.looked_at and self.has_rows(table)}
 
     def is_columnar(self, table: cdm.CdmTable) -> bool:
         return False

@@ -2,26 +2,53 @@
 
 import datetime
 from pathlib import Path
+from typing import Any
 
-from fedeffect.data.omop import folder
+from fedeffect.data.omop import cdm, folder
 from fedeffect.data.sources.files import existing
 from fedeffect.data.sources.source import Source, TableError
+from fedeffect.exact.message import canonical_json, sha256
+
+_SCHEMA_STATE = """
+    SELECT pg_postmaster_start_time()::text, txid_current_snapshot()::text, current_setting('TimeZone')
+    WHERE NOT EXISTS (
+        WITH RECURSIVE used(id) AS (
+            SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+            WHERE nspname::text IN ($1, $2) AND lower(relname) = ANY(string_to_array($3, ' '))
+            UNION SELECT inhrelid FROM pg_inherits JOIN used ON inhparent = id
+        )
+        SELECT FROM used JOIN pg_class ON oid = id WHERE relkind IN ('v', 'f') OR relrowsecurity
+    )"""
+"""A view, a foreign table or a policy can give other rows with no write to this server."""
 
 
 def is_omop(source: Source) -> bool:
     return source.schema is not None or (source.path is not None and folder.is_omop(Path(source.path)))
 
 
-def state(source: Source) -> object:
-    """A value that changes whenever the tables' rows may have."""
+def state(source: Source) -> object | None:
+    """A value that changes whenever the tables' rows may have. None if only reading them could tell."""
     if source.postgres:
         from fedeffect.data.sources import postgres
 
-        return postgres.last_write(source)
+        with postgres.read_only(source) as cursor:
+            return schema_state(cursor, source)
     try:
         return folder.signature(existing(source))
     except OSError as error:
         raise TableError(f"Cannot read {source.path}: {error.strerror}.") from None
+
+
+def schema_state(cursor: Any, source: Source) -> tuple[str, ...] | None:
+    """The same, of the moment that this transaction sees."""
+    names = " ".join(table.name for table in cdm.TABLES)
+    cursor.execute(_SCHEMA_STATE, (source.schema, source.vocabulary_schema or source.schema, names))
+    return next(map(tuple, cursor.fetchall()), None)
+
+
+def key_of(state: object | None, *others: object) -> str | None:
+    """Under which to keep what was worked out from that state of the tables. None if it may not be kept."""
+    return None if state is None else sha256(canonical_json([state, *others]))
 
 
 def extract_date(source: Source) -> datetime.date:

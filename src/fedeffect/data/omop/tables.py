@@ -36,6 +36,8 @@ class Store(Protocol):
 class Tables:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self.state: object | None = None
+        """As `sources.state`, of the very rows that are read."""
         self.counts: dict[Hashable, Any] = {}  # as `Shelf.counts`
 
     def parts(self, table: CdmTable) -> Parts:

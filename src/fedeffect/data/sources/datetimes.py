@@ -109,16 +109,23 @@ def from_text(texts: Any, order: str | None) -> Any:
     """Raises ArrowInvalid unless all are dates, or all times. Each must match LOOKS_LIKE, or be null."""
     if pc.all(pc.match_substring_regex(texts, f"^{_CLOCK}$")).as_py():
         return from_text(pc.binary_join_element_wise("1970-01-01", texts, " "), order).view(TIME)
-    try:
-        texts[:8].cast(DATE)  # a failed cast is slow, so fail early
-        return texts.cast(DATE)
-    except pa.ArrowInvalid:
-        texts = pc.replace_substring_regex(texts, ZONED, r"\1")
+    if (moments := _as_iso(texts)) is not None:
+        return moments
+    texts = pc.replace_substring_regex(texts, ZONED, r"\1")
+    if (moments := _as_iso(texts)) is not None:
+        return moments
     for pattern, replacement in (*([(_SLASHED, _ORDERS[order])] if order else []), *_YEAR_FIRST):
         texts = pc.replace_substring_regex(texts, pattern, replacement)
     moments = pc.utf8_rtrim(texts, " apm").cast(DATE)
     afternoon = pc.and_(pc.ends_with(texts, "pm"), pc.less(pc.hour(moments), 12))
     return pc.if_else(afternoon, pc.add(moments, pa.scalar(12 * 3600, pa.duration("s"))), moments)
+
+
+def _as_iso(texts: Any) -> Any:
+    with suppress(pa.ArrowInvalid):
+        texts[:8].cast(DATE)  # a failed cast is slow, so fail early
+        return texts.cast(DATE)
+    return None
 
 
 def dates_among(texts: Iterable[str], order: str | None) -> Any:

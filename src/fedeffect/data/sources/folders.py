@@ -18,6 +18,7 @@ COPY_MARK = re.compile(
 )
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
 _SAMPLE_ROWS, _ENDING_BYTES = 4096, 1 << 16
+_FINISHED = "_SUCCESS"
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -25,9 +26,16 @@ def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
     """Every file, through links, but for those that writers hide with a leading full stop or underscore."""
     if (real := os.path.realpath(folder)) in within:
         raise Unreadable(f"{folder} is a link to a folder that holds it. Remove the link.")
-    for path in sorted(folder.iterdir()):
-        if not path.name.startswith((".", "_")) or (path.name[0] == "_" and "=" in path.name):
-            yield from walk(path, (*within, real)) if path.is_dir() else [path]
+    paths = sorted(folder.iterdir())
+    shown = [path for path in paths if path.name[0] not in "._" or (path.name[0] == "_" and "=" in path.name)]
+    is_emptied = bool(within) and not shown and "=" in folder.name
+    if (is_emptied or (folder / "_temporary" / "0").is_dir()) and folder / _FINISHED not in paths:
+        raise TableError(
+            f"{folder} seems to be an unfinished partition of the table. If nothing is writing to it, remove "
+            f"it, or put an empty file named {_FINISHED} in it."
+        )
+    for path in shown:
+        yield from walk(path, (*within, real)) if path.is_dir() else [path]
 
 
 def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQUET_SUFFIXES) -> None:

@@ -12,13 +12,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedeffect.data.sources import datetimes, identifier_names
+from fedeffect.data.sources import datetimes, identifier_names, zones
 from fedeffect.data.sources.cells import UNREADABLE, is_string
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text, count_rounded, without_trailing_zeros, without_zero_decimals
 from fedeffect.data.sources.unusable import is_bytes, problem_of
+from fedeffect.dictionary.origins import Origin
 from fedeffect.study.computing import as_written
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
@@ -56,6 +57,8 @@ class MappedSource:
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
         self._untyped: set[str] = set()
+        self._clocks: dict[str, zones.ClockTally] = {}
+        self._aligned: list[str] = []
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
         self.identifying: set[str] = set()
@@ -68,14 +71,27 @@ class MappedSource:
 
         Text is taken for numbers or dates wherever it looks like them. If later cells show that to have
         been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
+        So it is if the table's instants turn out to be on several clocks.
         """
         result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
         worded = {name for name, tally in self._tallies.items() if tally.is_text}
-        if (worded & self._converted) - self.problems.keys():
+        self._clocks = {
+            name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)
+        }
+        self._aligned = zones.to_align(self._clocks)
+        if self._aligned or (worded & self._converted) - self.problems.keys():
             self._text |= worded
             return consume(self._parts(keep_blank_rows))
         return result
+
+    def origins(self) -> dict[str, Origin]:
+        """Once the table has been read."""
+        found = {name: Origin(scale=float(factor)) for name, factor in self._scale.items()}
+        for name, tally in self._clocks.items():
+            if tally.has_times and tally.stated <= {0} and name not in self._aligned:
+                found[name] = Origin(clock="UTC" if tally.stated else "unstated")
+        return dict(sorted(found.items()))
 
     def _parts(self, keep_blank_rows: bool) -> Iterator[MappedColumns]:
         positions: Mapping[str, int] = {}
@@ -85,13 +101,15 @@ class MappedSource:
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
                 if earlier and (differing := earlier.keys() ^ positions.keys()):
-                    raise TableError(f"Column {min(differing)!r} is in only some of the table's files.")
+                    raise Unreadable(f"Column {min(differing)!r} is in only some of the table's files.")
                 self._text |= self._coded & positions.keys()
                 self._untyped = {name for name, at in positions.items() if part.names[at] in part.untyped}
                 inferred = positions.keys() - self._text - self._codes.keys()
                 self._tallies = self._tallies or {name: self._tally(name) for name in inferred}
             blank = np.zeros(0, np.intp) if keep_blank_rows else self._blank_rows(part, positions)
-            yield {name: self._column(name, part.column(at), blank) for name, at in positions.items()}
+            instants = [part.column(positions[name]) for name in self._aligned]
+            clock = zones.rows_offsets(instants) if instants else None
+            yield {name: self._column(name, part.column(at), blank, clock) for name, at in positions.items()}
 
     def _tally(self, name: str) -> TypeTally:
         source = self._source
@@ -115,9 +133,15 @@ class MappedSource:
         assert suspects is not None
         return suspects
 
-    def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
+    def _column(
+        self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp], clock: Any
+    ) -> Iterator[Any]:
         for start, given in _with_starts(pieces):
             cells = self._clean(name, given, self._tallies.get(name))
+            if cells.type == datetimes.DATE and clock is None:
+                self._clocks.setdefault(name, zones.ClockTally()).add(cells, given)
+            elif cells.type == datetimes.DATE and name in self._aligned:
+                cells = zones.on_clock(cells, given, clock[start : start + len(cells)])
             if len(blank_rows):
                 cells = cells.filter(~np.isin(np.arange(start, start + len(cells)), blank_rows))
             yield cells
@@ -146,7 +170,7 @@ class MappedSource:
         repeated = {name for name, count in Counter(own).items() if count > 1}
         for name, position in (as_identifiers | positions).items():
             if own[position] in repeated and name.startswith(AS_IDENTIFIER):
-                raise TableError(f"The table has two columns named {own[position]!r}.")
+                raise Unreadable(f"The table has two columns named {own[position]!r}.")
             if own[position] in repeated:
                 self.problems[name] = "is one of two columns with the same name. Rename the other"
         positions.pop(IDENTIFIER, None)

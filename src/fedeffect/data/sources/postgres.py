@@ -7,7 +7,8 @@ from typing import Any
 
 import pyarrow as pa
 
-from fedeffect.data.sources.source import Source, TableError, TableLocked, optional
+from fedeffect.data.sources.datetimes import WITHIN_TIME
+from fedeffect.data.sources.source import Source, TableError, TableLocked, Verdict, optional
 
 _TOKEN = re.compile(
     r"""(?P<idle> \s+ | ; | --[^\n]* ) | (?P<comment> /\* )
@@ -15,26 +16,35 @@ _TOKEN = re.compile(
     re.VERBOSE | re.DOTALL,
 )
 _COMMENT_EDGE = re.compile(r"/\*|\*/")
-_FINITE = "CASE WHEN isfinite({0}) THEN {0} END"
 _DOUBLE = (
     "CASE WHEN abs({0}) < 1e-307 THEN 0 WHEN abs({0}) < 1e308 THEN {0}::float8 "
     "ELSE sign({0})::float8 * 'Infinity' END"
 )
 """Rounds as a CSV file's number is rounded. A plain cast fails the whole query for one value out of range."""
-_MOMENT = "CASE WHEN isfinite({0}) AND {0} < '294247-01-01' THEN {0} END"  # Arrow's microseconds end then
 _CASTS = {
     "money": "{0}::numeric::float8",  # the driver would give cents
     "numeric": _DOUBLE,
     "interval": "NULL::interval",  # no study can use one, and the driver cannot read the longest
     "timetz": "{0}::time",
-    "date": _FINITE,
-    "timestamp": _MOMENT,
-    "timestamptz": _MOMENT,
+    "date": WITHIN_TIME,
+    "timestamp": WITHIN_TIME,
+    "timestamptz": f"to_char({WITHIN_TIME}, 'YYYY-MM-DD HH24:MI:SS.USOF')",  # the driver would give UTC
 }
 _AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "bytea")
 _ARRAY = "NULL::int4[]"  # no study can use an array, and the driver cannot read them all
 _DIGITS = "CASE WHEN {0} = trunc({0}) THEN trunc({0})::text ELSE (" + _DOUBLE + ")::text END"
 """A code may have more digits than a double."""
+_AS_CODES = {"numeric": _DIGITS, "timestamptz": f"({WITHIN_TIME})::timestamp"}
+_REPLACED = """
+    SELECT count(*) FROM pg_locks LEFT JOIN pg_class ON pg_class.oid = relation
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (
+        pg_class.oid IS NULL OR (relfilenode <> 0 AND relfilenode <> pg_relation_filenode(relation))
+        OR relname <> (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2]
+    )"""
+"""The tables that this transaction has read, and that are not those of its snapshot.
+
+A table is locked only when it is first read. One that was truncated or swapped before then looks empty.
+"""
 _HASH = "hashtextextended(ROW(q.*)::text, 0)"
 
 # The times are judgements. A site does nothing else while it waits, so it soon gives up, and tries again.
@@ -68,7 +78,7 @@ def read_batches(
             cast = (
                 "{0}" if kind in _AS_GIVEN else _ARRAY if category == "A" else _CASTS.get(kind, "{0}::text")
             )
-            columns.append((_DIGITS if kind == "numeric" and holds_codes(name) else cast).format(f"c{at}"))
+            columns.append((_AS_CODES.get(kind, cast) if holds_codes(name) else cast).format(f"c{at}"))
         cursor.execute(f"SELECT {', '.join(columns)}, {_HASH} FROM {_numbered(source, names)}")
         reader, rows, total = cursor.fetch_record_batch(), 0, 0
         yield pa.record_batch([pa.array([], field.type) for field in reader.schema][:-1], names=names)
@@ -85,13 +95,6 @@ def checksum(source: Source) -> object:
         cursor.execute(f"SELECT count(*), sum({_HASH})::text FROM {_numbered(source, names)}")
         rows, total = cursor.fetchone()
         return [names, types, rows, int(total or 0) % 2**64]
-
-
-def last_write(source: Source) -> str:
-    """A value that changes with every write to the server."""
-    with read_only(source) as cursor:
-        cursor.execute("SELECT txid_current_snapshot()::text")
-        return cursor.fetchone()[0]
 
 
 def cancel() -> None:
@@ -143,6 +146,7 @@ def _types(cursor: Any, rows: str, columns: list[str]) -> list[tuple[str, str]]:
 
 @contextmanager
 def read_only(source: Source) -> Iterator[Any]:
+    """One moment of the database. What was read, or found wrong, counts only once this has been left."""
     driver = optional("adbc_driver_postgresql.dbapi", "postgres")
     try:
         with (
@@ -154,10 +158,20 @@ def read_only(source: Source) -> Iterator[Any]:
                 for statement in _SET_UP:
                     cursor.execute(statement)
                 yield cursor
+                _check_unreplaced(cursor)
+            except Verdict:
+                _check_unreplaced(cursor)
+                raise
             finally:
                 _running.discard(cursor)
     except (driver.Error, pa.ArrowException, OSError) as error:  # once rows flow, the errors are Arrow's
         raise _failure(error) from None
+
+
+def _check_unreplaced(cursor: Any) -> None:
+    cursor.execute(_REPLACED)
+    if cursor.fetchall()[0][0]:
+        raise TableLocked("A PostgreSQL table was reloaded while it was read. It will be read again.")
 
 
 def _with_timeouts(address: str) -> str:

@@ -41,8 +41,12 @@ class Unreadable(TableError):
         """Whether the table is known to be no half-written one."""
 
 
+class Verdict(Exception):
+    """A finding about tables that were read to the end. It holds only if they were one version."""
+
+
 class TableLocked(TableError):
-    """Another user of the database holds a lock that the query needs."""
+    """Another user of the database holds a lock that the query needs, or has just replaced a table."""
 
 
 class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -26,6 +26,7 @@ class Permitted:
                 raise NotEstimable(snapshot.problems[column])
         check_at_site(question, snapshot.kinds, snapshot.manifest.blanks)
         self._snapshot, self.rows = snapshot, snapshot.rows
+        self.origins = snapshot.origins
         self.kinds = {column: snapshot.kinds[column] for column in named if column in snapshot.kinds}
 
     def keys(self, start: int, stop: int) -> Keys:

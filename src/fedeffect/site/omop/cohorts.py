@@ -1,6 +1,7 @@
 """A site's compiled cohorts. A study is pinned to one, as it is to a snapshot of a flat table."""
 
 import os
+import secrets
 import shutil
 import tempfile
 import threading
@@ -12,14 +13,14 @@ from functools import partial
 from pathlib import Path
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, Problem, Unusable
+from fedeffect.data.omop.manifest import Access, Allowance, Problem, Unusable
 from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
-from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.omop.refresh import Refreshes
+from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, threads
 from fedeffect.study.omop.design import Design
@@ -55,6 +56,7 @@ class Cohorts:
         self._compiling: dict[str, float] = {}  # by state, each one's share of the allowance
         self._changed = threading.Condition()
         self._shelf = Shelf(folder / "extracts")
+        self._faults = TableFaults()
         self._arms: set[ConceptSet] = set()
         self.refreshes = Refreshes(folder / "tables.json", self._scratch)
 
@@ -89,14 +91,17 @@ class Cohorts:
         """The design's cohort in the tables as they are now. Raises `Unusable` and `TableError`."""
         source = self.source()
         access = policy.omop_access()
-        state = sha256(canonical_json([FORMAT, source, sources.state(source), design, access]))
-        if cohort := self._reused(state):
+        with self.refreshes.listing(source):
+            key = sources.key_of(sources.state(source), source, design, access)
+        if cohort := self._reused(key):
             return cohort
-        with self._turn(state) as share:
-            allowed = allowance(policy.resources, share)
-            cohort = self._reused(state) or self._compile(source, design, access, allowed)
-            self._compiled[state] = cohort.version
-            return cohort
+        with (
+            self._turn(key or secrets.token_hex()) as share,
+            self._faults.remembered(None if source.postgres else key),
+        ):
+            return self._reused(key) or self._compile(
+                source, design, access, allowance(policy.resources, share)
+            )
 
     def latest(self, design: Design, policy: Policy) -> StoredCohort:
         """The design's cohort as it was last compiled, or else as it is now. It may have lost its history."""
@@ -157,8 +162,8 @@ class Cohorts:
                     excess -= bytes_under(folder)
                     self._delete(folder.name)
 
-    def _reused(self, state: str) -> StoredCohort | None:
-        cohort = self.open(self._compiled[state]) if state in self._compiled else None
+    def _reused(self, key: str | None) -> StoredCohort | None:
+        cohort = self.open(self._compiled[key]) if key and key in self._compiled else None
         if cohort:
             os.utime(cohort.folder)
         return cohort
@@ -167,26 +172,40 @@ class Cohorts:
         with self._scratch() as scratch:
             folder = scratch / "cohort"
             try:
-                self._compile_whole(source, design, access, allowed, folder)
+                state = self._compile_whole(source, design, access, allowed, folder)
             finally:
                 give_back()
-            version = StoredCohort(folder).version
-            if kept := self.open(version):
-                os.utime(kept.folder)
-                return kept
-            for path in (*folder.iterdir(), folder):
-                sync_path(path)
-            self._delete(version)
-            folder.rename(self._folder / version)
-        for path in (self._folder, self._folder.parent):
+            version = self._keep(StoredCohort(folder))
+        if not (cohort := self.open(version)):
+            raise Damaged(self._folder / version)
+        with self._changed:  # an earlier key may stand for another extract date
+            self._compiled = {key: each for key, each in self._compiled.items() if each != version}
+            if key := sources.key_of(state, source, design, access):
+                self._compiled[key] = version
+        return cohort
+
+    def _keep(self, new: StoredCohort) -> str:
+        """A cohort that is here already takes the new extract date, which its version does not cover."""
+        target = self._folder / new.version
+        kept = self.open(new.version)
+        if kept and kept.extract_date == new.extract_date:
+            os.utime(target)
+            return new.version
+        for path in (*new.folder.iterdir(), new.folder):
             sync_path(path)
-        if cohort := self.open(version):
-            return cohort
-        raise Damaged(self._folder / version)
+        if kept:
+            (new.folder / "manifest").replace(target / "manifest")
+            self._opened.pop(new.version, None)
+        else:
+            self._delete(new.version)
+            new.folder.rename(target)
+        for path in (target, self._folder, self._folder.parent):
+            sync_path(path)
+        return new.version
 
     def _compile_whole(
         self, source: Source, design: Design, access: Access, allowed: Allowance, folder: Path
-    ) -> None:
+    ) -> object | None:
         """From the very files that were found to be whole. Extracts begin when an arm is asked for again."""
         from fedeffect.data.omop import compiler  # a site of a flat table never loads DuckDB
 
@@ -194,13 +213,12 @@ class Cohorts:
         recurs = not arms.isdisjoint(self._arms)
         self._arms |= arms
         while True:
-            checked = sources.state(source)
-            self.refreshes.check_finished(source, access, allowed)
+            checked = self.refreshes.check_finished(source, access, allowed)
             folder.mkdir()
             work = partial(compiler.compile_cohort, source, design, access, allowed, folder, copies=recurs)
-            self._shelf.tried(work)
-            if source.postgres or sources.state(source) == checked:
-                return
+            state = self._shelf.tried(work)
+            if source.postgres or state == checked:
+                return state
             shutil.rmtree(folder)
 
     def _delete(self, version: str) -> None:

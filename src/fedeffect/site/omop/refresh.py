@@ -7,8 +7,8 @@ time than it did. journal/omop-cohorts.md has the other options.
 import datetime
 import math
 import threading
-from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -18,8 +18,8 @@ from msgspec import Struct
 from fedeffect.data.omop import cdm, folder, sources
 from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.sources.files import Stamp, existing, stamp
-from fedeffect.data.sources.source import Source, TableError, is_text
-from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
+from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tasks.workspaces import RELEASE
 from fedeffect.support import checked
 from fedeffect.support.disk import write_text
@@ -50,6 +50,8 @@ class Refreshes:
         self._file = file
         self._scratch = scratch
         self._surveyed: tuple[object, Survey] | None = None
+        self._faults = TableFaults()
+        self._misfiled = TableFaults()
         self._checking = threading.RLock()
 
     def survey(self, source: Source, access: Access, allowed: Allowance) -> "Survey":
@@ -58,23 +60,41 @@ class Refreshes:
 
         kept = self._file.with_name("survey")
         with self._checking:
-            state = sha256(canonical_json([RELEASE, source, access, sources.state(source)]))
+            key = sources.key_of(sources.state(source), RELEASE, source, access)
             if self._surveyed is None and not source.postgres:
                 with suppress(checked.Damaged, msgspec.DecodeError):
                     stored = checked.read(kept).data
                     self._surveyed = msgspec.json.decode(stored, type=tuple[str, survey.Survey])
-            if self._surveyed is None or self._surveyed[0] != state:
+            if self._surveyed is None or key is None or self._surveyed[0] != key:
                 with self._scratch() as scratch, opening.opened(source, allowed, scratch) as (engine, tables):
-                    self._surveyed = state, survey.survey(engine, tables, access)
+                    found = survey.survey(engine, tables, access)
+                self._surveyed = sources.key_of(tables.state, RELEASE, source, access), found
                 with suppress(OSError):  # it only saves time
                     checked.write(kept, [msgspec.json.encode(self._surveyed)])
             return self._surveyed[1]
 
-    def check_finished(self, source: Source, access: Access, allowed: Allowance) -> None:
-        """Raises TableError. A new `extract_date` is the hospital's word that the tables are whole."""
-        if not source.postgres:
-            with self._checking:
+    @contextmanager
+    def listing(self, source: Source) -> Iterator[None]:
+        """Files that make no set of tables have no state, so such a fault is known by its words."""
+        try:
+            yield
+        except Unreadable as error:
+            with self._misfiled.remembered(str(error)):
+                raise
+        self._misfiled = TableFaults()
+
+    def check_finished(self, source: Source, access: Access, allowed: Allowance) -> object | None:
+        """Gives the state of files that are whole, or raises TableError.
+
+        A new `extract_date` is the hospital's word that they are.
+        """
+        if source.postgres:
+            return None
+        with self._checking:
+            state = sources.state(source)
+            with self._faults.remembered(sources.key_of(state, source, access)):
                 self._check(source, access, allowed)
+            return state
 
     def _check(self, source: Source, access: Access, allowed: Allowance) -> None:
         before = self._last_finished(source)
@@ -93,7 +113,7 @@ class Refreshes:
     def _last_finished(self, source: Source) -> dict[str, _Table]:
         try:
             last = msgspec.json.decode(self._file.read_bytes(), type=_Finished)
-        except (FileNotFoundError, msgspec.DecodeError):
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return {}
         return last.tables if (last.path, last.extract_date) == (source.path, source.extract_date) else {}
 

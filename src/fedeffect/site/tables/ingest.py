@@ -88,6 +88,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         content=sha256(canonical_json(mapped.signature or digests(source))) if source.extract_date else UNSET,
         mapping=json.encode(mapping).decode() if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
+        origins=mapped.origins() or UNSET,
     )
     return manifest, mapped.signature
 

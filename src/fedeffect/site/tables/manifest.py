@@ -11,6 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.data.sources.files import last_change
 from fedeffect.data.sources.source import Source
+from fedeffect.dictionary.origins import Origin
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.home import write_file
 from fedeffect.site.tables.columns import StoredColumn
@@ -19,7 +20,7 @@ _FORMAT = "encoding", "separator", "decimal", "date_order", "skip_lines"  # whic
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2, 3, 4] = 1
+    layout: Literal[1, 2, 3, 4, 5] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, StoredColumn]
@@ -36,6 +37,7 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     """The settings themselves as JSON, if it has a stated date."""
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
+    origins: dict[str, Origin] | UnsetType = UNSET
     seal: str = ""
     """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
 

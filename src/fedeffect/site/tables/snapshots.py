@@ -23,6 +23,7 @@ from fedeffect.data.sources.source import Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
+from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
@@ -73,6 +74,7 @@ class Snapshot:
         self._files = {file: (folder / file, checksums) for file, checksums in sums.items()}
         self.rows = self.manifest.rows
         self.problems = self.manifest.problems
+        self.origins = self.manifest.origins or {}
         self.notes = (*self.problems.values(), *self.manifest.notes)
         self.extract_date: datetime.date = self.manifest.extract_date
         usable = {name: column.kind for name, column in self.manifest.columns.items()}
@@ -137,6 +139,7 @@ class Snapshots:
         self._source = self._stated()
         self._checked: dict[str, Snapshot] = {}
         self._latest: tuple[str, str] | None = None
+        self._faults = TableFaults()
         self._checked_at = 0.0
         self._looking_since = math.inf
         self._building = threading.Lock()
@@ -174,7 +177,8 @@ class Snapshots:
             known = self._latest[1] if self._latest and self._latest[0] == state else self._recorded(state)
             snapshot = known and self.open(known)
             if not snapshot:
-                state, snapshot = self._build(state)
+                with self._faults.remembered(state):
+                    state, snapshot = self._build(state)
                 (self._folder / f"{state}.state").write_text(snapshot.version)
             self._latest, self._checked_at = (state, snapshot.version), time.monotonic()
             return snapshot

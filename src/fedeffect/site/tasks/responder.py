@@ -57,7 +57,7 @@ from fedeffect.site.tasks.workspaces import (
     room_bytes,
     threads,
 )
-from fedeffect.site.troubles import PASSING_FAULTS, MachineFault
+from fedeffect.site.troubles import PASSING_FAULTS, MachineFault, lasting_reason
 from fedeffect.study.model import Question, StudyError
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
@@ -193,9 +193,10 @@ class Responder:
 
     def table_is_there(self) -> bool:
         try:
-            return bool((omop.state if self._is_omop() else signature)(_source_of(self._home)))
+            (omop.state if self._is_omop() else signature)(_source_of(self._home))
         except PASSING_FAULTS:
             return False
+        return True
 
     def respond(
         self,
@@ -246,7 +247,9 @@ class Responder:
                     task, pin, request, snapshot, policy, workspace, aside, seating
                 )
             return dataclasses.replace(answer, extract=extract)
-        except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS):
+        except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS) as error:
+            if (lasting := lasting_reason(error)) and not (task.pin and may_be_covered):
+                return ProposedRefusal(task, pin, "not_estimable", lasting, question, extract=extract)
             raise
         except StudyError as error:
             return ProposedRefusal(task, pin, "not_estimable", str(error), question, extract=extract)
