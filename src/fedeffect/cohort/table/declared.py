@@ -123,7 +123,10 @@ def _is_ordinary(number: float, values: Floats) -> bool:
 
 
 def _with_zeros(labels: Labels) -> Labels:
-    zero = next((level for level in labels.levels if as_number(level) == 0 or level == "false"), "0")
+    """Text is read as numbers only if it is all numerals. A word cannot be zero."""
+    if np.isnan([*map(as_number, labels.levels)]).any():
+        return labels
+    zero = next((level for level in labels.levels if as_number(level) == 0), "0")
     levels = tuple(sorted({*labels.levels, zero}))
     places = np.array([bisect_left(levels, level) for level in (*labels.levels, zero)], np.int32)
     return Labels(places[labels.codes], levels)
