@@ -7,7 +7,6 @@ import pytest
 
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.policy import ColumnRules, Policy
-from fedeffect.site.release.gate import denied_use
 from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.derived import gather
@@ -138,9 +137,9 @@ def test_a_change_from_baseline_may_adjust_for_the_baseline_but_not_for_both_end
 def test_a_policy_judges_each_source_in_the_role_of_the_derived_column():
     policy = Policy(columns=ColumnRules(any=("drug", "died", "age"), covariate=("hiv",)))
     study = STUDY | {"derived": {"x": "age * y", "y": "hiv = 1"}}
-    assert denied_use(parse_study(study), policy) is None
+    assert policy.denial(parse_study(study)) is None
     for changes in ({"modifiers": ["x"]}, {"cohort": "y"}, {"subgroups": {"a": "age + hiv > 3"}}):
-        assert "'hiv'" in denied_use(parse_study(study | changes), policy)
+        assert "'hiv'" in policy.denial(parse_study(study | changes))
 
 
 def test_a_study_that_derives_nothing_keeps_its_bytes():

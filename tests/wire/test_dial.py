@@ -318,3 +318,23 @@ async def test_a_site_goes_back_to_its_own_coordinator_once_that_has_recovered(d
         while await dialler.fetch(routes.HEALTH) != b"home":
             pass
     assert paths.count(routes.HEALTH.path) == 2
+
+
+@pytest.mark.parametrize("status", [301, 302, 303, 307, 308])
+async def test_no_call_follows_a_redirect(dial, status):
+    calls = []
+
+    async def inside(reader, writer):
+        calls.append(await reader.readline())
+        writer.close()
+
+    async with await asyncio.start_server(inside, "127.0.0.1", 0) as server:
+        elsewhere = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/"
+
+        async def redirecting(request):
+            return web.Response(status=status, headers={"Location": elsewhere})
+
+        dialler = await dial(redirecting, patience_s=0.3)
+        with pytest.raises(Unreachable):
+            await dialler.fetch(routes.BUNDLE, study="s")
+    assert not calls

@@ -28,6 +28,7 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import Files, Request
 from fedeffect.ledger.tasks import Tasks, for_each, pages
+from fedeffect.support.http import client_session
 from fedeffect.wire.draining import draining_runner
 
 T = TypeVar("T")
@@ -160,9 +161,7 @@ async def dial(config: LedgerConfig, files: Files) -> AsyncIterator[HttpTranspor
     context = tls_context(config.credentials, ssl.PROTOCOL_TLS_CLIENT)
 
     def pool(size: int) -> aiohttp.ClientSession:
-        return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=size)
-        )
+        return client_session(aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=size))
 
     async with pool(CONNECTIONS) as session, pool(PAGES_AT_ONCE) as bulk:
         transport = HttpTransport(config, files, session, bulk)

@@ -1,7 +1,7 @@
 """Which columns a study uses, and for what."""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Literal, TypeVar
 
 from cachetools import LRUCache, cached
@@ -9,7 +9,7 @@ from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from fedeffect.study.conditions import Condition, Test
-from fedeffect.study.derived import Formulas, behind, check_written_out, gather, written_out
+from fedeffect.study.derived import Formulas, behind, check_written_out, gather, sources, written_out
 from fedeffect.study.formulas import ColumnReference, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
@@ -106,9 +106,31 @@ def reads(question: Question) -> tuple[tuple[Role, str], ...]:
 
 
 def uses(question: Question) -> list[tuple[Role, str]]:
-    """The pairs of `reads` whose columns are the table's own, which a site's policy must allow."""
+    """The pairs of `reads` whose columns are the table's own."""
     derived = formulas(question)
     return [(role, column) for role, column in reads(question) if column not in derived]
+
+
+def acts(question: Question) -> Iterator[tuple[Role, str, str | None]]:
+    """Every role in which a table's column can act, all of which a site's policy must allow.
+
+    Beyond `uses`, each comes with the key of the study that gives the column that role.
+    """
+    yield from ((role, column, None) for role, column in uses(question))
+    for role, columns, key in _further_roles(question):
+        yield from ((role, column, key) for column in sorted(sources(columns, formulas(question))))
+
+
+def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], str]]:
+    if question.trim:  # it keeps patients by a function of their covariates
+        yield "cohort", (*question.covariates, *question.modifiers), "trim"
+    if plan := question.follow_up:
+        if plan.competing:  # a result gives its events and its risk
+            yield "outcome", parse_condition(plan.competing).columns(), "follow_up.competing"
+        if plan.landmark:
+            yield "cohort", [plan.time], "follow_up.landmark"
+        if plan.treatment_time:
+            yield "treatment", [plan.treatment_time], "follow_up.treatment_time"
 
 
 def profile_sources(question: Question) -> list[str]:

@@ -28,6 +28,7 @@ from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home
 from fedeffect.identity.tls import trust_only
 from fedeffect.support.disk import replacing
+from fedeffect.support.http import client_session
 from fedeffect.wire.api import BEAT_S, MARK_HEADER
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
@@ -103,7 +104,7 @@ class Dialler:
     async def __aenter__(self) -> Self:
         overlook_dropped_connections()
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=IDLE_S)
-        self._session = aiohttp.ClientSession(connector=connector)
+        self._session = client_session(connector)
         if self._mark.text:
             self._session.headers[MARK_HEADER] = self._mark.text
         self._open_endpoints(self._first_beat_s)

@@ -21,6 +21,7 @@ import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
 
+from fedeffect.support.http import Redirected
 from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
 from fedeffect.wire.routes import PING
 
@@ -198,7 +199,7 @@ def _cause(error: Exception, has_proxy: bool) -> str:
     if isinstance(error, aiohttp.ClientConnectorError):
         is_refused = error.errno == errno.ECONNREFUSED
         return "not running, or its port is closed" if is_refused else "cannot be reached"
-    return "the connection was cut"
+    return str(error) if isinstance(error, Redirected) else "the connection was cut"
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:

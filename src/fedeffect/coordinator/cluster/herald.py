@@ -14,6 +14,7 @@ import msgspec
 from fedeffect.identity.home import Home
 from fedeffect.identity.tls import trust_only
 from fedeffect.ledger import ReplicaStatus
+from fedeffect.support.http import client_session
 from fedeffect.wire import network_api, routes
 
 EVERY_S, CONNECT_S, CALL_S = 0.2, 1.0, 5.0  # judgements
@@ -37,7 +38,7 @@ async def tell_the_absent(
                 await response.read()
 
     async with (
-        aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+        client_session(connector, timeout=timeout) as session,
         asyncio.TaskGroup() as group,
     ):
         while True:

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from fedeffect.data.omop.manifest import Access
 from fedeffect.identity.home import write_toml
 from fedeffect.messages.protocol import SMALLEST_CELL, Limits
-from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.model import IDENTIFIER, Question
 from fedeffect.study.omop.events import DOMAINS, Domain
-from fedeffect.study.roles import Role
+from fedeffect.study.roles import Role, acts
 from fedeffect.study.strict import read_settings
 from fedeffect.study.table import fold
 
@@ -149,11 +149,36 @@ class Policy(_Section, frozen=True):
 
     def omop_access(self) -> Access:
         """With no list of domains, only a policy that allows every column in every role allows any."""
-        domains = self.omop.domains
+        domains = () if self._denies_columns() else self.omop.domains
         if domains is None:
-            is_open = EVERY_COLUMN in self.columns.any and {*self.columns.never} <= {IDENTIFIER}
-            domains = DOMAINS if is_open else ()
+            domains = DOMAINS if EVERY_COLUMN in self.columns.any else ()
         return Access(tuple(sorted({*domains})), tuple(sorted({*self.omop.barred_concepts})))
+
+    def omop_denial(self) -> str | None:
+        """Why nothing may be read of OMOP tables, if that is so."""
+        if self.omop_access().domains:
+            return None
+        cause = (
+            " Its `columns.never` cannot be applied to them, since each study names its own columns. Use "
+            "`omop.barred_concepts` in its place."
+        )
+        return "The site's policy allows no domain of OMOP tables." + cause * self._denies_columns()
+
+    def denial(self, question: Question) -> str | None:
+        """Why it does not allow the question's columns, if it does not.
+
+        What a concept set stands for is known only once its cohort is compiled, which applies the rest.
+        """
+        if question.is_omop:
+            return self.omop_denial()
+        for role, column, key in acts(question):
+            if role not in self.columns.roles(column):
+                given = f", which `{key}` gives it" if key else ""
+                return f"The site's policy does not allow the column {column!r} in the role {role!r}{given}."
+        return None
+
+    def _denies_columns(self) -> bool:
+        return not {*self.columns.never} <= {IDENTIFIER}
 
     def within(self, other: "Policy") -> "Policy":
         """This policy, less all that the other does not allow."""

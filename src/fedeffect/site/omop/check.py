@@ -23,10 +23,11 @@ def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
     if sample.sampled < sample.people:
         overview += f" Their records were checked for a random {sample.sampled:,}."
     findings = [Finding("note", None, overview)]
-    if not access.domains:
-        findings.append(
-            Finding("error", None, "No domain is allowed. List some under [omop] in policy.toml.")
+    if denial := policy.omop_denial():
+        advice = (
+            denial if policy.omop.domains else "No domain is allowed. List some under [omop] in policy.toml."
         )
+        findings.append(Finding("error", None, advice))
     for concept in access.barred:
         if concept in barred:
             findings.append(

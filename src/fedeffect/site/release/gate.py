@@ -39,7 +39,7 @@ from fedeffect.site.release.release_log import Kind, ReleaseLog
 from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
-from fedeffect.study.roles import selection_of, uses
+from fedeffect.study.roles import selection_of
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.committee import Committee, Parcel
 from fedeffect.wire.decisions import REJECTED, Exchange
@@ -189,7 +189,7 @@ class Gate:
 
     def _objection(self, answer: ProposedSummary, policy: Policy) -> ProposedRefusal | None:
         question = question_of(answer.request)
-        reason = REJECTED if self._approvals.is_rejected(answer.task.study) else denied_use(question, policy)
+        reason = REJECTED if self._approvals.is_rejected(answer.task.study) else policy.denial(question)
         if answer.draft and not reason:
             reason = broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
         return ProposedRefusal(answer.task, answer.pin, "declined", reason, question) if reason else None
@@ -262,19 +262,6 @@ def _source(answer: ProposedSummary | ProposedRefusal) -> dict[str, str | None]:
     """Which table an answer is from."""
     extract = answer.extract or site_api.Extract()
     return {"pin": answer.pin, "table": extract.table, "extract_date": extract.date}
-
-
-def denied_use(question: Question, policy: Policy) -> str | None:
-    """Why the policy does not allow the question's columns, if it does not.
-
-    What a concept set stands for is known only once its cohort is compiled, which applies the rest.
-    """
-    if question.is_omop:
-        return None if policy.omop_access().domains else "The site's policy allows no domain of OMOP tables."
-    for role, column in uses(question):
-        if role not in policy.columns.roles(column):
-            return f"The site's policy does not allow the column {column!r} in the role {role!r}."
-    return None
 
 
 def broken_limit(draft: Draft, release: Release) -> str | None:

@@ -42,7 +42,7 @@ from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.site.omop.permitted import PermittedCohort, check_usable
-from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary, denied_use
+from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables import repeats
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -222,7 +222,7 @@ class Responder:
                 question = _study_of(request)
             if not (task.pin or question.is_omop) and self._is_omop():  # so no rule for columns applies
                 raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
-            if reason := denied_use(question, policy):
+            if reason := policy.denial(question):
                 return ProposedRefusal(task, pin, "declined", reason, question)
             if self.approvals.is_rejected(task.study):
                 raise _Rejected

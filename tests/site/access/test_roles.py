@@ -1,0 +1,48 @@
+"""A policy's rule holds however a study words its use of a column."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedeffect.data.sources.source import Source
+from fedeffect.site import operator
+from fedeffect.site.access.policy import ColumnRules, OmopRules, Policy
+from fedeffect.study.parse import parse_study
+from tests.omop import hospitals
+from tests.omop import records as cdm
+
+RULES = ColumnRules(treatment=("drug",), outcome=("died",), covariate=("*",), follow_up=("*",))
+STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "survival", "covariates": ["hiv"]}
+TIMED = {"time": "days", "horizon": 90}
+LANDMARK = {"follow_up": TIMED | {"landmark": 2, "treatment_time": "given"}}
+
+
+@pytest.mark.parametrize(
+    ("changes", "needed"),
+    [
+        ({}, {}),
+        ({"trim": [0.5, 1]}, {"cohort": "hiv"}),
+        ({"trim": [0.5, 1], "covariates": ["x"], "derived": {"x": "2 * hiv"}}, {"cohort": "hiv"}),
+        ({"follow_up": TIMED | {"competing": "overdose"}}, {"outcome": "overdose"}),
+        (LANDMARK, {"cohort": "days", "treatment": "given"}),
+    ],
+)
+def test_a_column_needs_every_role_in_which_it_can_act(changes, needed):
+    def allowing(roles):
+        return Policy(columns=replace(RULES, **{r: (*getattr(RULES, r), needed[r]) for r in roles}))
+
+    study = parse_study(STUDY | {"follow_up": TIMED} | changes)
+    assert allowing(needed).denial(study) is None
+    for role, column in needed.items():
+        assert f"{column!r} in the role {role!r}" in allowing({*needed} - {role}).denial(study)
+
+
+@pytest.mark.parametrize("column", ["sex", "hiv", "*"])
+def test_a_denied_column_closes_the_gate_of_an_omop_site(tmp_path, column):
+    policy = Policy(columns=ColumnRules(never=(column,)), omop=OmopRules(("drug", "condition")))
+    study = parse_study(cdm.study())
+    assert replace(policy, columns=ColumnRules(never=("patient_id",))).denial(study) is None
+    assert "columns.never" in policy.denial(study) and not policy.omop_access().domains
+    tables = hospitals.hospital(0, 50)[0].write(tmp_path / "cdm")
+    operator.SiteHome(tmp_path).configure(Source(path=str(tables)), policy)
+    errors = [each.message for each in operator.check_table(tmp_path) if each.severity == "error"]
+    assert "columns.never" in errors[0]
