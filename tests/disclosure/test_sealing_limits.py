@@ -1,18 +1,15 @@
 """What sealed sums hold to at their edges, and where they do not yet."""
 
-from itertools import combinations
-
 import numpy as np
 import pytest
 
 from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.batches import Batch, protection_for, repeats
-from fedeffect.disclosure.sealing.dealing import deal
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.totals import totals
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.sealed import SEEDS, Protection
+from fedeffect.messages.sealed import Protection
 from fedeffect.messages.sums import LARGEST, Layout, Part
 
 
@@ -56,14 +53,3 @@ def test_the_noise_has_its_stated_variance_under_any_policy(mu):
     layout = Layout((Part("all", (20_000,), 2.0**-8, 3.0),))
     total = total_of(layout, {"a": layout.pack([5000, 5000], {"all": 0})}, Limits(secret="s", mu=mu))
     assert np.var(total.sums["all"]) == pytest.approx(total.variances["all"][0], rel=0.05)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="Without `site_secret`, a repeated study has the same seeds in any deal."
-)
-@pytest.mark.parametrize("after", [(0, 1, 2, 3, 4, 5), (0, 1, 2, 3, 5)])
-def test_no_two_of_five_complete_their_seeds_when_the_coordinators_change(after):
-    before = (0, 1, 2, 3, 4)
-    for pair in combinations(set(before) & set(after), 2):
-        held = {seed for seats in (before, after) for seat in pair for seed in deal(seats)[seat]}
-        assert len(held) < SEEDS

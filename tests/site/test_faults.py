@@ -147,6 +147,7 @@ async def test_a_machine_with_other_keys_and_the_same_table_carries_on(site, tmp
     site.start()
     first = await site.script.ask("s", first_step(question()))
     async with Hospital(tmp_path / "other") as other:
+        other.home.secret_file.write_bytes(site.home.pin_secret())
         other.start()
         again = await other.script.ask("s", first_step(question()), 1, pin=first.parts["pin"])
     assert (again.body, again.parts["pin"]) == (first.body, first.parts["pin"])

@@ -24,6 +24,7 @@ async def answers(folder, *questions):
     folder.mkdir()
     async with Hospital(folder) as site:
         site.replace_table(patients(3000))
+        site.home.secret_file.write_bytes(b"the secret of one and the same hospital")
         site.start(NOTES_EACH_ROUND)
         for number, asked in enumerate(questions):
             earlier = len(site.events)

@@ -7,10 +7,12 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.data.sources.source import Source
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import Home, write_file, write_toml
+from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, read_policy, write_policy
 from fedeffect.study.strict import read_settings
 from fedeffect.support.caching import cached_property
@@ -128,7 +130,7 @@ class SiteHome(Home):
     def source(self) -> Source:
         """A relative path starts from the home, wherever the node was started."""
         source = self.settings().source
-        return msgspec.structs.replace(source, path=source.path and str(self.path.absolute() / source.path))
+        return replace(source, path=source.path and str(self.path.absolute() / source.path))
 
     def policy(self) -> Policy:
         return read_policy(self.policy_file)
@@ -144,8 +146,24 @@ class SiteHome(Home):
         write_toml(self.settings_file, SiteSettings(source))
         write_policy(self.policy_file, policy)
 
+    def keyed(self, policy: Policy) -> Policy:
+        """The policy by which noise and masks are drawn. A deployed site's always come from its own secret.
+
+        Whoever runs a local network holds its tables, so there the same rows may give the same digest.
+        """
+        with suppress(HomeError):
+            if policy.release.site_secret or self.settings().local_network:
+                return policy
+        return replace(policy, release=replace(policy.release, site_secret=True))
+
+    def limits(self, policy: Policy, version: str, seating: str = "") -> Limits:
+        """For one version of the table. With a secret, each seating of coordinators gets other seeds."""
+        release = self.keyed(policy).release
+        limits = release.limits(version, self.pin_secret())
+        return replace(limits, seating=seating) if release.seal and release.site_secret else limits
+
     def pin_secret(self) -> bytes:
-        """The secret for `release.site_secret`. It is kept with the keys, so that it outlives `data`."""
+        """The site's own secret. It is kept with the keys, so that it outlives `data`."""
         if not (path := self.secret_file).exists():
             write_file(path, secrets.token_bytes(32))
         if len(secret := path.read_bytes()) < _LEAST_SECRET_BYTES or not any(secret):

@@ -8,10 +8,14 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.cluster.envelope_key import key_pair_of
 from fedeffect.data.sources.source import Source
+from fedeffect.disclosure.sealing.masks import seal, seeds_of
+from fedeffect.exact.message import Message
 from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.identity.pki import Identity
+from fedeffect.messages.sealed import SEEDS, Label
+from fedeffect.messages.sums import Layout, Part
 from fedeffect.site.access.coordinators import Coordinators, Seating
 from fedeffect.site.access.policy import (
     POLICY_TEMPLATE,
@@ -104,7 +108,7 @@ def test_a_change_of_coordinators_waits_for_the_hospital(deployed, names):
     assert "have changed" in deployed.objection(deployed.committee("abc"))
 
 
-@pytest.mark.parametrize(("names", "reason"), [("bcd", "b has changed its seat"), ("ab", "fewer than 3")])
+@pytest.mark.parametrize(("names", "reason"), [("ab", "fewer than 3")])
 def test_a_hospital_does_not_accept_an_unsafe_list_by_mistake(deployed, names, reason):
     assert deployed.objection(deployed.committee("abc")) is None
     with pytest.raises(HomeError, match=reason):
@@ -112,15 +116,19 @@ def test_a_hospital_does_not_accept_an_unsafe_list_by_mistake(deployed, names, r
     assert deployed.objection(deployed.committee(names))
 
 
-def test_a_former_coordinator_may_return_only_to_its_own_seat(deployed):
-    """With the seeds of two seats, it would hold all ten of a repeated study's."""
-    assert deployed.objection(deployed.committee("abc")) is None
-    deployed.coordinators.accept(deployed.committee("abd"), "abd")
-    with pytest.raises(HomeError, match="c has changed its seat"):
-        deployed.coordinators.accept(deployed.committee("abdc"), "abcd")
-    assert deployed.objection(deployed.committee("abd")) is None
-    deployed.coordinators.accept(deployed.committee("abc"), "abc")
-    assert deployed.objection(deployed.committee("abc")) is None
+def test_each_seating_gets_other_seeds_whatever_the_policy_says(deployed):
+    """With the seeds of two seats, a coordinator would hold all ten of a repeated study's."""
+    layout = Layout((Part("all", (4,), 2.0**-8, 3.0),))
+    exact, policy = layout.pack([50, 50], {"all": 0}), deployed.home.policy()
+    assert not policy.release.site_secret
+    lists, seeds = ("abc", "abd", "abdc", "abcd", "bcd"), set()
+    for names in lists:
+        deployed.coordinators.accept(committee := deployed.committee(names), names)
+        assert deployed.objection(committee) is None
+        limits = deployed.home.limits(policy, "version", committee.seating)
+        label = Label.of(layout, "site", Message(arrays=seal(layout, exact, limits, b"request")))
+        seeds.update(seeds_of(limits.secret, label.nonce))
+    assert len(seeds) == len(lists) * SEEDS
 
 
 def test_a_standby_keeps_to_what_its_first_machine_accepted(deployed, tmp_path):

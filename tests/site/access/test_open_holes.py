@@ -6,7 +6,6 @@ import pytest
 from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits
-from fedeffect.site.access.policy import Release
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
@@ -59,8 +58,3 @@ def test_a_studys_own_bounds_cannot_make_ten_patients_stand_out():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an outcome of several kinds")
 def test_a_patient_is_not_hidden_by_a_sum_that_known_patients_pad():
     assert answered(in_turn({"outcome": "(pregnant AND n >= 499) OR n < 40"})[:20], with_pregnancy()) <= 8
-
-
-@pytest.mark.xfail(strict=True, reason="`run` and `up` must give the same digest anywhere")
-def test_someone_who_has_the_table_cannot_work_out_the_noise():
-    assert Release().limits("version", b"one site's key") != Release().limits("version", b"another's")

@@ -53,13 +53,6 @@ class Coordinators:
         seating = Seating.of(committee)
         if seating.seats.keys() != set(names):
             raise HomeError(f"The coordinators are {', '.join(seating.seats)}. None was accepted.")
-        if not self._home.policy().release.site_secret:  # with it, each seating gets other seeds
-            for name, seat in (each for old in self._seatings(ended_too=True) for each in old.seats.items()):
-                if seating.seats.get(name, seat) != seat:
-                    raise HomeError(
-                        f"{name} has changed its seat, and so could read the sums of an earlier study by "
-                        "asking it again. First set `release.site_secret` in the policy, which stops that."
-                    )
         self._decisions.accept_seating(msgspec.json.encode(seating))
 
     def objection(self, committee: Committee) -> str | None:

@@ -36,7 +36,10 @@ class PinLost(Exception):
 
 
 def token(study: str, key: str) -> str:
-    """A study's pin. `key` is that of the noise, so whoever cannot work that out cannot test a guess here."""
+    """A study's pin. With `release.site_secret`, no guess at the table can be tested on it.
+
+    Without, a standby that was never given the secret can tell that it has the same table.
+    """
     return hmac.digest(key.encode(), f"pin {study}".encode(), "sha256")[:16].hex()
 
 

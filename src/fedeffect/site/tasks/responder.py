@@ -150,9 +150,9 @@ class Responder:
     def registration(self, policy: Policy) -> site_api.Registration:
         """Reads a file again if it has changed. The gate trims this to what the policy allows."""
         if self._is_omop():
-            return self._omop_offer.registration(policy, self._home.pin_secret())
+            return self._omop_offer.registration(self._home.keyed(policy), self._home.pin_secret())
         table = self._snapshots.recent()
-        limits = policy.release.limits(table.version, self._home.pin_secret())
+        limits = self._home.limits(policy, table.version)
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
         )
@@ -379,7 +379,7 @@ class Responder:
             if isinstance(error, NotEstimable) and error.is_foregone:  # it tells nothing, so it is free
                 return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
         header, study = header_of(request), _study_of(request)
-        limits = policy.release.limits(snapshot.version, self._home.pin_secret())
+        limits = self._home.limits(policy, snapshot.version)
         key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), header.dictionary, limits]))
         charged = study
         if rows is None and task.step in ("profile", "score"):
@@ -408,9 +408,7 @@ class Responder:
         aside: Aside,
         seating: str,
     ) -> ProposedSummary:
-        limits = policy.release.limits(snapshot.version, self._home.pin_secret())
-        if limits.seals and policy.release.site_secret:  # without one, any network must get the same bytes
-            limits = replace(limits, seating=seating)
+        limits = self._home.limits(policy, snapshot.version, seating)
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
         if isinstance(snapshot, Snapshot):
