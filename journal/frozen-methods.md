@@ -38,4 +38,16 @@ a site aside, and no bundle holds such a site's summary. Predictions are pinned 
 **A slip.** For twenty minutes the package loaded the live compiled kernels, through `importlib`, which the import contracts cannot see.
 The bits were the same, so no test noticed. One now lists the modules that importing the package loads.
 
-**At the next change of method,** copy method 5 in the same way, once it has been released.
+
+
+## Method 5
+
+It is in `frozen/method5/`, with the same two doors, and shares nothing with the older package, whose hash is unchanged. The trimming is now a script,
+`tests/fixtures/freeze_method.py`, so the next method needs only its doors. The script first ran after `METHOD` had been raised, and so froze a 6. Every stored bundle failed at once.
+
+We ran the tests of 0.5.0 with a hook that wrote a bundle of every estimate, and audited up to twelve from each test, 2,130 in all with the 16 already stored. Seven failed. They come from tests that patch
+a constant, and release 0.5.0 fails them too.
+
+A greedy choice by new branches gave 45 more stored bundles, of 1.3 MB, and one of 204 sites was made with the release. Without that last, audits of the stored bundles take 673 of the 730 branches
+in the combiner's modules that they enter, where they took 494 of 698. **So not every branch is reached.** Most of the other 57 raise an error, serve only `predict` or a report, or guard against a part that stayed closed.
+Predictions are pinned as 0.5.0 gives them, except for five bundles for which the fixture's profiles or sites are refused.
