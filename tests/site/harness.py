@@ -243,6 +243,8 @@ class Hospital:
             self._taps.append(await asyncio.start_server(self._tap(runner.addresses[0]), sock=listener))
         self.home = SiteHome(authority.enrol(self.folder / SITE, Identity("site", SITE)).path)
         self.home.configure(Source(path="table.parquet"), open_policy())
+        # A fixed secret gives a test the same noise in every run. pytest numbers its folders.
+        self.home.secret_file.write_text(sha256(self.folder.name.rstrip("0123456789").encode()))
         self.replace_table(patients())
         return self
 

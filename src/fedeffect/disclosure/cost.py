@@ -46,6 +46,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """Beyond what it costs as a covariate."""
     criterion: float = 0.0
     """That one of the cohort's criteria excludes her."""
+    modelled: float = 0.0
+    """That she is among those on whom the models are fitted, or in an arm of them."""
 
     def __add__(self, other: "Cost") -> "Cost":
         return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
@@ -61,7 +63,7 @@ figures. journal/privacy-of-totals.md measures it."""
 _PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
 """The same of the proxies' moments, reckoned roughly from the least noise that they have."""
 
-_HISTORIES = Cost(member=2.0, covariate=0.05)
+_HISTORIES = Cost(modelled=2.0, covariate=0.05)
 """The same of an OMOP study's sparse models, for a reader who knows her whole history. The flags' shares tell
 1, and one step's gradient as much. The lasso's zeros are taken to hide what the further steps add."""
 

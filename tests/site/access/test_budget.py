@@ -25,6 +25,7 @@ from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.study.memory import MemoryTable
+from fedeffect.study.model import FollowUp, OnTreatment
 from fedeffect.study.series import parse_series
 from fedeffect.wire import site_api
 from tests.estimation.pipeline import wards
@@ -592,3 +593,10 @@ def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charg
 def test_an_earlier_releases_study_with_too_many_brackets_for_this_one_stops_no_other():
     bracketed = {"cohort": "(" * 201 + "n >= 0 AND n < 900" + ")" * 201}
     assert answered([bracketed, {"seed": 1}]) == 2
+
+
+@pytest.mark.parametrize("end", ["stop", "switch"])
+def test_a_time_of_stopping_that_is_written_for_one_patient_is_charged(end):
+    follow_up = FollowUp(time="age", horizon=50, on_treatment=OnTreatment(**{end: "x"}))
+    study = {"outcome_type": "survival", "follow_up": follow_up, "derived": {"x": "99 - 98 * hiv * (n = 17)"}}
+    assert answered(in_turn(study)[:10]) <= 4

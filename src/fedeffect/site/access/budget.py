@@ -63,6 +63,8 @@ class _Aligning(Protocol):
 
     def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
 
+    def outsiders(self) -> Table: ...
+
 
 class Budget:
     def __init__(self, database: Database) -> None:
@@ -233,7 +235,11 @@ def _is_exposing(
     known: dict[Hashable, float] = {}
 
     def exposed(column: str, studies: list[Asked], own: bool = False) -> float:
-        return exposure(column, studies, table, policy.release.min_cell, checkpoint, known, extrapolates=own)
+        outsiders = table.outsiders() if isinstance(table, _Aligning) else None
+        least = policy.release.min_cell
+        return exposure(
+            column, studies, table, least, checkpoint, known, extrapolates=own, outsiders=outsiders
+        )
 
     for column, cost in sorted(new.asked.columns.items()):
         pooled = _reading(column, recent, table)

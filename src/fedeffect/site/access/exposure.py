@@ -23,7 +23,7 @@ Nothing here reaches a summary, so it may use floating-point BLAS.
 
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -78,11 +78,13 @@ def exposure(
     known: dict[Hashable, Any] | None = None,
     *,
     extrapolates: bool = True,
+    outsiders: Table | None = None,
 ) -> float:
     """The largest exposure of any patient.
 
     Columns that are summed over the same groups, as covariates are, share their work through `known`.
     Of too many sums some are left out, and if it `extrapolates`, the latest stand for those.
+    The `outsiders` are in some of the sums, and count only as hiding the table's patients.
     """
     known = {} if known is None else known
 
@@ -98,16 +100,29 @@ def exposure(
             checkpoint()
             yield block(*span)
 
-    def look(spent: dict[Group, float], read: Callable[[_Block, list[Group]], _Movements]) -> float:
+    def look(
+        spent: dict[Group, float],
+        read: Callable[[_Block, list[Group]], _Movements],
+        cover: Iterable[_Block] = (),
+    ) -> float:
         if not (released := _released(spent, blocks(), min_cell)):
             return 0.0
         precisions = [spent[group] for group in released]
-        return _largest(precisions, lambda: (pair for each in blocks() for pair in read(each, released)))
+        hiding = (moved for each in cover for moved in read(each, released))
+        return _largest(
+            precisions, lambda: (pair for each in blocks() for pair in read(each, released)), hiding
+        )
+
+    def outside() -> Iterator[_Block]:
+        if outsiders and outsiders.rows:
+            if "outsiders" not in known:
+                known["outsiders"] = _Rows(outsiders, 0, min(outsiders.rows, _BLOCK_ROWS))
+            yield _Block(known["outsiders"], column, min_cell)
 
     spent = _fewer(_spent(column, studies, by_value=False), extrapolates)
     key = frozenset(spent.items()), any(group.reader for group in spent) and column
     if key not in known:
-        known[key] = look(spent, _Block.by_any_change)
+        known[key] = look(spent, _Block.by_any_change, outside())
     found = max(known[key], _uncovered(spent, blocks(), min_cell))
     tests = frozenset(test for group in spent for test, read in _tests(group) if column not in read)
     for kind in (_Block.foregone_by_tests, _Block.foregone_by_columns):
@@ -184,9 +199,9 @@ def _released(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: i
     return [group for group in spent if group not in lacking]
 
 
-def _largest(precisions: list[float], movements: Callable[[], _Movements]) -> float:
+def _largest(precisions: list[float], movements: Callable[[], _Movements], hiding: _Movements) -> float:
     covariance = np.diag(1 / np.array(precisions))
-    for changes, _, alike in movements():
+    for changes, _, alike in chain(movements(), hiding):
         covariance += _OTHERS_VARIANCE * sum((alike * each @ each.T).astype(np.float64) for each in changes)
     whitener, largest = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32), 0.0
     for changes, perhaps, _ in movements():

@@ -13,7 +13,7 @@ from fedeffect.study.conditions import Condition, Not, conjuncts
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names
 from fedeffect.study.model import Question
-from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes
 from fedeffect.study.roles import condition_of, formulas, measures
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
@@ -42,10 +42,10 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     def columns(self) -> dict[str, float]:
         """The columns that it reads, each with the most that it can expose of a patient's value."""
         treated = condition_of(self.question, self.question.treatment)
-        arms = (*self._cohort, treated), (*self._cohort, Not(treated))
+        arms, at = (treated, Not(treated)), len(self._cohort)
 
-        def outside(arm: tuple[Condition, ...], costs: dict[Group, float]) -> float:
-            return sum(cost for group, cost in costs.items() if group.within[: len(arm)] != arm)
+        def outside(arm: Condition, costs: dict[Group, float]) -> float:
+            return sum(cost for group, cost in costs.items() if group.within[at : at + 1] != (arm,))
 
         return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
 
@@ -84,6 +84,13 @@ class Sums(Asked, frozen=True):
     cost: Cost
     only_aimed: bool = False
     """Whether to leave out the sums of a stored column, which tell of a patient only by subtraction."""
+    wider: str | None = None
+    """`modelled_cohort`, where the question no longer shows it."""
+
+    @property
+    def modelled_cohort(self) -> str | None:
+        """The patients behind the models and the other outcomes, whichever outcome is the main one."""
+        return self.wider or for_every_outcome(self.question).cohort
 
     def _sums(self) -> Iterator[_Sum]:
         derived = formulas(self.question)
@@ -98,14 +105,17 @@ class Sums(Asked, frozen=True):
         subgroups = [*map(parsed, question.subgroups.values())]
         outcomes = _main_readers(question)
         others = _other_readers(question)
+        modelled = (parsed(text),) if (text := self.modelled_cohort) else ()
         arms = (*cohort, treated), (*cohort, Not(treated))
         for arm in arms:
             for outcome in outcomes:
                 yield _Sum(outcome, arm, cost.outcome, is_refitted=True)
                 yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
-            yield from (_Sum(other, arm, cost.other_outcome, is_refitted=True) for other in others)
-        yield from (_Sum(each, (), cost.member, is_refitted=True) for each in cohort)
-        yield _Sum(treated, cohort, cost.member, is_refitted=True)
+            for other in others:
+                yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True)
+        for among, member in ((cohort, cost.member), (modelled, cost.modelled)):
+            yield from (_Sum(each, (), member, is_refitted=True) for each in among)
+            yield _Sum(treated, among, member, is_refitted=True)
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
 
@@ -162,7 +172,8 @@ def _reader(question: Question, text: str, kind: str) -> Reader:
 def _main_readers(question: Question) -> list[Reader]:
     readers = [_reader(question, question.outcome, question.outcome_type)]
     if plan := question.follow_up:
-        readers += [ColumnReference(name) for name in (plan.time, plan.treatment_time) if name]
+        stops = plan.on_treatment.columns if plan.on_treatment else ()
+        readers += [ColumnReference(name) for name in (plan.time, plan.treatment_time, *stops) if name]
         readers += [condition_of(question, plan.competing)] if plan.competing else []
     return readers
 

@@ -1,7 +1,7 @@
 """Lets the privacy budget read earlier studies, each of which had a table of its own, beside a new one.
 
 Analysts name their own columns, so two columns count as one if their concept sets have a concept in common.
-Only the new cohort's patients are read. Leaving out others, who would hide them, is the cautious error.
+Only the new cohort's patients can be exposed. The earlier cohorts' other patients hide them.
 """
 
 from collections import ChainMap, defaultdict
@@ -18,7 +18,7 @@ from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.random import Keys
-from fedeffect.site.access.groups import Asked, Counts, Group
+from fedeffect.site.access.groups import Asked, Counts, Group, Sums
 from fedeffect.study.formulas import ColumnReference
 from fedeffect.study.grammar import renamed
 from fedeffect.study.model import Question
@@ -26,11 +26,12 @@ from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.other_outcomes import Other, columns_of, other_outcomes
 from fedeffect.study.roles import measures, uses
-from fedeffect.study.table import Labels, Listed, Values
+from fedeffect.study.table import Kind, Labels, Listed, Table, Values
 from fedeffect.support.caching import cached_property
 
 _ANY_OTHER = "past_other"
 _PRESENT = ""  # stands for a column that is 1 for everyone in a cohort's table
+_OUTSIDERS = 256  # of each earlier cohort. Any number is safe, and this many hide a patient all but wholly
 _SPANS_KEPT = 256  # a judgement: a few blocks of each of some dozens of cohorts
 
 
@@ -69,10 +70,13 @@ class WithPastCohorts:
         self._entries: list[Asked] = []  # which keeps each identity its own
         self._borrowed: dict[str, tuple[StoredCohort, str]] = {}
         self._keys = cache(lambda past: past.keys(0, past.rows))
-        self._shared = lru_cache(_SPANS_KEPT)(self._shared_rows)
+        self._shared = lru_cache(_SPANS_KEPT)(
+            lambda past, *span: _shared_rows(self.keys(*span), self._keys(past))
+        )
         self._marks = _marks_of(cohort)
         self._found: dict[bytes, StoredCohort | None] = {}
         self._times = {*map(columns.days_to, cohort.manifest.design.outcomes[1:])}
+        self._outsiders: _Outsiders | None = None
         self.version = cohort.version
         self.rows = cohort.rows
         self.kinds = dict(cohort.kinds)
@@ -107,28 +111,22 @@ class WithPastCohorts:
         if column not in self._borrowed:
             return self._cohort.read(column, start, stop)
         past, name = self._borrowed[column]
-        here, there = self._shared(past, start, stop)
-        first = int(there[0]) if len(there) else 0
-        values: Values = np.ones(len(there))
-        if name != _PRESENT:
-            values = past.read(name, first, int(there.max(initial=-1)) + 1)[there - first]
-        rows = min(stop, self.rows) - start
-        if isinstance(values, Labels):
-            codes = np.full(rows, -1, np.int32)
-            codes[here] = values.codes
-            return Labels(codes, values.levels)
-        numbers = np.full(rows, np.nan)
-        numbers[here] = values
-        return numbers
+        return _placed(past, name, *self._shared(past, start, stop), min(stop, self.rows) - start)
+
+    def outsiders(self) -> Table:
+        """Some patients of the cohorts that have been aligned, who are not in this one."""
+        if self._outsiders is None:
+            own, found = self._keys(self._cohort), filter(None, self._found.values())
+            others = (np.setdiff1d(self._keys(past), own, True)[:_OUTSIDERS] for past in found)
+            keys = np.unique(np.concatenate([own[:0], *others]))
+            self._outsiders = _Outsiders(keys, self.kinds, self._borrowed, self._keys)
+        return self._outsiders
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None
 
     def listed(self, column: str) -> Listed | None:
         return None
-
-    def _shared_rows(self, past: StoredCohort, start: int, stop: int) -> tuple[NDArray[np.intp], ...]:
-        return np.intersect1d(self.keys(start, stop), self._keys(past), True, return_indices=True)[1:]
 
     def _borrow(self, question: Question) -> _Past | None:
         cohort = self._past(design_of(question))
@@ -144,6 +142,8 @@ class WithPastCohorts:
             if name in cohort.kinds or name == _PRESENT:
                 self.kinds[past.names[name]] = cohort.kinds.get(name, "number")
                 self._borrowed[past.names[name]] = cohort, name
+        if not _compare_the_same(cohort, self._cohort):
+            del past.marked[columns.TREATED]
         for other in others:
             for name in columns_of(other):
                 past.readers[name].append(other)
@@ -153,11 +153,79 @@ class WithPastCohorts:
         """None if the cohort is gone, and can no longer be compiled."""
         key = canonical_json(design)
         if key not in self._found:
+            self._outsiders = None
             try:
                 self._found[key] = self._find(design)
             except Unusable:
                 self._found[key] = None
         return self._found[key]
+
+
+class _Outsiders:
+    """Patients for whom every column of the new cohort is blank."""
+
+    def __init__(
+        self,
+        keys: Keys,
+        kinds: Mapping[str, Kind],
+        borrowed: Mapping[str, tuple[StoredCohort, str]],
+        keys_of: Callable[[StoredCohort], Keys],
+    ) -> None:
+        self._keys, self._borrowed = keys, borrowed
+        self._shared = cache(lambda past: _shared_rows(keys, keys_of(past)))
+        self.rows, self.kinds = len(keys), kinds
+
+    def keys(self, start: int, stop: int) -> Keys:
+        return self._keys[start:stop]
+
+    def read(self, column: str, start: int, stop: int) -> Values:
+        rows = np.arange(self.rows)[start:stop]
+        if column in self._borrowed:
+            past, name = self._borrowed[column]
+            return _placed(past, name, *self._shared(past), self.rows)[rows]
+        is_text = self.kinds[column] == "text"
+        return Labels(np.full(len(rows), -1, np.int32), ()) if is_text else np.full(len(rows), np.nan)
+
+    def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
+        return None
+
+    def listed(self, column: str) -> Listed | None:
+        return None
+
+
+def _shared_rows(ours: Keys, theirs: Keys) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    return np.intersect1d(ours, theirs, True, return_indices=True)[1:]
+
+
+def _placed(
+    past: StoredCohort, name: str, here: NDArray[np.intp], there: NDArray[np.intp], rows: int
+) -> Values:
+    """So many rows, of which those `here` have the earlier cohort's values from `there`."""
+    first = int(there[0]) if len(there) else 0
+    values: Values = np.ones(len(there))
+    if name != _PRESENT:
+        values = past.read(name, first, int(there.max(initial=-1)) + 1)[there - first]
+    if isinstance(values, Labels):
+        codes = np.full(rows, -1, np.int32)
+        codes[here] = values.codes
+        return Labels(codes, values.levels)
+    numbers = np.full(rows, np.nan)
+    numbers[here] = values
+    return numbers
+
+
+def _compare_the_same(first: StoredCohort, second: StoredCohort) -> bool:
+    """Whether a patient's arm is one fact in both. Which of two drugs she took is not which of two others.
+
+    With one drug in common, being in the other cohort gives her arm away, and that is charged as membership.
+    """
+    if not (first.manifest.design.new_users and second.manifest.design.new_users):
+        return True
+    ours, theirs = ([each.members(arm) for arm in each.manifest.design.arms] for each in (first, second))
+    return any(
+        all(np.isin(one, other).any() for one, other in zip(ours, order, strict=True))
+        for order in (theirs, theirs[::-1])
+    )
 
 
 def _marks_of(cohort: StoredCohort) -> Callable[[str], list[Hashable]]:
@@ -197,9 +265,13 @@ def _renamed(asked: Asked, names: Mapping[str, str], others: set[str], kept: Seq
     def each(texts: Iterable[str]) -> tuple[str, ...]:
         return tuple(renamed(text, names) for text in texts)
 
+    def within(cohort: str | None) -> str:
+        assert cohort
+        return f"{names[_PRESENT]} AND {renamed(cohort, names)}"
+
     earlier = asked.question
     plan = earlier.follow_up
-    assert plan and plan.competing and earlier.cohort
+    assert plan and plan.competing
     times = {renamed(other.text, names): names[other.time] for other in kept if other.time}
     question = Question(
         treatment=names[earlier.treatment],
@@ -207,7 +279,7 @@ def _renamed(asked: Asked, names: Mapping[str, str], others: set[str], kept: Seq
         outcome_type=earlier.outcome_type,
         covariates=each(earlier.covariates),
         modifiers=each(earlier.modifiers),
-        cohort=f"{names[_PRESENT]} AND {renamed(earlier.cohort, names)}",
+        cohort=within(earlier.cohort),
         negative_controls=each(other.text for other in kept),
         subgroups={name: renamed(text, names) for name, text in earlier.subgroups.items()},
         follow_up=replace(
@@ -225,4 +297,5 @@ def _renamed(asked: Asked, names: Mapping[str, str], others: set[str], kept: Seq
         return Counts(
             question, conditions + question.negative_controls, counted * bool(asked.counted), asked.each
         )
-    return replace(asked, question=question)
+    assert isinstance(asked, Sums)
+    return replace(asked, question=question, wider=within(asked.modelled_cohort))

@@ -1,0 +1,89 @@
+"""The privacy budget over studies that each have a cohort of their own."""
+
+from itertools import combinations, product
+
+import numpy as np
+import pytest
+
+from fedeffect.disclosure.cost import expected_cost
+from fedeffect.exact.message import canonical_json
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
+from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.parse import parse_study
+from tests.omop import records as cdm
+
+DRUGS = (cdm.TARGET, cdm.COMPARATOR, cdm.ASPIRIN, 16, 17, 18)
+ESTIMANDS = ("ate", "att", "overlap")
+OUTCOMES = {"bleed": [cdm.BLEED], "ulcer": [cdm.ULCER], "nail": [cdm.NAIL]}
+
+
+def hospital(people, drugs=DRUGS):
+    """A tenth later take a second drug. One patient is far the oldest, and she alone has had a bad nail."""
+    random, database = np.random.default_rng(people), cdm.Database()
+    database.rows["concept"] += [(each, f"Concept {each}", "Drug", "S") for each in DRUGS[3:]]
+    database.rows["concept_ancestor"] += [(each, each) for each in DRUGS[3:]]
+    for person in range(1, people):
+        records = [(int(random.choice(drugs)), 0)]
+        records += [(int(random.choice(drugs)), int(random.integers(30, 400)))] * (random.random() < 0.1)
+        records += [(cdm.BLEED, int(random.integers(-300, 366)))] * (random.random() < 0.15)
+        records += [(each, 100) for each in (cdm.ULCER, cdm.NAIL) if random.random() < 0.15]
+        database.patient(person, *records)
+    return database.patient(people, (cdm.TARGET, 0), (cdm.NAIL, -9), born=1890)
+
+
+def answered(database, documents, folder):
+    """How many are answered before the first is held, if each costs what a small study does."""
+    tables, ledger, cohorts = database.write(folder / "cdm"), Budget(Database(":memory:")), {}
+    for count, document in enumerate(documents):
+        question = parse_study(document).question()
+        if (design := canonical_json(design_of(question))) not in cohorts:
+            cohorts[design] = cdm.compiled(tables, folder, document)
+        table = WithPastCohorts(cohorts[design], lambda past: cohorts[canonical_json(past)])
+        if ledger.would_overspend(str(count), "ann", question, table, Policy(), lambda: None):
+            return count
+        ledger.charge(str(count), "ann", question, expected_cost(question), Policy())
+    return len(documents)
+
+
+def pair(target, comparator, **changes):
+    return cdm.study(concepts={"target": [target], "comparator": [comparator]}, **changes)
+
+
+def with_main(outcome, **changes):
+    others = [each for each in OUTCOMES if each != outcome]
+    return cdm.study(concepts=OUTCOMES, outcome=outcome, secondary_outcomes=others, **changes)
+
+
+@pytest.mark.parametrize("people", [300, 1500])
+def test_a_screen_is_not_held_at_a_small_hospital(tmp_path, people):
+    assert answered(hospital(people), [pair(*each) for each in combinations(DRUGS, 2)], tmp_path) == 15
+
+
+def test_each_outcome_may_be_the_main_one_in_turn(tmp_path):
+    studies = [with_main(outcome, estimand=whom) for outcome, whom in product(["bleed", "ulcer"], ESTIMANDS)]
+    studies += [with_main("ulcer", seed=seed) for seed in range(1, 9)]
+    assert answered(hospital(300, DRUGS[:2]), [*studies, with_main("nail")], tmp_path) == len(studies) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R8: the washout leaves out one patient")
+def test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand(tmp_path):
+    studies = [with_main(outcome, estimand=whom) for outcome, whom in product(OUTCOMES, ESTIMANDS)]
+    assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
+
+
+WITHOUT_HER = {"cohort": "age < 100"}
+CAMPAIGNS = {
+    "one pair": [pair(*DRUGS[:2]), pair(*DRUGS[:2], **WITHOUT_HER)] * 4,
+    "the arms swapped": [pair(*DRUGS[:2]), pair(*DRUGS[1::-1], **WITHOUT_HER)] * 4,
+    "new comparators": [pair(cdm.TARGET, other, **each) for other in DRUGS[1:] for each in ({}, WITHOUT_HER)],
+    "a washout": [cdm.study(concepts=OUTCOMES, outcome=each) for each in ("ulcer", "nail")] * 4,
+    "several outcomes": [with_main("ulcer"), with_main("ulcer", **WITHOUT_HER)] * 4,
+}
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_cohorts_with_and_without_one_patient_are_held(tmp_path, name):
+    assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4
