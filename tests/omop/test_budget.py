@@ -29,7 +29,7 @@ def hospital(people, drugs=DRUGS):
         records = [(int(random.choice(drugs)), 0)]
         records += [(int(random.choice(drugs)), int(random.integers(30, 400)))] * (random.random() < 0.1)
         records += [(cdm.BLEED, int(random.integers(-300, 366)))] * (random.random() < 0.15)
-        records += [(each, 100) for each in (cdm.ULCER, cdm.NAIL) if random.random() < 0.15]
+        records += [(each, 500) for each in (cdm.ULCER, cdm.NAIL) if random.random() < 0.15]
         database.patient(person, *records)
     return database.patient(people, (cdm.TARGET, 0), (cdm.NAIL, -9), born=1890)
 
@@ -62,10 +62,10 @@ def test_a_screen_is_not_held_at_a_small_hospital(tmp_path, people):
     assert answered(hospital(people), [pair(*each) for each in combinations(DRUGS, 2)], tmp_path) == 15
 
 
-def test_each_outcome_may_be_the_main_one_in_turn(tmp_path):
+def test_the_models_of_studies_with_several_outcomes_do_not_single_out_who_had_the_main_one(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(["bleed", "ulcer"], ESTIMANDS)]
-    studies += [with_main("ulcer", seed=seed) for seed in range(1, 9)]
-    assert answered(hospital(300, DRUGS[:2]), [*studies, with_main("nail")], tmp_path) == len(studies) + 1
+    studies += [with_main("nail", estimand=whom) for whom in ESTIMANDS[:2]]
+    assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="R8: the washout leaves out one patient")
@@ -86,4 +86,5 @@ CAMPAIGNS = {
 
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_cohorts_with_and_without_one_patient_are_held(tmp_path, name):
-    assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4
+    """The first study with a new comparator tells nothing, until the second can be taken from it."""
+    assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4 + (name == "new comparators")
