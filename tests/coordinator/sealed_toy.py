@@ -19,11 +19,13 @@ from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sealed import Label
 from fedeffect.messages.sums import Layout, Part
+from fedeffect.study.model import StudyError
 from fedeffect.wire.committee import EnvelopeKey, Parcel
 from tests.coordinator.toy import ToyCompute, ToySite
 
 LAYOUT = Layout((Part("rows", (4,), 2.0**-8, 1.0),))
 LIMITS = Limits(secret="the table")
+TOO_FEW = "Too few patients."
 SEALED_STEPS = ("fit", "score")
 
 
@@ -51,6 +53,7 @@ class Draws:
 
     def __init__(self, world):
         self._world, self._shares, self.repeats = world, {}, defaultdict(dict)
+        self._closed = set()
 
     def note(self, wanted, fixed, shares):
         check, known = self._world.check, self.repeats[wanted.scope]
@@ -59,8 +62,12 @@ class Draws:
             for hand, given in shares.given:
                 first = self._shares.setdefault((wanted.scope, batch, hand, len(given[at])), given[at])
                 check(first == given[at], "one draw", f"{batch.sites} was given two shares of {hand}")
+                if wanted.count_shares and not any(given[at][8 * LAYOUT.counts :]):
+                    self._closed.add((wanted.scope, batch))
             for site in batch.sites:
-                told = sum(0.5**repeat for each, repeat in known.items() if site in each.sites)
+                own = {each: 0.5**repeat for each, repeat in known.items() if site in each.sites}
+                told = sum(own[each] for each in own if (wanted.scope, each) not in self._closed)
+                check(sum(own.values()) < 5, "one draw", f"{site} has been counted in {known}")
                 check(told < 2, "one draw", f"{site} has been opened in {known}")
 
 
@@ -81,14 +88,20 @@ class SealedCompute(ToyCompute):
     async def _totals(self, summaries, opening):
         opened = Message.decode(await self._ledger.read_file(opening)) if opening else None
         found = totals(LAYOUT, await self._messages(summaries), opened)
-        return [(each.sites, each.sums["rows"].tolist(), each.variances["rows"][0].item()) for each in found]
+        return [
+            (each.sites, each.sums["rows"].tolist(), each.variances["rows"][0].item())
+            for each in found
+            if each.sums
+        ]
 
     async def sealed_sites(self, round, summaries):
         await asyncio.sleep(self.took_s / 5)
         labels = {
             site: Label.of(LAYOUT, site, each) for site, each in (await self._messages(summaries)).items()
         }
-        return SealedSites(labels, {site: site.startswith("odd") and site for site in labels}, LAYOUT.words)
+        return SealedSites(
+            labels, {site: site.startswith("odd") and site for site in labels}, LAYOUT.words, LAYOUT
+        )
 
     async def shares(self, wanted, fixed, private_key):
         await asyncio.sleep(self.took_s / 5)
@@ -105,9 +118,14 @@ class SealedCompute(ToyCompute):
 
     async def combine(self, round, summaries, non_contributors, opening):
         estimate = json.loads(await super().combine(round, summaries, non_contributors, opening))
-        return canonical_json(
-            estimate | {"opening": opening, "totals": await self._totals(summaries, opening)}
-        )
+        found, sealed = await self._totals(summaries, opening), await self._messages(summaries)
+        if not found and len(sealed) == len(summaries):
+            raise StudyError(TOO_FEW)
+        for site in sorted(sealed.keys() - {site for sites, _, _ in found for site in sites}):
+            estimate.setdefault("sites", []).append(
+                {"site": site, "status": "not_estimable", "reason": TOO_FEW}
+            )
+        return canonical_json(estimate | {"opening": opening, "totals": found})
 
     async def summary_bytes(self, round, site):
         return 2000

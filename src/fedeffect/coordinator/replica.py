@@ -53,7 +53,7 @@ class Coordinator:
         health_monitor = HealthMonitor(ledger, calendar, lambda: compute.fault, presence.link)
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair)
-        opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster)
+        opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster, self.gossip)
         stages = Stages(ledger, compute, opener, ledger_cache.roster)
         self.components = Components(
             settings,

@@ -8,6 +8,7 @@ from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import Batch
 from fedeffect.messages.protocol import NonContributor
 from fedeffect.messages.sealed import Label
+from fedeffect.messages.sums import Layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question
 
@@ -36,6 +37,8 @@ class SealedSites:
     labels: Mapping[str, Label]
     groups: Mapping[str, Hashable]
     words: tuple[int, int]
+    counting: Layout
+    """The layout of their counts alone."""
 
 
 class ComputeError(Exception):

@@ -25,6 +25,7 @@ from fedeffect.messages.protocol import NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.sums import Layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
@@ -92,7 +93,8 @@ def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
     layout = sealed_layout(asked)
     assert layout is not None
     labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
-    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words)
+    counting = Layout((), layout.counts, layout.count_noise)
+    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words, counting)
 
 
 def following(

@@ -281,6 +281,8 @@ class Driver:
         basis = active.basis(self._ledger_cache.roster)
         if basis.unconfirmed:
             return None
+        if active.held_on and self._components.stages.opener.outdated_stopgaps(active):
+            active.held_on = None
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
         if verdict.action == "wait":
             return partial(self._components.stages.end, active) if _is_stranded(active) else None

@@ -4,15 +4,16 @@
 """
 
 import asyncio
+import dataclasses
 import logging
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from itertools import count
-from typing import Literal, NoReturn
+from typing import Literal, NamedTuple, NoReturn
 
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.seats import Seats
 from fedeffect.coordinator.compute.interface import Compute, SealedSites
 from fedeffect.coordinator.scheduling import rounds
@@ -22,11 +23,11 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, R
 from fedeffect.coordinator.state.records import Participants, Round
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.coordinator.waiting import now
-from fedeffect.disclosure.sealing.batches import Batch, partition, repeats
+from fedeffect.disclosure.sealing.batches import Batch, mergers, partition, repeats, short_batches
 from fedeffect.disclosure.sealing.envelopes import Scope
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted
-from fedeffect.disclosure.sealing.totals import OpenedBatch, packed, unpacked
+from fedeffect.disclosure.sealing.totals import OpenedBatch, fill, packed, unpacked
 from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
 from fedeffect.ledger.tasks import pages
@@ -59,6 +60,15 @@ opening that `completes` a round ignores earlier batches, and one that may yet b
 the usual noise for it. Once a site has missed a round, an opening only `adds` to the earlier batches."""
 
 
+class Opened(NamedTuple):
+    file: str | None = None
+    """It opens the round's answers, if any is sealed."""
+    short: frozenset[str] = frozenset()
+    """In Score, the sites whose totals are under the floor."""
+    has_total: bool = False
+    """Some total is not."""
+
+
 class KeysLost(StudyError):
     """A published version's batch is to be opened afresh, and its envelopes cannot be."""
 
@@ -78,48 +88,60 @@ class AskParcels(Request[dict[str, Parcel]], frozen=True):
 
 class Opener:
     def __init__(
-        self, ledger: Ledger, compute: Compute, answer_store: AnswerStore, seats: Seats, roster: Roster
+        self,
+        ledger: Ledger,
+        compute: Compute,
+        answer_store: AnswerStore,
+        seats: Seats,
+        roster: Roster,
+        gossip: Gossip,
     ) -> None:
         self._ledger, self._compute, self._answer_store, self._seats = ledger, compute, answer_store, seats
-        self._roster = roster
+        self._roster, self._gossip = roster, gossip
         ledger.mesh.serve(AskShares, self._give)
         ledger.mesh.serve(AskParcels, self._held_parcels)
 
-    async def open(self, active: ActiveStudy, round: Round, participants: Participants) -> str | None:
-        """The file that opens these answers, if any is sealed. Raises `Unavailable` if that must wait."""
+    async def open(self, active: ActiveStudy, round: Round, participants: Participants) -> Opened:
+        """Raises `Unavailable` if the opening must wait."""
         summaries = rounds.summaries(participants)
         if not (round.sealed and summaries):
-            return None
+            return Opened()
         sealed = await self._compute.sealed_sites(round, summaries)
         if not sealed.labels:
-            return None
+            return Opened()
         if round.counts_cohorts:
             await self._replace_stopgaps(active)
-        if active.stage.missed_planning:
-            return await self._open(active, round, sealed, participants, "adds")
-        if any(participants[site].answer is None for site in rounds.asked(round, participants)):
-            return await self._open(active, round, sealed, participants, "reserves")
+        await self._restore_parcels(active, round)
+        is_last = all(participants[site].answer for site in rounds.asked(round, participants))
+        aim: Aim = "adds" if active.stage.missed_planning else "completes" if is_last else "reserves"
+        published = await self._published(active)
         try:
-            return await self._open(active, round, sealed, participants, "completes")
-        except KeysLost:
-            return await self._open(active, round, sealed, participants, "adds")
+            return await self._open(active, round, sealed, participants, published, aim, is_last)
+        except KeysLost:  # so each published batch must stay as it is
+            homes = {site: at for at, batch in enumerate(published) for site in batch.sites}
+            apart = {site: (group, homes.get(site)) for site, group in sealed.groups.items()}
+            sealed, aim = dataclasses.replace(sealed, groups=apart), "adds" if is_last else aim
+            return await self._open(active, round, sealed, participants, published, aim, is_last=False)
 
     async def _replace_stopgaps(self, active: ActiveStudy) -> None:
         """Asks again the sites that could not seal, and now may. Without them, the total of a small site that
-        has waited to seal could be under the floor (journal/waiting-to-seal.md)."""
-        assert active.key is not None
+        has sealed could be under the floor (journal/waiting-to-seal.md)."""
         if not any(answer.stopgap for answer in active.answers.values()):
             return
         await self._seats.latest()
-        outdated = [
+        outdated = self.outdated_stopgaps(active)
+        for entry in outdated:
+            self._answer_store.settle(AnswerEntry(entry.round, entry.site, None, entry.revision + 1))
+        if outdated:
+            raise Unavailable("sites that may now seal have been asked again")
+
+    def outdated_stopgaps(self, active: ActiveStudy) -> list[AnswerEntry]:
+        assert active.key is not None
+        return [
             entry
             for site, entry in self._answer_store.entries(active.key).items()
             if site not in active.counted and self._is_outdated_stopgap(entry)
         ]
-        for entry in outdated:
-            self._answer_store.settle(AnswerEntry(active.key, entry.site, None, entry.revision + 1))
-        if outdated:
-            raise Unavailable("sites that may now seal have been asked again")
 
     def _is_outdated_stopgap(self, entry: AnswerEntry) -> bool:
         if entry.answer is None or entry.revision >= 2 * MOST_RESENDS:
@@ -128,19 +150,52 @@ class Opener:
         return entry.answer.stopgap not in (None, present)
 
     async def _open(
-        self, active: ActiveStudy, round: Round, sealed: SealedSites, participants: Participants, aim: Aim
-    ) -> str:
+        self,
+        active: ActiveStudy,
+        round: Round,
+        sealed: SealedSites,
+        participants: Participants,
+        published: Sequence[OpenedBatch],
+        aim: Aim,
+        is_last: bool,
+    ) -> Opened:
+        """Each pass adds to the ledger's list: new batches, else word of short ones, else their mergers. A
+        batch of the last version needs no key again."""
         scope = Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
-        batches = await self._fix(active, scope, sealed, participants, aim)
-        shares = await self._published_shares(active, batches)
-        parcels = await self._parcels(active, round)
-        unopened = [batch for batch in batches if batch not in shares]
-        lacking = [site for batch in unopened for site in batch.sites if site not in parcels]
+        known = {(batch.sites, batch.repeat): batch for batch in published}
+        labels, groups, claims = sealed.labels, sealed.groups, aim != "reserves"
+        fixed, number = await self._fixed(scope)
+        while True:
+            batches = partition(() if aim == "completes" else fixed, labels, groups, claims, is_last)
+            if entries := [batch for batch in batches if batch not in fixed]:
+                used = {site for batch in fixed for site in batch.sites} - self._asked_again(active)
+                if any(participants[site].answer is None for site in used):
+                    _await_hearsay(active)  # a batch that is broken up costs more noise
+            else:
+                repeated = repeats(fixed)
+                unopened = [batch for batch in batches if (batch.sites, repeated[batch]) not in known]
+                for batch, share in (await self._shares(active, round, scope, unopened, sealed)).items():
+                    known[batch.sites, repeated[batch]] = OpenedBatch(batch.sites, repeated[batch], share)
+                opened = {batch: known[batch.sites, repeated[batch]] for batch in batches}
+                short, noted = _short(sealed, opened) if round.final else {}, short_batches(fixed)
+                entries = [replace(batch, fill=short[batch]) for batch in short if batch not in noted]
+                entries = entries or [*mergers(fixed, batches, labels, groups, claims, is_last)]
+                if not entries:
+                    file = await self._ledger.put_file(packed(opened.values()).encode())
+                    sites = frozenset(site for batch in short for site in batch.sites)
+                    return Opened(file, sites, len(short) < len(batches))
+            stored = await self._ledger.create(_batches_key(scope, number), msgspec.json.encode(entries))
+            fixed, number = fixed + msgspec.json.decode(stored, type=list[Batch]), number + 1
+
+    async def _shares(
+        self, active: ActiveStudy, round: Round, scope: Scope, batches: Sequence[Batch], sealed: SealedSites
+    ) -> dict[Batch, Vector]:
+        parcels, shares = await self._parcels(active, round), dict[Batch, Vector]()
+        lacking = [site for batch in batches for site in batch.sites if site not in parcels]
         parcels = {**await self._recall(active, lacking), **parcels}
-        for page in pages(unopened, max(PAGE_NUMBERS // sum(sealed.words), 1)):
+        for page in pages(batches, max(PAGE_NUMBERS // sum(sealed.words), 1)):
             shares |= await self._gather(active, scope, page, sealed, parcels)
-        opening = packed(OpenedBatch(batch.sites, repeat, shares[batch]) for batch, repeat in batches.items())
-        return await self._ledger.put_file(opening.encode())
+        return shares
 
     async def with_parcels(self, active: ActiveStudy, round: Round) -> Round:
         """The round, with a file of its answers' envelopes, so that it can be left and then opened again."""
@@ -160,35 +215,18 @@ class Opener:
             log.warning("shares refused", extra={"study": scope.study, "cause": str(error)})
             raise Unavailable(str(error)) from error
 
-    async def _fixed(self, scope: Scope) -> tuple[list[Batch], str]:
-        """The scope's batches, and the key of the record that would add to them.
+    async def _fixed(self, scope: Scope) -> tuple[list[Batch], int]:
+        """The scope's batches, and the number of the record that would add to them.
 
         Records after a gap do not count, or a batch could be slipped in ahead of them for less noise.
         """
-        prefix = f"{records.BATCHES}{scope.study}/{scope.request}/{scope.round}/"
-        view = await self._ledger.view_of(prefix)
+        view = await self._ledger.view_of(_batches_prefix(scope))
         fixed: list[Batch] = []
-        keys = (f"{prefix}{number:06d}" for number in count())
-        while (value := view.get(key := next(keys))) is not None:
+        number = 0
+        while (value := view.get(_batches_key(scope, number))) is not None:
             fixed += msgspec.json.decode(value, type=list[Batch])
-        return fixed, key
-
-    async def _fix(
-        self, active: ActiveStudy, scope: Scope, sealed: SealedSites, participants: Participants, aim: Aim
-    ) -> dict[Batch, int]:
-        """The batches for these sites, each with its repeat, once they are all in the ledger."""
-        while True:
-            fixed, next_key = await self._fixed(scope)
-            kept = () if aim == "completes" else fixed
-            batches = partition(kept, sealed.labels, sealed.groups, claims=aim != "reserves")
-            new = [batch for batch in batches if batch not in fixed]
-            missing = {site for batch in fixed for site in batch.sites if participants[site].answer is None}
-            if new and missing - self._asked_again(active):
-                _await_hearsay(active)  # a batch that is broken up costs more noise
-            value = msgspec.json.encode(new)
-            if not new or await self._ledger.create(next_key, value) == value:
-                repeated = repeats([*fixed, *new])
-                return {batch: repeated[batch] for batch in batches}
+            number += 1
+        return fixed, number
 
     def _asked_again(self, active: ActiveStudy) -> set[str]:
         assert active.key is not None
@@ -196,29 +234,36 @@ class Opener:
             site for site, entry in self._answer_store.entries(active.key).items() if entry.answer is None
         }
 
-    async def _published_shares(
-        self, active: ActiveStudy, batches: Mapping[Batch, int]
-    ) -> dict[Batch, Vector]:
-        """A batch of the last version needs no key again."""
-        if active.stage.opening is None:
-            return {}
-        opened = unpacked(Message.decode(await self._ledger.read_file(active.stage.opening)))
-        shares = {(batch.sites, batch.repeat): batch.share for batch in opened}
-        return {
-            batch: shares[key]
-            for batch, repeat in batches.items()
-            if (key := (batch.sites, repeat)) in shares
-        }
+    async def _published(self, active: ActiveStudy) -> list[OpenedBatch]:
+        opening = active.stage.opening
+        return unpacked(Message.decode(await self._ledger.read_file(opening))) if opening else []
 
     async def _parcels(self, active: ActiveStudy, round: Round) -> Parcels:
         assert active.key is not None
-        parcels = {}
-        if round.parcels and not active.published:  # the file goes once the study has published
-            parcels = msgspec.msgpack.decode(
-                await self._ledger.read_file(round.parcels), type=dict[str, Parcel]
-            )
+        parcels = await self._first_parcels(active, round)
         entries = self._answer_store.entries(active.key).values()
         return parcels | {entry.site: entry.parcel for entry in entries if entry.parcel}
+
+    async def _first_parcels(self, active: ActiveStudy, round: Round) -> dict[str, Parcel]:
+        """Those of a first plan that the study has gone back to. Their file goes once it has published."""
+        if not round.parcels or active.published:
+            return {}
+        return msgspec.msgpack.decode(await self._ledger.read_file(round.parcels), type=dict[str, Parcel])
+
+    async def _restore_parcels(self, active: ActiveStudy, round: Round) -> None:
+        """Puts a first plan's answers back in a majority's answer stores, for the sake of later versions."""
+        assert active.key is not None
+
+        async def restore(entry: AnswerEntry) -> bool:
+            if is_agreed := await self._gossip.agree(entry):
+                self._answer_store.settle(entry)
+            return is_agreed
+
+        parcels = await self._first_parcels(active, round)
+        sites = (parcels.keys() & active.answers.keys()) - self._answer_store.entries(active.key).keys()
+        entries = [AnswerEntry(active.key, s, active.answers[s], parcel=parcels[s]) for s in sorted(sites)]
+        if not all(await asyncio.gather(*map(restore, entries))):
+            raise Unavailable("a majority has not taken the first plan's envelopes yet")
 
     async def _recall(self, active: ActiveStudy, sites: Sequence[str]) -> Parcels:
         assert active.key is not None
@@ -320,6 +365,22 @@ class Opener:
             refused = replace(answer, summary=None, refusal=BAD_ENVELOPES)
             log.warning("envelopes cannot be opened", extra={"study": active.id, "site": site})
             self._answer_store.settle(AnswerEntry(active.key, site, refused if is_bad else None, revision))
+
+
+def _batches_prefix(scope: Scope) -> str:
+    return f"{records.BATCHES}{scope.study}/{scope.request}/{scope.round}/"
+
+
+def _batches_key(scope: Scope, number: int) -> str:
+    return f"{_batches_prefix(scope)}{number:06d}"
+
+
+def _short(sealed: SealedSites, opened: Mapping[Batch, OpenedBatch]) -> dict[Batch, tuple[float, ...]]:
+    fills = {
+        batch: fill(sealed.counting, [sealed.labels[site] for site in batch.sites], each)
+        for batch, each in opened.items()
+    }
+    return {batch: each for batch, each in fills.items() if min(each) < 1}
 
 
 def _await_hearsay(active: ActiveStudy) -> None:

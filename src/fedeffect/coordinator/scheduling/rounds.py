@@ -227,6 +227,31 @@ def set_aside(answers: Mapping[str, Answer], estimate: bytes) -> dict[str, Answe
     }
 
 
+def may_recover(
+    rule: Coverage, participants: Participants, answers: Mapping[str, Answer], judged: Mapping[str, Answer]
+) -> bool:
+    """Whether Score could yet meet its rule, though the combiner has set the `judged` sites aside.
+
+    It did so by comparing them with those that it kept. The silent sites could overturn that only if they
+    would add as much to either side as would have a study planned again.
+    """
+    rows = _rows(participants, answers)
+    refused = {site for site, answer in answers.items() if answer.refusal}
+    if _shortfall(rule, rows, refused | judged.keys()) is None:
+        return True
+    kept = answers.keys() - refused - judged.keys()
+    silent, *sides = (sum(rows[site] for site in each) for each in (rows.keys() - answers, kept, judged))
+    return silent > REPLANNING_SHARE * min(sides) or len(kept) + len(judged) < LEAST_TO_OUTVOTE
+
+
+def waiting_to_seal(short: Collection[str], unsealed: Collection[str]) -> str:
+    return (
+        f"The sealed sums of {some_of(sorted(short), MAX_NAMED)} cover too few patients to be opened alone. "
+        f"They can share a total with {some_of(sorted(unsealed), MAX_NAMED)}, where the hospital must first "
+        "accept the coordinators with `fedeffect site coordinators`."
+    )
+
+
 def _rows(participants: Participants, answers: Mapping[str, Answer]) -> dict[str, int]:
     return {site: _cohort_rows(participant, answers.get(site)) for site, participant in participants.items()}
 

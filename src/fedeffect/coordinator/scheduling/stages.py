@@ -68,7 +68,7 @@ class Pack(Request[Packed], frozen=True):
 class Stages:
     def __init__(self, ledger: Ledger, compute: Compute, opener: Opener, roster: Roster) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
-        self._opener = opener
+        self.opener = opener
         ledger.mesh.serve(Pack, lambda ask: pack(ledger, ask.summaries))
 
     async def begin(self, active: ActiveStudy) -> None:
@@ -92,7 +92,7 @@ class Stages:
             for site, each in closed.items()
         }
         first = FirstPlan(
-            await self._opener.with_parcels(active, active.stage.round), active.stage.missed_planning
+            await self.opener.with_parcels(active, active.stage.round), active.stage.missed_planning
         )
         try:
             plan = await self._first(active, participants)
@@ -128,7 +128,7 @@ class Stages:
     async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
         if closing.basis.unconfirmed:
-            active.held_on = closing.basis
+            active.hold(closing.basis, None)
             return
         participants = rounds.close(closing.participants, closing.answers)
         round, silent = active.stage.round, active.silent - closing.answers.keys()
@@ -153,7 +153,7 @@ class Stages:
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 if round.step == "profile" or active.stage.first_plan:
                     participants = rounds.with_unfit(participants)
-                opening = await self._opener.open(active, round, participants)
+                opening = (await self.opener.open(active, round, participants)).file
                 plan = self._compute.next(round, files, opening)
                 (listed, answers), planned = await asyncio.gather(
                     self._put_answers(round, closing, participants), plan
@@ -209,8 +209,7 @@ class Stages:
     ) -> None:
         """These answers give no estimate. End the study, unless an `awaited` site may yet change that."""
         if awaited:
-            active.held_on = closing.basis
-            active.shortfall = reason
+            active.hold(closing.basis, reason)
         else:
             await self.end(active, reason)
 
@@ -320,21 +319,31 @@ class Stages:
     ) -> None:
         """Every version must meet the rule, with the sites that the combiner sets aside counted against it.
 
-        A silent site may hold what those lack, so nothing is given up while there is one.
+        A study that falls short waits for any site whose answer could still save it.
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
         others = rounds.non_contributors(participants, closing.excuses)
         packed = await self._packed(active.stage, summaries.values())
-        opening = await self._opener.open(active, round, participants)
+        opening, short, has_total = await self.opener.open(active, round, participants)
+        stopgaps = [site for site, answer in closing.answers.items() if answer.summary and answer.stopgap]
+        unsealed = stopgaps if short and not (has_total or active.published) else []
+        to_seal = rounds.waiting_to_seal(short, unsealed) if unsealed else None
+        if unsealed and now() < active.deadline:
+            active.hold(closing.basis, to_seal, active.deadline)
+            return
         try:
             estimate = await self._compute.combine(round, summaries, others, opening)
         except StudyError as error:
-            await self._fall_short(active, closing, str(error), silent)
+            await self._fall_short(active, closing, to_seal or str(error), {*silent, *unsealed})
             return
-        usable = {**closing.answers, **rounds.set_aside(closing.answers, estimate)}
-        verdict = rounds.decide(active.rule, round, participants, usable, math.inf)
+        aside = rounds.set_aside(closing.answers, estimate)
+        verdict = rounds.decide(active.rule, round, participants, {**closing.answers, **aside}, math.inf)
         if verdict.action != "close":
-            await self._fall_short(active, closing, verdict.reason, silent)
+            judged = {site: answer for site, answer in aside.items() if site not in short}
+            if active.published or rounds.may_recover(active.rule, participants, closing.answers, judged):
+                await self._fall_short(active, closing, to_seal or verdict.reason, {*silent, *unsealed})
+            else:
+                await self.end(active, verdict.reason)
             return
         stage = await self._published(active, participants, estimate, closed=not silent)
         if await self._still_holds(active, closing):
@@ -369,7 +378,7 @@ class Stages:
     async def _count(
         self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing
     ) -> None:
-        opening = await self._opener.open(active, round, participants)
+        opening = (await self.opener.open(active, round, participants)).file
         sites, totals = await self._compute.count(round, rounds.summaries(participants), opening)
         counts = [SiteCount(site=site, **{"status": "included"} | figures) for site, figures in sites.items()]
         for other in rounds.non_contributors(participants, closing.excuses):

@@ -84,6 +84,7 @@ class ActiveStudy:
         self._asked, self._changes = asked.keys(), 0
         self.held_on: Basis | None = None
         """The round could not close on this basis, though it had seemed to, and waits for another."""
+        self._held_until = math.inf
         self.shortfall: str | None = None
         """Why it could not."""
         self.counted = frozenset(self.answers if self.published else ())
@@ -143,10 +144,13 @@ class ActiveStudy:
         self.participants, self._changes = self.participants | bounded, self._changes + 1
         self._bounded_by |= numbers
 
+    def hold(self, basis: Basis, shortfall: str | None, until: float = math.inf) -> None:
+        self.held_on, self.shortfall, self._held_until = basis, shortfall, until
+
     def verdict(self, basis: Basis, now: float) -> rounds.Verdict:
         """`rounds.decide`, cached, since hundreds of studies may be asked five times a second for days."""
         assert self.stage.round is not None
-        if basis == self.held_on:
+        if basis == self.held_on and now < self._held_until:
             return rounds.WAIT
         age_s = now - self.born
         if self._verdict[0] != (case := (basis, age_s >= self.rule.wait_s)):

@@ -5,6 +5,7 @@ to the encoding, and votes on a number's units, but has no say in its range.
 """
 
 import dataclasses
+import math
 from collections.abc import Iterator
 
 from msgspec import Struct
@@ -15,9 +16,12 @@ from fedeffect.messages.cohort.profile_summary import Profile
 from fedeffect.planning.cohort.consensus import typical_of
 from fedeffect.planning.cohort.derived_scale import as_number
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
-from fedeffect.study.derived import sources
+from fedeffect.study.derived import Formulas, behind, sources
+from fedeffect.study.formulas import Operation, names, nodes
 from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas, uses
+
+_PARTIAL = ("/", "ln", "sqrt")
 
 
 class Unheard(Struct, frozen=True):
@@ -72,8 +76,17 @@ def _described(question: Question, site: RegisteredSite, column: str) -> Descrip
     if column in (derived := formulas(question)):
         parts = {name: _described(question, site, name) for name in sources([column], derived)}
         share = max((part.blanks / max(part.patients, 1) for part in parts.values()), default=0.0)
-        blanks = round(share * site.rows)
+        blanks = max(math.ceil(share * site.rows), int(_makes_blanks(column, derived)))
         number = as_number(column, derived, parts, site.rows, blanks)
         return number or Description(Kind.BLANK, site.rows, blanks)
     is_lacking = site.columns is not None and column not in site.columns
     return site.description(column) or Description(Kind.BLANK, site.rows, site.rows if is_lacking else 1)
+
+
+def _makes_blanks(column: str, derived: Formulas) -> bool:
+    """Whether it can be blank where its sources are not. No registration shows every zero or negative."""
+    steps = (node for name in behind(column, derived) if name in derived for node in nodes(derived[name]))
+    return any(
+        isinstance(step, Operation) and step.operator in _PARTIAL and names(step.operands[-1])
+        for step in steps
+    )
