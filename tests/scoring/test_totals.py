@@ -13,6 +13,7 @@ from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.scoring.totals import other_outcomes
 from fedeffect.scoring.totals.censoring import Censoring
+from fedeffect.scoring.totals.measures import WIDTHS
 from fedeffect.scoring.totals.weighted import Retention, WeightedRows, tilt
 from tests.scoring.worlds import (
     EXACT,
@@ -138,7 +139,7 @@ def test_an_outcome_summed_from_its_own_rows_equals_one_summed_from_all(world):
     measure, block = plan.measures()[-1], rows.block(0, rows.rows)
     weighted = WeightedRows.of(block, rows.predict(rows), "ate")
     if world is survival:
-        weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, 0.5, (12, rows.rows))))
+        weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, 0.5, (len(WIDTHS), rows.rows))))
     at_risk = block.at_risk and FollowUp(block.at_risk.lived, block.at_risk.ending)
 
     everyone = other_outcomes._as_they_are(

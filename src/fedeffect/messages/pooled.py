@@ -104,7 +104,8 @@ def sums_layout(request: Message) -> Layout:
         question = header.question
         outcomes = 1 + len(other_outcomes(question))
         continuous = len(continuous_outcomes(question))
-        counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous)
+        is_timed = question.follow_up is not None
+        counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
         return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
     return PooledScore.read(request).layout
 

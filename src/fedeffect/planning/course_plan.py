@@ -11,6 +11,7 @@ _WIDTHS = np.diff(floats(FINE_EDGES))
 _LEAST_AT_RISK = 11.0
 _LEAST_RELATIVE = 0.01
 _MOST_CENSORING = 10.0  # cumulative hazard
+_SURE = 3.0  # standard deviations
 _HAZARD_DOUBT, _CASE_MIX_DOUBT = 1.0, 0.3
 """How far each may be from constant, as a share of itself, before any sums are read."""
 
@@ -27,8 +28,7 @@ def course_plan(course: Floats, censoring: Floats, noise: float) -> CoursePlan:
     """From the parts of those names. `noise` is the variance of that on a count."""
     events, expected = course
     censored, at_risk = censoring
-    never_rising = np.maximum.accumulate(at_risk[:, ::-1], axis=1)[:, ::-1]
-    by_arm = np.maximum(never_rising, _LEAST_AT_RISK) * _WIDTHS
+    by_arm = _exposure(at_risk)
     exposure = total(by_arm, 0)
 
     case_mix = _hazards(expected, exposure, noise, _CASE_MIX_DOUBT)
@@ -38,13 +38,26 @@ def course_plan(course: Floats, censoring: Floats, noise: float) -> CoursePlan:
     return CoursePlan(_scale(_hazards(events, exposure, noise)), _scale(of_a_patient), exp(-by_middles))
 
 
+def other_endings(competing: Floats, censoring: Floats, noise: float) -> Floats:
+    """(arms, intervals): the hazard, over each, of censoring or a competing event."""
+    censored, at_risk = censoring
+    by_arm = _exposure(at_risk)
+    return (_hazards(censored, by_arm, noise) + _hazards(competing, total(by_arm, 0), noise)) * _WIDTHS
+
+
+def _exposure(at_risk: Floats) -> Floats:
+    never_rising = np.maximum.accumulate(at_risk[:, ::-1], axis=1)[:, ::-1]
+    return np.maximum(never_rising, _LEAST_AT_RISK) * _WIDTHS
+
+
 def _hazards(counts: Floats, exposure: Floats, noise: float, doubt: float = _HAZARD_DOUBT) -> Floats:
     """In each interval, drawn towards their mean as far as chance and noise can explain."""
     mean = (np.maximum(total(counts), 1.0) / total(exposure))[..., None]
     expected = exposure * mean
-    prior = np.square(doubt * expected)
+    surprise = np.square(counts - expected) - _SURE * _SURE * (expected + noise)
+    prior = np.maximum(np.square(doubt * expected), surprise)
     trust = prior / (prior + expected + noise)
-    return mean * np.maximum(1 + trust * (np.maximum(counts, 0.0) / expected - 1), _LEAST_RELATIVE)
+    return mean * np.maximum(1 + trust * (counts / expected - 1), _LEAST_RELATIVE)
 
 
 def _scale(hazards: Floats) -> Floats:

@@ -13,10 +13,21 @@ from fedeffect.messages.learner.bias_rule import EVIDENCE
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.request import Header
 from fedeffect.messages.score import census
-from fedeffect.messages.score.plan import LEAST_UNEXPLAINED, MOST_LOSS, OutcomePlan, PopulationPlan, ScorePlan
+from fedeffect.messages.score.plan import (
+    FINE_EDGES,
+    LEAST_UNEXPLAINED,
+    MOST_LOSS,
+    USUAL_CUTS,
+    Cuts,
+    Measure,
+    OutcomePlan,
+    PopulationPlan,
+    ScorePlan,
+)
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
-from fedeffect.planning.course_plan import course_plan
+from fedeffect.planning.course_plan import course_plan, other_endings
+from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes, untimed
@@ -98,6 +109,11 @@ class Counted:
     def variances(self, name: str) -> Floats:
         return total([np.zeros(self._shapes[name]), *(each.variances[name] for each in self._totals)], 0)
 
+    def row(self, name: str, place: int) -> Floats:
+        """One row of a part's sums, and its variances."""
+        rows = (floats([each.sums[name][place], each.variances[name][place]]) for each in self._totals)
+        return total([np.zeros((2, self._shapes[name][-1])), *rows], 0)
+
     def surely(self, name: str) -> Floats:
         sums = self.sums(name)
         return np.where(sums > _SURE * np.sqrt(self.variances(name)), sums, 0.0)
@@ -128,7 +144,7 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
     noise = float(counted.variances("course").max())
     course = course_plan(counted.sums("course"), counted.sums("censoring"), noise)
     further = _further_losses(plan.outcomes)
-    return replace(
+    plan = replace(
         plan,
         outcomes=tuple(
             replace(each, further_loss=loss) for each, loss in zip(plan.outcomes, further, strict=True)
@@ -138,6 +154,23 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
         patient_scale=_tidy(course.patient_scale),
         uncensored=tuple(map(_tidy, course.uncensored)),
     )
+    others = other_endings(counted.sums("competing"), counted.sums("censoring"), noise)
+    cuts = tuple(_cuts(measure, counted, others) for measure in plan.measures())
+    return plan if set(cuts) == {USUAL_CUTS} else replace(plan, cuts=cuts)
+
+
+def _cuts(measure: Measure, counted: Counted, others: Floats) -> Cuts:
+    if not measure.has_hazards:
+        return USUAL_CUTS
+    if measure.whom.subgroup is None:
+        part, place = "outcomes' events", measure.outcome
+        rows = total(counted.patients) * measure.plan.rows_each * measure.what.recorded
+    else:
+        part, place = "subgroups' events", measure.whom.subgroup
+        rows = total(counted.sums("subgroups")[place])
+    others = others + measure.what.further_loss * np.diff(FINE_EDGES)
+    events, noise = counted.row(part, place)
+    return cuts_for(events, max(float(rows), _LEAST_ROWS), others, math.sqrt(noise.max()))
 
 
 def _further_losses(outcomes: Sequence[OutcomePlan]) -> tuple[float, ...]:

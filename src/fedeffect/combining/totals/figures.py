@@ -8,12 +8,12 @@ from typing import TypeVar
 import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
-from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.hazards import Course, with_counted_competing
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
 from fedeffect.combining.totals.short_sites import risks_of_everyone
 from fedeffect.exact.maths import floats, total
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
+from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.score.sealed import COMPETING, DENOMINATORS, EVENTS, NUMERATORS
 from fedeffect.messages.sums import Total
 from fedeffect.support.caching import cached_property
@@ -76,11 +76,12 @@ class Pooled:
         if rates is None:
             return None
         rates = _with_counted_events(rates, measure.usual_rate, *parts)
-        edges = measure.edges
-        scale = floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, edges)]
-        course = Course.of(edges, rates, self.of_endings(parts[1]), scale if measure.outcome == 0 else edges)
+        intervals = self.of_endings(parts[1])
+        if self.plan.has_competing and measure.is_headline and (competing := self.part("competing 0.0")):
+            intervals = with_counted_competing(intervals, competing, np.diff(measure.edges))
+        course = Course.of(floats(measure.edges), rates, intervals, measure.scale)
         late = self.part(f"late {measure.name}")
-        return course.with_late_weights(parts[0], late) if late else course
+        return course.with_late_weights(parts[0], late, floats(self.plan.uncensored)) if late else course
 
     def of_endings(self, part: Noisy) -> Noisy:
         """An interval or timing part. With no competing event in the study, that row holds only noise."""

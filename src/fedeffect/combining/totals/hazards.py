@@ -1,8 +1,8 @@
 """Hazard ratios and cumulative risks, from weighted events and exposure in a few intervals.
 
-The sums are pooled before anything is estimated, so a site with no event counts like any other. Within an
-interval each hazard is taken as constant. Variances are robust: the rate's own, over independent units, times
-what the course of events over time does to them.
+The sums are pooled before anything is estimated, so a site with no event counts like any other. The sites'
+weights make an interval's events over its exposure a risk, whatever the hazard's shape. Variances are robust:
+the rate's own, over independent units, times what the course of events over time does to them.
 """
 
 import math
@@ -13,16 +13,18 @@ from numpy.typing import NDArray
 
 from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
-from fedeffect.exact.linalg import dot, matvec
+from fedeffect.exact.linalg import dot, matvec, solve
 from fedeffect.exact.maths import Floats, bisect, exp, floats, log, total
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import LATE
+from fedeffect.messages.score.plan import FINE_EDGES, LATE
 from fedeffect.support.caching import cached_property
 
-_MOST_LEAVING = 0.99  # of those exposed, in one interval
+_MOST_LEAVING = 0.999  # of those exposed, in one interval
 _WIDEST_LOG_RATIO = 14.0
 _SURE = 2.0  # standard deviations of the noise
+_BEYOND_NOISE = 3.0
 _NONE_LEFT = 0.01
+_ALIKE = 0.8  # the correlation of an expected shape's errors in neighbouring intervals
 
 
 @dataclass(frozen=True)
@@ -68,19 +70,23 @@ class Course:
         spread = np.sqrt(course._misfit(scale))
         return replace(course, rates=replace(rates, sampling=rates.sampling / (spread[:, None] * spread)))
 
-    def with_late_weights(self, rates: Noisy, late: Noisy) -> "Course":
+    def with_late_weights(self, rates: Noisy, late: Noisy, uncensored: Floats) -> "Course":
         """Weights for censoring spread out as time passes, which adds to the variance of late events."""
-        left = self.exposed[:, self.edges.searchsorted(LATE) - 1] / self.exposed[:, 0]
+        at = self.edges.searchsorted(LATE) - 1
+        lengths = np.diff(np.clip(FINE_EDGES, self.edges[at], self.edges[at + 1]))
+        by_then = (
+            uncensored[:, np.searchsorted(FINE_EDGES, LATE) - 1] * total(lengths) / dot(uncensored, lengths)
+        )
+        left = by_then * self.exposed[:, at] / self.exposed[:, 0]
         if_steady = np.maximum(rates.values[sealed.SQUARED_WEIGHTS] * left, np.sqrt(late.variances) + 1e-9)
         growth = np.maximum((late.values - _SURE * np.sqrt(late.variances)) / if_steady - 1, 0.0)
         times = (self.edges[:-1] + self.edges[1:]) / 2
         return replace(self, heaviness=1 + growth[:, None] * np.square(times / LATE))
 
-    @property
+    @cached_property
     def time_at_risk(self) -> Floats:
         """In lengths of each interval."""
-        leaving = np.maximum((self.events + self.competing) / self.exposed, 1e-6)
-        return self.exposed * leaving / -log(1 - leaving)
+        return self.exposed * self._leaving / -log(1 - self._leaving)
 
     def hazard_ratio(self) -> LogRatio | None:
         """The root of the weighted Cox score. None unless each arm surely has an event."""
@@ -91,15 +97,33 @@ class Course:
         rates = self.rates
         if not self._has_events:
             return None
-        both = total(self.events, 0)
-        observed = total(self.events[1])
+        worth = self._worth
+        both = total(self.events, 0) * worth
+        observed = dot(self.events[1], worth)
         log_ratio = float(
             bisect(lambda at: dot(both, self._share(at)) - observed, -_WIDEST_LOG_RATIO, _WIDEST_LOG_RATIO)
         )
         share = self._share(floats(log_ratio))
         information = float(dot(both, share * (1 - share)))
-        variance = self.variance(np.stack([-share, 1 - share]))
+        if information <= 0:
+            return None
+        variance = self.variance(np.stack([-share, 1 - share]) * worth * np.sqrt(self._grouping))
         return LogRatio(log_ratio, math.sqrt(variance) / information, rates.degrees)
+
+    @property
+    def _leaving(self) -> Floats:
+        return np.maximum((self.events + self.competing) / self.exposed, 1e-6)
+
+    @property
+    def _worth(self) -> Floats:
+        """Each interval's weight in the score. One that all of an arm leaves says nothing of its hazard."""
+        least = _kept(floats(_MOST_LEAVING))
+        return np.maximum(_kept(self._leaving.max(axis=0)) - least - 1e-9, 0.0) / (1 - least)
+
+    @property
+    def _grouping(self) -> Floats:
+        """The variance of each log hazard, over what it would be with exact times."""
+        return 1 + (1 / _kept(self._leaving) - 1) * self.events / (self._leaving * self.exposed)
 
     def rate_ratio(self) -> LogRatio | None:
         """That of events over time at risk had nobody been censored, for as long as both arms were followed.
@@ -111,42 +135,86 @@ class Course:
         risks = self.integral(is_within, 0.0)
         if not (end and self._has_events) or (risks.values <= np.sqrt(risks.noise) / 2).any():
             return None
-        time = dot(self._event_free()[0] * self.time_at_risk / self.exposed, np.diff(self.edges) * is_within)
-        on_time = (self.edges[end] - (self.edges[:-1] + self.edges[1:]) / 2) * is_within / time[:, None]
+        lengths = self._lived_lengths() * is_within
+        time = dot(self._event_free()[0] * self.time_at_risk / self.exposed, lengths)
+        on_time = (total(lengths)[:, None] - np.add.accumulate(lengths, axis=1) + lengths / 2) / time[:, None]
         error = self.integral(is_within / risks.values[:, None] + on_time, on_time).standard_error()
         control, treated = log(risks.values / time).tolist()
         return LogRatio(treated - control, error, self.rates.degrees)
+
+    def _lived_lengths(self) -> Floats:
+        """(arms, intervals): how long each lasts, until its arm has nobody left.
+
+        The count of those who leave cannot show how soon they all did, so they keep their earlier hazard.
+        """
+        lengths = np.tile(np.diff(self.edges), (2, 1))
+        accrued = -log(1 - self._leaving)
+        noise = np.sqrt(self.exposed_noise + self.event_doubt + self.competing_noise)
+        is_emptied = self.exposed * (_MOST_LEAVING - self._leaving) <= _BEYOND_NOISE * noise + 1e-6
+        for at in range(1, len(self.edges) - 1):
+            as_before = lengths[:, at - 1] * np.maximum(accrued[:, at], 1.0) / accrued[:, at - 1]
+            lengths[:, at] = np.minimum(lengths[:, at], np.where(is_emptied[:, at], as_before, 1.0))
+        return lengths * ~(is_emptied & (self._event_free()[0] < _NONE_LEFT))
 
     def trend(self, log_ratio: float) -> tuple[float, float]:
         """The z score of a log hazard ratio that changes steadily from the first events to the last, and
         about how far it changes."""
         both = total(self.events, 0)
         share = self._share(floats(log_ratio))
-        information = both * share * (1 - share)
+        information = both * share * (1 - share) * self._worth
         rank = (np.add.accumulate(both) - both / 2) / total(both)
         rank = rank - dot(information, rank) / total(information)
-        slopes = np.stack([-share, 1 - share]) * rank
+        slopes = np.stack([-share, 1 - share]) * rank * self._worth
         score = float(total(dot(slopes, self.events)))
-        error = math.sqrt(max(self.variance(slopes, across_arms=False), 1e-300))
+        error = math.sqrt(max(self.variance(slopes * np.sqrt(self._grouping), across_arms=False), 1e-300))
         return score / error, score / max(float(dot(information, rank * rank)), 1e-300)
 
     def risks(self, by: int) -> TwoArms:
         """Each arm's Aalen-Johansen risk of the event by the edge at this place."""
         return self.integral(floats(np.arange(len(self.edges) - 1) < by), 0.0)
 
+    def curve(self, by_horizon: TwoArms, shares: Floats) -> list[TwoArms]:
+        """The risks at each edge, moved so as to end at a better estimate of the last.
+
+        `shares` is (arms, edges): how much of the gap between the two had arisen by each.
+        """
+        last = len(self.edges) - 1
+        end = self.risks(last)
+        points = []
+        for by, share in enumerate(shares.T):
+            is_before = floats(np.arange(last) < by)
+            found = self.integral(is_before, 0.0)
+            rest = self.integral(is_before - share[:, None], 0.0)
+            squares = share[:, None] * share
+            crossed = np.diag(found.sampling - rest.sampling - squares * end.sampling)
+            points.append(
+                replace(
+                    found,
+                    values=found.values + share * (by_horizon.values - end.values),
+                    sampling=rest.sampling + squares * by_horizon.sampling + np.diag(crossed.clip(0.0)),
+                    noise=rest.noise + np.diag(squares) * by_horizon.noise,
+                )
+            )
+        return points
+
     def time_lost(self, timing: Noisy, by_horizon: TwoArms, *, to_either: bool) -> TwoArms:
         """The share of the horizon that comes after the event, or after either kind of event."""
         left = 1 - (self.edges[:-1] + self.edges[1:]) / 2
-        from_middles = self._steadied(left, left if to_either else 0.0, by_horizon)
+        is_shown = bool(self.competing.any())
+        from_middles = self._steadied(left, left * (to_either and is_shown), by_horizon)
         kinds = slice(0, 1 + to_either)
         slopes = self._event_free()[0] / self.exposed * np.diff(self.edges)
-        ended = self.events + self.competing * to_either
-        within = dot(slopes * slopes, ended) / 12 * self.weight_of_an_event  # as of a uniform law
+        ended = floats([self.events, self.competing])[kinds]
+        within = dot(slopes * slopes, total(ended, 0)) / 12 * self.weight_of_an_event  # as of a uniform law
+        late = total(
+            np.clip(timing.values[kinds], -ended / 2, ended / 2), 0
+        )  # no event is outside its interval
+        hidden = np.square(left / np.diff(self.edges)) * self.competing_noise * (to_either and not is_shown)
         return replace(
             from_middles,
-            values=from_middles.values - dot(slopes, total(timing.values[kinds], 0)),
+            values=from_middles.values - dot(slopes, late),
             sampling=from_middles.sampling + np.diag(within),
-            noise=from_middles.noise + dot(slopes * slopes, total(timing.variances[kinds], 0)),
+            noise=from_middles.noise + dot(slopes * slopes, total(timing.variances[kinds], 0) + hidden),
         )
 
     def followed_to(self) -> int:
@@ -169,12 +237,18 @@ class Course:
         each."""
         before = self._event_free()[0]
         censored = np.maximum(1 - self.exposed / (self.exposed[:, :1] * before), 0.0)
-        accrued = np.add.accumulate(censored * before * self.events / self.exposed + 1e-12, axis=1)
-        return np.hstack([np.zeros((2, 1)), accrued / accrued[:, -1:]])
+        return _shares_by_edge(censored * before * self.events / self.exposed)
+
+    def accrued_variance(self) -> Floats:
+        """(arms, edges): the share of the last risk's error that has arisen by each.
+
+        None arises while there are no events, and much where few patients stand for many.
+        """
+        return _shares_by_edge(np.square(self._event_free()[0] / self.exposed) * self.events * self.heaviness)
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
-        sampling, noise = self._covariance(slopes)
+        sampling, noise = self._sampling(slopes), self._noise(slopes)
         if not across_arms:
             sampling = np.diag(np.diag(sampling))
         return float(dot(np.abs(DIFFERENCE), matvec(sampling + np.diag(noise), np.abs(DIFFERENCE))))
@@ -226,10 +300,11 @@ class Course:
         values = total(gains)
         # Whoever leaves in an interval also forgoes what she could have gained later.
         forgone = (values[:, None] - np.add.accumulate(gains, axis=1)) / after
-        shrinking = np.sqrt(1 - leaving)  # a share of those exposed is binomial
-        sampling, noise = self._covariance(before * (of_event - forgone) / self.exposed * shrinking)
-        squares = np.square(before * (of_competing - forgone) / self.exposed * shrinking)
-        sampling = sampling + np.diag(dot(squares, self.competing) * self.weight_of_an_event)
+        slopes = before * (of_event - forgone) / self.exposed
+        squares = np.square(before * (of_competing - forgone) / self.exposed)
+        sampling = self._sampling(slopes * np.sqrt(1 - leaving))  # a share of those exposed is binomial
+        sampling += np.diag(dot(squares * (1 - leaving), self.competing) * self.weight_of_an_event)
+        noise = self._noise(slopes)
         noise = noise + dot(squares, np.square(self.competing / self.exposed) * self.exposed_noise)
         noise = noise + dot(squares, self.competing_noise)
         return replace(
@@ -243,25 +318,53 @@ class Course:
         events = np.maximum(rates.values, np.sqrt(rates.noise))
         return np.diag(rates.sampling) * rates.denominators / events
 
-    def _covariance(self, slopes: Floats) -> tuple[Floats, Floats]:
-        """Each arm's sum of slopes times events: the arms' sampling covariance, and each one's noise."""
-        rates = self.rates
-        shares = (self.events + 1e-9) / total(self.events + 1e-9)[:, None]
+    @cached_property
+    def _shares(self) -> Floats:
+        return (self.events + 1e-9) / total(self.events + 1e-9)[:, None]
+
+    def _sampling(self, slopes: Floats) -> Floats:
+        """The covariance of the arms' sums of slopes times events."""
+        rates, shares = self.rates, self._shares
         mean = dot(shares, slopes)
         squares = dot(shares * self.heaviness, slopes * slopes) / total(shares * self.heaviness)
         of_totals = rates.sampling * (rates.denominators[:, None] * rates.denominators)
         sampling = of_totals * (mean[:, None] * mean)
         sampling[np.diag_indices(2)] = np.diag(of_totals) * squares
+        return sampling
 
+    def _noise(self, slopes: Floats) -> Floats:
+        """The variance that noise adds to each of those sums."""
+        mean = dot(self._shares, slopes)
         around = slopes - mean[:, None]
         by_exposure = slopes * self.events / self.exposed
-        noise = rates.noise * np.square(rates.denominators * mean)
-        noise = (
-            noise
+        return (
+            self.rates.noise * np.square(self.rates.denominators * mean)
             + dot(around * around, self.event_doubt)
             + dot(by_exposure * by_exposure, self.exposed_noise)
         )
-        return sampling, noise
+
+
+def with_counted_competing(intervals: Noisy, counted: Noisy, lengths: Floats) -> Noisy:
+    """An interval part whose competing events add up to these, or to none if noise explains them."""
+    is_shown = (counted.values > _BEYOND_NOISE * np.sqrt(counted.variances)).any()
+    values, variances = intervals.values.copy(), intervals.variances.copy()
+    shape = np.maximum(values[sealed.EXPOSED], 1e-9) * lengths
+    shared, doubt = _shared_out(
+        np.maximum(counted.values, 0.0), shape, values[sealed.COMPETING], variances[sealed.COMPETING]
+    )
+    values[sealed.COMPETING] = shared * is_shown
+    variances[sealed.COMPETING] = doubt
+    return replace(intervals, values=values, variances=variances)
+
+
+def _shares_by_edge(steps: Floats) -> Floats:
+    accrued = np.add.accumulate(steps + 1e-300, axis=1)
+    return np.hstack([np.zeros((2, 1)), accrued / accrued[:, -1:]])
+
+
+def _kept(leaving: Floats) -> Floats:
+    """The share of the information on a hazard that is in the count of those who leave, with no times."""
+    return np.square(log(1 - leaving) / leaving) * (1 - leaving)
 
 
 def _shared_out(in_all: Floats, shape: Floats, seen: Floats, noise: Floats) -> tuple[Floats, Floats]:
@@ -271,13 +374,25 @@ def _shared_out(in_all: Floats, shape: Floats, seen: Floats, noise: Floats) -> t
     """
     guess = in_all[:, None] * shape / total(shape)[:, None]
     prior = np.maximum(guess * guess + noise / 4, np.square(seen - guess) - noise) + 1e-12
-    trust = prior / (prior + noise)
-    counts = guess + trust * (seen - guess)
-    doubt = trust * noise
-    room = doubt + 1e-12
-    counts = counts + room * ((in_all - total(counts)) / total(room))[:, None]
-    counts = np.maximum(counts, 0.0) + 1e-12
+    doubt = prior / (prior + noise) * noise
+    counts = floats([_posterior(*arm) for arm in zip(guess, prior, seen, noise, strict=True)])
+    # A negative count cancels its neighbours' noise. Cutting it off would leave that as events.
+    to_come = floats([_falling(arm) for arm in in_all[:, None] - np.add.accumulate(counts[:, :-1], axis=1)])
+    counts = -np.diff(np.clip(to_come, 0.0, in_all[:, None]), prepend=in_all[:, None], append=0.0) + 1e-12
     return counts * (in_all / total(counts))[:, None], doubt
+
+
+def _posterior(guess: Floats, prior: Floats, seen: Floats, noise: Floats) -> Floats:
+    """One arm's counts, which add up to the guess's. Its errors are alike in neighbouring intervals."""
+    places = np.arange(len(guess))
+    powers = np.multiply.accumulate(np.append(1.0, np.full(len(guess), _ALIKE)))
+    covariance = guess[:, None] * guess * powers[np.abs(places[:, None] - places)]
+    covariance[places, places] = prior
+    spread = covariance + np.diag(noise)
+    surprise, of_total = solve(spread, np.column_stack([seen - guess, total(covariance)])).T
+    counts = seen - noise * surprise
+    room = noise * of_total + 1e-12
+    return counts + room * (total(guess) - total(counts)) / total(room)
 
 
 def _falling(values: Floats) -> list[float]:

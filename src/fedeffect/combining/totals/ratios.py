@@ -170,5 +170,5 @@ def _guess(part: Noisy, values: Floats, known: Expectations) -> Floats:
     least = known.usual_weight / denominators
     if known.is_rate:
         events = np.maximum(values, least)
-        return squared_weights * (events / (1 + events / 2))
+        return squared_weights * np.minimum(events / (1 + events / 2), 1.0)
     return squared_weights * np.maximum(values * (1 - values), least)

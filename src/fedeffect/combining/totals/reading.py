@@ -9,6 +9,7 @@ from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
 from fedeffect.combining.totals.unlearned import weighting_move
 from fedeffect.exact.maths import Floats
@@ -177,6 +178,18 @@ class Reading:
             event_free = course.unseen(doubt=1.0)[is_short].max()
             return float(np.clip((event_free - FEW_EVENT_FREE) / (_MANY_EVENT_FREE - FEW_EVENT_FREE), 0, 1))
         return float(is_short.any())
+
+    @cached_property
+    def curve(self) -> list[TwoArms]:
+        """The headline's risks at each of its edges. They never fall, and end at the doubly robust ones."""
+        course = self.course(self.totals.plan.headline)
+        risks = self.totals.means(self.totals.plan.headline)
+        assert course and risks
+        risks = replace(risks, values=np.clip(risks.values, 0.0, 1.0))
+        shares = course.accrued_unseen() if self.curve_shortfall.any() else course.accrued_variance()
+        points = course.curve(risks, shares * (not self.stops_short))
+        backwards = np.minimum.accumulate([risks.values, *(each.values for each in reversed(points))])
+        return [replace(each, values=values) for each, values in zip(points, backwards[:0:-1], strict=True)]
 
     @cached_property
     def curve_shortfall(self) -> Floats:

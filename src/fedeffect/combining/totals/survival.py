@@ -17,7 +17,7 @@ from fedeffect.combining.totals.ratios import CONTROL, TREATED, TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
 from fedeffect.exact.maths import Floats, floats, log, total
-from fedeffect.messages.score.plan import CURVE_POINTS, FINE_EDGES
+from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS
 
 Figure = Callable[[Reading], Contrast | None]
 Show = Callable[[Contrast], Interval]
@@ -35,8 +35,8 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     def state(figure: Figure, show: Show) -> Interval | None:
         return network.state(lambda reading: _shown(figure(reading), show))
 
-    shares = [point / CURVE_POINTS for point in range(1, CURVE_POINTS)]
-    earlier: list[Figure] = [partial(_risks, by=FINE_EDGES.index(share)) for share in shares]
+    edges = network.plan.headline.edges
+    earlier: list[Figure] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
 
     def risks(arm: int) -> list[Interval | None]:
         return _rising([state(figure, partial(Contrast.arm, arm=arm)) for figure in [*earlier, _headline]])
@@ -44,12 +44,20 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     times = [*(origin + period * point / CURVE_POINTS for point in range(1, CURVE_POINTS)), follow_up.horizon]
     differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
     curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences, _at_risk(network.everyone))
-    gone = state(partial(_time_lost, to_either=True), Contrast.difference)
+    gone_by = partial(_time_lost, to_either=_has_deaths(network))
+    gone = state(gone_by, Contrast.difference)
     # A lacking covariate may confound the competing event alone.
-    if gone and (soundest := _time_lost(network.soundest, to_either=True)):
+    if gone and (soundest := gone_by(network.soundest)):
         gone = spanning(gone, soundest.difference())
     lost = state(partial(_time_lost, to_either=False), Contrast.difference)
     return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
+
+
+def _has_deaths(network: Network) -> bool:
+    """False if every site says that its OMOP tables have none."""
+    if not network.request.question.is_omop:
+        return True
+    return any(network.summaries[site].arrays["omop_has_deaths"][0] for site in network.sites)
 
 
 def _at_risk(reading: Reading) -> list[AtRisk]:
@@ -89,11 +97,7 @@ def _risks(reading: Reading, by: int) -> Contrast | None:
     headline = reading.while_followed(reading.totals.plan.headline)
     if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
         return None
-    arms = course.risks(by)
-    missed = _missed(reading, course)[:, by]
-    at_the_end = np.maximum(headline.arms.values, 0.0)  # doubly robust, and no earlier risk may pass it
-    arms = replace(arms, values=np.minimum(arms.values + missed, at_the_end))
-    return _with_allowances(reading, headline, arms, missed)
+    return _with_allowances(reading, headline, reading.curve[by], _missed(reading, course)[:, by])
 
 
 def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:

@@ -27,6 +27,7 @@ TABLE_ROWS = 4096
 """The leading rows of each site, by which the terms of Table 1 are counted."""
 WELL_EXPLAINED = 0.6
 """With a larger share of an outcome's spread unexplained, the usual noise widens an interval by under 6%."""
+_UNUSED_INTERVALS = 12  # a study with no times sends zeros for them, and its noise is keyed on its layout
 
 ABSENT, EVENTS, LIVED = range(3)
 """An outcome's sums: the rows that lack it, its events, and the horizons for which rows were at risk."""
@@ -39,17 +40,24 @@ def is_well_predicted(question: Question, models: SharedModels) -> bool:
 
 
 @lru_cache(maxsize=4)
-def census_layout(encoding: Encoding, subgroups: int, outcomes: int, continuous: int) -> Layout:
-    intervals = len(FINE_EDGES) - 1
+def census_layout(
+    encoding: Encoding, subgroups: int, outcomes: int, continuous: int, is_timed: bool
+) -> Layout:
+    timed = (len(FINE_EDGES) - 1) * is_timed
+    intervals = timed or _UNUSED_INTERVALS
     reach = encoding.outcome.reach
     course = np.full((2, intervals), NOISE)
+    in_subgroup = NOISE * math.sqrt(max(subgroups, 1))
     return Layout(
         (
             part("further rows", [NOISE]),  # beyond each patient's first
             part("clusters", [NOISE]),
-            part("subgroups", np.full((subgroups, 2), NOISE * math.sqrt(max(subgroups, 1)))),
+            part("subgroups", np.full((subgroups, 2), in_subgroup)),
             part("outcomes", np.full((outcomes, 3), NOISE)),
             part("course", course),  # the main outcome's events, and those that the models expect
+            part("competing", np.full(timed, NOISE)),
+            part("subgroups' events", np.full((subgroups, timed), in_subgroup)),
+            part("outcomes' events", np.full((outcomes, timed), NOISE)),
             part("censoring", [course, course * math.sqrt(intervals)]),  # each arm's censored, and at risk
             part(
                 "short", [NOISE]

@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, floats
@@ -34,10 +34,16 @@ LEAST_UNEXPLAINED = 0.05
 MOST_LOSS = 8.0
 
 CURVE_POINTS = 10
-FINE_EDGES = (0.0, 0.02, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0)
-COARSE_EDGES = (0.0, 0.05, 0.2, 0.4, 0.7, 1.0)
-"""Shares of the horizon that cut follow-up into intervals: for the headline, and for every other figure."""
-LATE = 0.85  # the middle of the last coarse interval
+CURVE_EDGES = tuple(point / CURVE_POINTS for point in range(1, CURVE_POINTS + 1))
+FINE_EDGES = tuple(
+    sorted((0.0, 0.001, 0.002, 0.004, 0.007, 0.012, 0.02, 0.03, 0.05, 0.07, 0.15, *CURVE_EDGES))
+)
+"""The shares of the horizon at which a site cuts follow-up. It sends sums for fewer intervals."""
+Cuts = tuple[float, ...]
+"""The fine edges that lie between one measure's intervals."""
+USUAL_CUTS: Cuts = (0.05, 0.2, 0.4, 0.7)
+_HEADLINE_EDGES = (0.02, 0.05, *CURVE_EDGES)
+LATE = 0.85  # the middle of the last usual interval
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -79,6 +85,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """The same for one patient. The network's hazard also falls as its sickest patients leave."""
     uncensored: tuple[tuple[float, ...], ...] = ()
     """For survival: each arm's chance of not having been censored, in each of those intervals."""
+    cuts: tuple[Cuts, ...] | UnsetType = UNSET
+    """For survival: each measure's, unless they all have the usual ones."""
     has_short_sites: bool = False
     """Whether some sites follow few of their patients to the horizon."""
     has_competing: bool = True
@@ -104,12 +112,21 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
+    def __post_init__(self) -> None:
+        if self.cuts is UNSET:
+            return
+        if len(self.cuts) != len(self.populations) + len(self.outcomes) - 1:
+            raise ValueError("Every measure must have its cuts.")
+        for cuts in set(self.cuts):
+            if len(cuts) != len(USUAL_CUTS) or list(cuts) != sorted({*cuts} & {*FINE_EDGES[1:-1]}):
+                raise ValueError(f"Follow-up cannot be cut at {cuts}.")
+
     def for_site(self, rows: tuple[float, float]) -> "ScorePlan":
         """The plan of a site's own effect, given its noisy rows in each arm."""
         population = PopulationPlan(rows, self.populations[0].estimand)
-        return replace(
-            self, populations=(population,), outcomes=self.outcomes[:1], evidence=0, shares=(), is_own=True
-        )
+        cuts = self.cuts[:1] if self.cuts else UNSET
+        alone = replace(self, populations=(population,), outcomes=self.outcomes[:1], cuts=cuts)
+        return replace(alone, evidence=0, shares=(), is_own=True)
 
     @property
     def headline(self) -> "Measure":
@@ -131,7 +148,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
 def _measures(plan: ScorePlan) -> tuple["Measure", ...]:
     places = [(population, 0) for population in range(len(plan.populations))]
     places += [(0, outcome) for outcome in range(1, len(plan.outcomes))]
-    return tuple(Measure(plan, population, outcome) for population, outcome in places)
+    cuts = plan.cuts or (USUAL_CUTS,) * len(places)
+    return tuple(Measure(plan, *place, its) for place, its in zip(places, cuts, strict=True))
 
 
 @dataclass(frozen=True, eq=False)
@@ -141,6 +159,7 @@ class Measure:
     plan: ScorePlan
     population: int
     outcome: int
+    cuts: Cuts
 
     @cached_property
     def name(self) -> str:
@@ -189,9 +208,24 @@ class Measure:
         """That on which events are centred. A higher one would let a survivor move their sum too far."""
         return min(max(self.what.rate, 0.0), 1.0)
 
-    @property
-    def edges(self) -> Floats:
-        return floats(FINE_EDGES if self.is_headline else COARSE_EDGES)
+    @cached_property
+    def edges(self) -> tuple[float, ...]:
+        """Of its intervals. The headline has its curve's too, and those of the subgroups that it may stand
+        for."""
+        if not self.is_headline:
+            return (0.0, *self.cuts, 1.0)
+        of_subgroups = (cut for each in self.plan.subgroups() for cut in each.cuts)
+        return tuple(sorted({0.0, *_HEADLINE_EDGES, *self.cuts, *of_subgroups}))
+
+    @cached_property
+    def scale(self) -> Floats:
+        """About what share of its cumulative hazard has accrued at each edge.
+
+        Cuts move with the events, so a measure's own are taken to share it out as the usual ones do.
+        """
+        if self.outcome or (self.population and self.cuts != USUAL_CUTS):
+            return floats([0.0, *USUAL_CUTS, 1.0])
+        return floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, self.edges)]
 
     @cached_property
     def usual_weight(self) -> Floats:

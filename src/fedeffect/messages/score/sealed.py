@@ -35,8 +35,8 @@ SQUARED_WEIGHTS = slice(DIFFERENCE + 1, DIFFERENCE + 3)
 RATIO_SIZE = SQUARED_WEIGHTS.stop
 
 EVENTS, COMPETING, EXPOSED = range(3)
-"""The rows of an interval part. A patient whose follow-up ends by either kind of event is exposed for the
-whole of that interval, and one who is censored for her share of it. A timing part has the first two
+"""The rows of an interval part. A patient who is censored is exposed for her share of that interval, and one
+who has either kind of event for the share that she would have been followed. A timing part has the first two
 rows, and adds up how far after the interval's middle the events came, as a share of its length."""
 
 UNKNOWN, REACHED = range(2)
@@ -206,6 +206,7 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"late {measure.name}", measure.furthest * measure.noise, needs)
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
+        yield part(f"competing {measure.name}", measure.noise, needs)  # in all, with less noise
     if measure.is_restated:
         yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.noise.max() / 2))
         return

@@ -35,7 +35,8 @@ def _of_the_headline(
     named = (name.rpartition(" ") for name in parts)
     found = {kind: parts[f"{kind} {whose}"] for kind, _, whose in named if whose == headline.name}
     if "intervals" in found:
-        found["intervals"] = _merged(found["intervals"], headline.edges, measure.edges, are_variances)
+        fine, coarse = floats(headline.edges), floats(measure.edges)
+        found["intervals"] = _merged(found["intervals"], fine, coarse, are_variances)
     return {f"{kind} {measure.name}": part for kind, part in found.items()}
 
 

@@ -25,14 +25,13 @@ from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
 from fedeffect.scoring.totals import hazards
 from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
 from fedeffect.scoring.totals.hazards import CELLS, Hazard
+from fedeffect.scoring.totals.intervals import MOST_RAISED, Uncensored
 from fedeffect.scoring.totals.loss import MOST_WEIGHT, Loss, accrued, middles, running, surviving
 from fedeffect.scoring.totals.measures import WIDTHS, Modelled, last_interval
 
 _FIT_ROWS = 1 << 15
 """Of each arm. The score is doubly robust, so the errors of this fit enter only as a product."""
 _TILE_ROWS = 8192  # whose figures for every interval stay in the processor's cache
-_MOST_RAISED = 3.0
-"""A site's follow-up stands for at most so many times as much as it has."""
 _EVENTS_TO_RAISE = 10.0
 """For every so many events, a site's level is its own enough to be carried through once more unseen time."""
 _FEWEST_SHORT = 20  # rows in each arm, for a site to be in the sums of those that stop short
@@ -160,6 +159,11 @@ class Censoring:
         followed = self._followed(measure)
         return _represented(followed) / followed
 
+    def uncensored(self, evening: Floats) -> Uncensored:
+        usual = surviving(floats([arm.hazard.baseline[:-1] for arm in self.arms]))
+        raised = evening.repeat(np.diff(EDGE_CELLS), axis=1)
+        return Uncensored(self.clock, usual * raised, raised)
+
     def shortness(self, measure: Measure) -> float:
         """How far the site counts as one that stops short, from 0 to 1. No one patient can move it much."""
         smaller_arm = min(len(arm.in_arm) for arm in self.arms)
@@ -221,7 +225,7 @@ def _with_own_index(means: Mapping[str, Floats], leaving: Floats) -> Floats:
 
 
 def _represented(followed: Floats) -> Floats:
-    return np.minimum(_MOST_RAISED * followed.min(axis=0), 1.0)
+    return np.minimum(MOST_RAISED * followed.min(axis=0), 1.0)
 
 
 def _on_scale(lived: Floats, scale: Floats) -> Floats:
@@ -246,9 +250,7 @@ def _unseen(hazard: Hazard, indices: Floats, prospects: _Prospects) -> float:
     events = prospects.events()
     unseen = total(total(events * (1 - middles(prospects.ahead())) * beyond_weights))
     seen = total(total(events * uncensored))
-    return min(
-        float(unseen / (seen + 1e-300)), _MOST_RAISED - 1 + float(seen) / _EVENTS_TO_RAISE, MOST_WEIGHT
-    )
+    return min(float(unseen / (seen + 1e-300)), MOST_RAISED - 1 + float(seen) / _EVENTS_TO_RAISE, MOST_WEIGHT)
 
 
 def _stretch(leaving: Floats, time_scale: Floats) -> Floats:

@@ -14,7 +14,7 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import census
 from fedeffect.messages.sums import Layout, Vector
 from fedeffect.scoring.totals import table
-from fedeffect.scoring.totals.course import counted_rows
+from fedeffect.scoring.totals.course import counted_rows, ending_counts
 from fedeffect.scoring.totals.weighted import Named, added
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import OutcomeType
@@ -47,6 +47,7 @@ def census_sums(
     )
     parts["terms"] = terms[0, 0] + terms[0, 1]
     parts |= dict.fromkeys(("course", "censoring", "short", "residuals"), floats(0.0))
+    parts |= {each.name: floats(0.0) for each in layout.parts if not each.size}
     return layout.pack(sums["patients"] / ONE, parts | (further or {}))
 
 
@@ -76,6 +77,8 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
         "outcomes": [main.tolist(), *(_of_other(other, counted, at_risk, in_all) for other in block.others)],
         "rows by cluster": np.bincount(np.zeros(0, int) if block.clusters is None else block.clusters),
     }
+    if kind == "survival":
+        sums |= ending_counts(block, counted)
     return {name: np.array(each, np.int64).ravel() for name, each in sums.items()}
 
 

@@ -47,6 +47,10 @@ class Clock:
         """The length of each fine interval."""
         return np.diff(self.at_edges)
 
+    @cached_property
+    def cell_lengths(self) -> Floats:
+        return np.diff(self._by_cell)
+
     def elapsed(self, lived: Floats) -> Floats:
         return lived if self.ticks is None else self._by_cell[cells_of(lived, lived >= 0)]
 
@@ -57,7 +61,7 @@ class Clock:
     def means(self, by_cell: Floats) -> Floats:
         """Each fine interval's mean of a figure that is given at the end of every cell, just before an
         event."""
-        weighted = np.split(by_cell[:-1] * np.diff(self._by_cell), EDGE_CELLS[1:-1])
+        weighted = np.split(by_cell[:-1] * self.cell_lengths, EDGE_CELLS[1:-1])
         return floats([total(each) for each in weighted]) / self.spans
 
     @cached_property

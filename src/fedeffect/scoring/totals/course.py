@@ -4,8 +4,9 @@ from itertools import product
 
 import numpy as np
 
-from fedeffect.cohort.rows import Cohort, Ending
+from fedeffect.cohort.rows import Block, Cohort, Ending, OtherOutcome
 from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import SiteFit
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
@@ -25,6 +26,27 @@ def counted_rows(first: Mask) -> Mask:
         return first
     places = np.arange(len(first))
     return places - np.maximum.accumulate(places * first) < census.MOST_ROWS
+
+
+def ending_counts(block: Block, counted: Mask) -> dict[str, Floats]:
+    """In each fine interval, in units of 1 / ONE."""
+
+    def of_other(other: OtherOutcome) -> Floats:
+        if other.follow_up is None:
+            return np.zeros(len(WIDTHS))
+        return _by_interval(other.follow_up.lived[counted[other.rows] & (other.values == 1)])
+
+    struck = np.flatnonzero(counted & (block.ending == np.uint8(Ending.EVENT)))
+    lived = block.outcome[struck]
+    return {
+        "competing": _by_interval(block.outcome[counted & (block.ending == np.uint8(Ending.COMPETING))]),
+        "subgroups' events": floats([_by_interval(lived[inside[struck]]) for inside in block.subgroups]),
+        "outcomes' events": floats([_by_interval(lived), *map(of_other, block.others)]),
+    }
+
+
+def _by_interval(lived: Floats) -> Floats:
+    return ONE * floats(np.bincount(last_interval(lived), minlength=len(WIDTHS)))
 
 
 def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:

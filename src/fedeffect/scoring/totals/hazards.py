@@ -15,14 +15,14 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Ending
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, exp, log, total
-from fedeffect.messages.score.plan import COARSE_EDGES
+from fedeffect.messages.score.plan import USUAL_CUTS
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
 # The constants are judgements, and were not tuned. journal/censoring.md checks the estimates that they give.
 CELLS = 1000
 """Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
-_PIECE_ENDS = np.rint(np.multiply(COARSE_EDGES, CELLS)).astype(np.intp)
+_PIECE_ENDS = np.rint(np.multiply((0.0, *USUAL_CUTS, 1.0), CELLS)).astype(np.intp)
 """The last cell of each piece of follow-up, within which hazards are proportional."""
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12

@@ -1,16 +1,17 @@
 """What some rows add to the parts of one measure."""
 
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded
-from fedeffect.messages.score.plan import COARSE_EDGES, FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
+from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
+from fedeffect.scoring.totals.hazards import cells_of
+from fedeffect.scoring.totals.intervals import intervals_of
 from fedeffect.scoring.totals.ratios import ratio_sums
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 from fedeffect.study.conditions import Mask
@@ -61,13 +62,14 @@ def last_interval(lived: Floats) -> Places:
 
 
 def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
-    """Weighted events and time at risk: in all for their variance, and by fine interval for their course."""
+    """Weighted events and time at risk: in all for their variance, and by interval for their course."""
     retention = rows.retention
     assert retention is not None
-    clock = retention.clock
-    coarse, spans, slopes = _intervals(
-        clock, measure.is_headline, measure.plan.time_scale if measure.outcome == 0 else FINE_EDGES
-    )
+    clock = retention.uncensored.clock
+    intervals = intervals_of(retention.uncensored, measure.edges)
+    edges = floats(measure.edges)
+    spans = np.diff(intervals.at_edges)
+    slopes = (np.diff(measure.scale) / spans)[intervals.holding] * clock.spans
     elapsed = clock.elapsed(follow_up.lived)
     factors = retention.table, retention.columns, retention.most
     exposure, time_at_risk = exposures(rows.treated, rows.weights, elapsed, factors, clock.at_edges, slopes)
@@ -75,15 +77,20 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
     ended = np.flatnonzero(follow_up.ending <= np.uint8(Ending.COMPETING))
     endings = follow_up.ending[ended]
     lived = follow_up.lived[ended]
-    last = last_interval(lived)
-    final = rows.weights[ended] * np.minimum(
-        retention.table[last, retention.columns[ended]], retention.most[ended]
+    arms = rows.treated[ended].astype(np.intp)
+    fine = last_interval(lived)
+    last = intervals.holding[fine]
+    retained = retention.table[fine, retention.columns[ended]]
+    hers = arms, cells_of(lived, lived >= 0) - 1
+    final, onward = (
+        rows.weights[ended] * np.minimum(retained * further[hers], retention.most[ended])
+        for further in (intervals.of_ending, intervals.onward)
     )
-    unspent = np.clip(1 - (elapsed[ended] - clock.at_edges[coarse][last]) / spans[last], 0.0, 1.0)
-    late = np.clip((lived - _EDGES[last]) / WIDTHS[last], 0.0, 1.0) - 0.5
-    cells = last + len(WIDTHS) * (rows.treated[ended] + 2 * endings)
+    unspent = np.clip(1 - (elapsed[ended] - intervals.at_edges[last]) / spans[last], 0.0, 1.0)
+    late = np.clip((lived - edges[last]) / np.diff(edges)[last], 0.0, 1.0) - 0.5
+    cells = last + len(spans) * (arms + 2 * endings)
     by_cell = [
-        np.bincount(cells, rounded(each), 4 * len(WIDTHS)) for each in (final, final * unspent, final * late)
+        np.bincount(cells, rounded(each), 4 * len(spans)) for each in (final, onward * unspent, final * late)
     ]
 
     events = np.zeros(len(time_at_risk))
@@ -103,24 +110,15 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
 
 def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Floats]:
     """The interval part and the timing part, from a site's `hazard_sums`."""
-    coarse, spans, _ = _intervals(clock, measure.is_headline, FINE_EDGES)
     ended, unspent, late = sums[f"endings {measure.name}"].reshape(3, 2, 2, -1) / ONE
-    exposed = (
-        sums[f"exposure {measure.name}"].reshape(2, -1) / ONE * clock.spans / spans + unspent[0] + unspent[1]
-    )
-    is_within = coarse == np.unique(coarse)[:, None]
-    intervals = total(floats([*ended, exposed])[..., None, :] * is_within)
-    return {f"intervals {measure.name}": intervals, f"timing {measure.name}": late}
-
-
-@lru_cache(maxsize=16)
-def _intervals(clock: Clock, is_fine: bool, scale: tuple[float, ...]) -> tuple[Places, Floats, Floats]:
-    """For each fine interval: where the measure's own that holds it starts, that one's length on the clock,
-    and the fine one's part of that one's length on the `scale`."""
-    ends = np.searchsorted(FINE_EDGES, FINE_EDGES if is_fine else COARSE_EDGES)
-    counts = np.diff(ends)
-    spans = np.diff(clock.at_edges[ends]).repeat(counts)
-    return ends[:-1].repeat(counts), spans, np.diff(floats(scale)[ends]).repeat(counts) * clock.spans / spans
+    ends = _EDGES.searchsorted(measure.edges)
+    spent = np.split(sums[f"exposure {measure.name}"].reshape(2, -1) / ONE * clock.spans, ends[1:-1], axis=1)
+    exposed = np.column_stack([total(each) for each in spent]) / np.diff(clock.at_edges[ends])
+    return {
+        f"intervals {measure.name}": floats([*ended, exposed + unspent[0] + unspent[1]]),
+        f"timing {measure.name}": late,
+        f"competing {measure.name}": total(ended[Ending.COMPETING]),
+    }
 
 
 def counted(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask | None = None) -> Floats:

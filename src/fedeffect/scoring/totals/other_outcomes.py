@@ -11,7 +11,7 @@ import numpy as np
 
 from fedeffect.cohort.rows import Alike, FollowUp, OtherOutcome, Places
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.score.plan import Measure
+from fedeffect.messages.score.plan import Cuts, Measure
 from fedeffect.scoring.totals.measures import crude_sum, hazard_sums, weighted_means
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows
 
@@ -41,7 +41,7 @@ def _with_one_weighting(
     pairs: Sequence[tuple[Measure, OtherOutcome]], rows: WeightedRows, at_risk: FollowUp | None
 ) -> Iterator[tuple[Measure, Named]]:
     nothing = np.zeros(len(rows.treated))
-    everyone: dict[str, Named] = {}  # by the kind of outcome
+    everyone: dict[tuple[str, Cuts], Named] = {}  # by the kind of outcome, and its intervals
     patient = rows.patient
     every_row = np.arange(len(patient))
     starts = np.append(np.flatnonzero(rows.first), len(patient))
@@ -65,9 +65,10 @@ def _with_one_weighting(
         few = rows.take(places)
         followed = at_risk and FollowUp(at_risk.lived[places], at_risk.ending[places])
         as_if_none = _sums(measure, few, nothing[places], followed)
-        if measure.what.kind not in everyone:
-            everyone[measure.what.kind] = _sums(measure, rows, nothing, at_risk)
-        yield measure, everyone[measure.what.kind]
+        alike = measure.what.kind, measure.cuts
+        if alike not in everyone:
+            everyone[alike] = _sums(measure, rows, nothing, at_risk)
+        yield measure, everyone[alike]
         yield measure, {kind: -sums for kind, sums in as_if_none.items()}
         yield measure, _as_they_are(measure, few, places, outcome, followed)
 

@@ -9,7 +9,7 @@ from fedeffect.cohort.rows import Alike, Block
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.scoring.totals.censoring import Censoring
-from fedeffect.scoring.totals.clock import Clock
+from fedeffect.scoring.totals.intervals import Uncensored
 from fedeffect.scoring.totals.loss import MOST_WEIGHT, steepened
 from fedeffect.scoring.totals.measures import WIDTHS
 from fedeffect.scoring.totals.weighted import Retention
@@ -23,7 +23,7 @@ class Weighting:
     """The outcomes whose model of censoring it takes, or none for the main outcome's."""
     steepness: Floats
     factor: Floats
-    clock: Clock
+    uncensored: Uncensored
 
     @classmethod
     def of(cls, measure: Measure, censoring: Censoring, end: Alike = ()) -> "Weighting":
@@ -31,15 +31,15 @@ class Weighting:
         room = measure.furthest[:, None] / measure.plan.rows_each / evening
         by_arm = floats([loss.balanced(each) for loss, each in zip(censoring.arms, room, strict=True)])
         steepness, scale = by_arm.transpose(1, 2, 0)
-        return cls(end, steepness, scale * evening.T, censoring.clock)
+        return cls(end, steepness, scale * evening.T, censoring.uncensored(evening))
 
     def retention(self, block: Block, needed: Floats | None) -> Retention:
         if needed is None:
-            return Retention.of(np.ones((len(self.factor), len(block.first))), self.clock)
+            return Retention.of(np.ones((len(self.factor), len(block.first))))
         arms = block.treated.astype(np.intp)
         if self.steepness.any():
             needed = steepened(needed, self.steepness.take(arms, axis=1))
-        return Retention.of(np.minimum(needed, MOST_WEIGHT) * self.factor.take(arms, axis=1), self.clock)
+        return Retention.of(np.minimum(needed, MOST_WEIGHT) * self.factor.take(arms, axis=1), self.uncensored)
 
 
 def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, Weighting]:

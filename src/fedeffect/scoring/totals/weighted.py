@@ -11,7 +11,7 @@ from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.row_sums import ONE, Whole
 from fedeffect.learner.interface import Fitted
-from fedeffect.scoring.totals.clock import CONTINUOUS, Clock
+from fedeffect.scoring.totals.intervals import NOBODY_LOST, Uncensored
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
@@ -41,14 +41,14 @@ class Retention:
     table: Floats  # (fine intervals, columns)
     columns: Places  # each row's
     most: Floats  # that each row's may be
-    clock: Clock = CONTINUOUS
+    uncensored: Uncensored
 
     @classmethod
-    def of(cls, table: Floats, clock: Clock = CONTINUOUS) -> "Retention":
-        return cls(table, np.arange(table.shape[1]), np.full(table.shape[1], np.inf), clock)
+    def of(cls, table: Floats, uncensored: Uncensored = NOBODY_LOST) -> "Retention":
+        return cls(table, np.arange(table.shape[1]), np.full(table.shape[1], np.inf), uncensored)
 
     def take(self, rows: Places) -> "Retention":
-        return Retention(self.table, self.columns[rows], self.most[rows], self.clock)
+        return Retention(self.table, self.columns[rows], self.most[rows], self.uncensored)
 
 
 @dataclass(frozen=True)
