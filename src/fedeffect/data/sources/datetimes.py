@@ -60,6 +60,7 @@ def is_moment(kind: Any) -> bool:
 
 def from_typed(cells: Any) -> Any:
     """A timestamp is read on its own zone's clock, as a CSV file would have it."""
+    cells = cells.combine_chunks() if isinstance(cells, pa.ChunkedArray) else cells
     if pa.types.is_time(cells.type):
         return cells.cast(pa.time64("us"), safe=False).view(TIME)
     cells = _within_time(cells)
