@@ -11,7 +11,7 @@ from fedeffect.exact import linalg
 from fedeffect.exact.features import Shape
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.stepwise import Stepwise
-from fedeffect.learner.planning.trust import Groups, agreement
+from fedeffect.learner.planning.trust import Groups, agreement, unshared_terms
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.models import ARM, FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
@@ -110,7 +110,9 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
         groups = groups.doubting(
             agreement(at, gradients, curvatures, ridges + _precisions(models, m), groups.allowed)
         )
-        groups = groups.with_usual_effects(m)
+        is_compared = ~unshared_terms(curvatures)[:, models.varied] & (models.varied != INTERCEPT)
+        of_predictor = np.ones(len(is_compared), bool)
+        groups = groups.with_usual_effects(m, np.column_stack([is_compared, of_predictor]))
     return groups
 
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, floats, total
@@ -74,15 +75,16 @@ class Groups:
         usual = float(median(distances / chance))
         return self.doubting(trust_of(distances / (usual * chance + noise + 1e-300)))
 
-    def with_usual_effects(self, m: int) -> "Groups":
+    def with_usual_effects(self, m: int, is_compared: NDArray[np.bool_]) -> "Groups":
         """The same groups, less any lone site whose own slopes in this model are far larger than the others'.
 
         A corrupt site's own effects absorb its disagreement, which then shows in nothing else. Those of
         a whole batch of sites are more likely to show what the shared model lacks.
+        `is_compared` is (groups, own effects).
         """
-        squares = total(self.each("own squares")[:, m, 1:])
-        noise = floats([total(group.variances["own squares"][m, 1:]) for group in self.totals])
-        freedom = np.maximum(total(self.each("own freedom")[:, m, 1:]), 0.0) + 2 * np.sqrt(noise) + 1
+        squares = total(self.each("own squares")[:, m] * is_compared)
+        noise = total(floats([group.variances["own squares"][m] for group in self.totals]) * is_compared)
+        freedom = total(self.each("own freedom")[:, m] * is_compared).clip(0.0) + 2 * np.sqrt(noise) + 1
         ratios = squares / freedom
         return self.doubting(np.maximum(trust_of(ratios / max(float(median(ratios)), 1.0)), self.is_batch))
 
@@ -107,6 +109,20 @@ def trust_of(ratios: Floats) -> Floats:
     return ((_REJECTED - ratios) / (_REJECTED - _DOUBTED)).clip(0, 1)
 
 
+def unshared_terms(curvatures: Sequence[Floats]) -> NDArray[np.bool_]:
+    """(groups, terms): those that few other groups have, such as a lab that only this one records.
+
+    The median group knows nothing of such a term, so it has no vote on it.
+    """
+    diagonals = _diagonals(curvatures)
+    shares = diagonals / total(diagonals)[:, None]
+    return shares > _REJECTED * median(shares)
+
+
+def _diagonals(curvatures: Sequence[Floats]) -> Floats:
+    return np.array([linalg.diagonal(curvature).clip(1e-9) for curvature in curvatures])
+
+
 def agreement(
     at: Floats, gradients: Floats, curvatures: Sequence[Floats], ridges: Floats, allowed: Floats
 ) -> Floats:
@@ -123,16 +139,12 @@ def agreement(
     if not factors:
         return trust
     step = median(np.array([linalg.solve_factored(factors[group], gradients[group]) for group in factors]))
-    diagonals = np.array([linalg.diagonal(curvatures[group]).clip(1e-9) for group in factors])
-    sizes = total(diagonals)
-    shares = diagonals / sizes[:, None]
-    # The median is no guide to a term that few other groups have, such as a diagnosis seen only in this one.
-    # So the statistic allows such a coefficient a variance of 1.
-    unshared = shares > _REJECTED * median(shares)
+    positive = [curvatures[group] for group in factors]
+    sizes = total(_diagonals(positive))
     statistics = []
     signals = []
-    for group, is_free in zip(factors, unshared, strict=True):
-        free = curvatures[group][:, is_free]
+    for group, is_free in zip(factors, unshared_terms(positive), strict=True):
+        free = curvatures[group][:, is_free]  # the statistic allows these coefficients a variance of 1
         factor = factorise(curvatures[group] + linalg.matmul(free, free.T), ridges[group])
         pulls = linalg.matmul(curvatures[group], np.column_stack([step, at + step]))
         pulls[:, 0] -= gradients[group]
