@@ -5,6 +5,7 @@ import pytest
 
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.messages.request import header_of
+from fedeffect.planning.cohort import outcome_bounds
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, EXACT, covers, joined, run, study, ward, wards
 
@@ -44,6 +45,22 @@ def test_skewed_costs_lose_under_one_standard_error_of_their_mean(spread):
 def test_a_costly_arm_that_is_rare_in_a_large_site_is_within_the_bounds():
     treated, noise = np.arange(200_000) < 40, np.random.default_rng(0).normal(size=200_000)
     assert bounds_of({"s": {"treated": treated * 1.0, "days": 10 + noise + 1000 * treated}})[1] > 1015
+
+
+@pytest.mark.parametrize("doublings", [5, 9, 30])
+def test_a_far_count_that_noise_could_have_made_does_not_widen_the_bounds(doublings, monkeypatch):
+    """Five deviations of noise in an empty bin once made every site's error a hundred times as large."""
+    sites = wards(*[300] * 12)
+    usual = bounds_of(sites)
+    counted = outcome_bounds._Tails.of
+
+    def with_unlucky_noise(profiles, place):
+        tails = counted(profiles, place)
+        tails.counts[0, tails.counts[0].argmax() + doublings + 2] = 5.5 * np.sqrt(tails.variance)
+        return tails
+
+    monkeypatch.setattr(outcome_bounds._Tails, "of", with_unlucky_noise)
+    assert bounds_of(sites) == usual
 
 
 def test_a_patient_with_many_extreme_rows_counts_once():

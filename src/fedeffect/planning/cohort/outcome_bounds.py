@@ -29,6 +29,9 @@ _CLEARLY_FURTHER = 1.5
 """The counts must go this many times as far as the quantiles' bound to replace it. Light tails never do."""
 _LIGHT_TAIL = 0.2  # a normal law's bins shrink by more than this, from two standard deviations on
 _STEPS_TO_ANCHOR = 4  # so that chance fills one of all the bins in about one study of 200
+_WIDEST_JUMP, _BEYOND_DOUBT = 2, 6.5
+"""A bin that is over so many past the rest of the tail needs so many deviations of the noise. The Census
+counts far values again, so it can widen bounds that are too narrow. Nothing can narrow wide ones."""
 _ROOMIEST_RANGE = 2.0
 """A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
 _UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
@@ -88,7 +91,15 @@ class _Tails:
         steps = np.arange(len(counts))
         if not is_anchored:  # the quantiles give no scale, so distance is from the fullest bin
             steps = np.abs(steps - counts.argmax()) + _STEPS_TO_ANCHOR
-        deviations = np.sqrt(11 + 5 * log(1.0 + steps))
+        likely = self._passing(counts, np.sqrt(11 + 5 * log(1.0 + steps)))
+        certain = self._passing(counts, np.full(len(counts), _BEYOND_DOUBT))
+        end = max([0 if is_anchored else int(counts.argmax()), *certain.tolist()])
+        for place in likely.tolist():
+            if place <= end + _WIDEST_JUMP:
+                end = max(end, place)
+        return likely[likely <= end]
+
+    def _passing(self, counts: Floats, deviations: Floats) -> NDArray[np.intp]:
         alone = counts >= least_sure(self.variance, deviations)
         paired = counts[:-1] + counts[1:] >= least_sure(2 * self.variance, deviations[:-1])
         pairs = np.flatnonzero(paired)
