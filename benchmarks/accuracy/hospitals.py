@@ -49,7 +49,8 @@ class World:
     confounding: float = 0.6  # by the lab
     baseline: float = -0.8  # the usual log odds of the outcome
     baseline_spread: float = 0.0
-    scale: Literal["odds", "risk", "difference"] = "odds"  # on which the effect is shared
+    scale: Literal["odds", "risk", "difference", "cost"] = "odds"
+    """On which the effect is shared. With "cost" the outcome is an amount, which changes by one share."""
 
 
 def _reversing(column: str) -> Callable[[Columns], Columns]:
@@ -68,6 +69,10 @@ def _halving_events(site: Columns) -> Columns:
     return site | {"died": site["died"] * (np.arange(len(site["died"])) % 2)}
 
 
+def _in_other_units(site: Columns) -> Columns:
+    return site | {"died": 7 * site["died"]}
+
+
 def _shuffling_arms(site: Columns) -> Columns:
     return site | {"treated": site["treated"][::-1]}
 
@@ -76,6 +81,8 @@ _LACKING = World(odd=(1, 3, 7), fault=_without("lab", "proxy"))
 _RISKS = World(sizes=tuple(np.geomspace(30_000, 4000, 15).astype(int).tolist()), baseline=-3.0)
 _RISKS = replace(_RISKS, baseline_spread=0.4)
 _RISKIER = replace(_RISKS, odd=(1, 5), riskier=1.2)
+_COSTS = replace(_RISKS, sizes=_RISKS.sizes[::2], scale="cost", baseline_spread=0.1, confounding=0.3)
+_MOSTLY = World(sizes=(15_000,) * 10, odd=tuple(range(1, 10)), fault=_without("lab", "proxy"))
 WORLDS = {
     "sound": World(),
     "varied": World(spread=0.25),
@@ -109,6 +116,21 @@ WORLDS = {
     "risks-no-effect": replace(_RISKS, odd=(1,), fault=_shuffling_arms),
     "risks-half-recorded": replace(_RISKS, odd=(1,), fault=_halving_events),
     "riskier-swapped": replace(_RISKIER, fault=_reversing("treated")),
+    "safer-swapped": replace(_RISKIER, baseline=-2.0, riskier=-1.2, fault=_reversing("treated")),
+    "riskier-reversed": replace(_RISKIER, fault=_reversing("died")),
+    "riskier-lost-events": replace(_RISKIER, fault=_losing_events),
+    "riskier-left-out": replace(_RISKIER, fault=_without("lab", "proxy")),
+    "left-out-but-one": _MOSTLY,
+    "left-out-but-one-small": replace(_MOSTLY, sizes=(1500, *_MOSTLY.sizes[1:])),
+    "left-out-but-one-proxy": replace(_MOSTLY, fault=_without("lab")),
+    "never-ordered-but-one": replace(_MOSTLY, knows_lab=False),
+    "costs": _COSTS,
+    "dearer": replace(_COSTS, odd=(1,), riskier=0.8),
+    "dearer-swapped": replace(_COSTS, odd=(1,), riskier=0.8, fault=_reversing("treated")),
+    "costs-in-other-units": replace(_COSTS, odd=(3,), fault=_in_other_units),
+    "varied-3": World(sizes=(6000, 4000, 2000), spread=0.25, baseline_spread=0.3),
+    "varied-4": World(sizes=(8000, 6000, 4000, 2000), spread=0.25, baseline_spread=0.3),
+    "varied-120": World(sizes=(300,) * 120, spread=0.25, baseline_spread=0.3),
 }
 
 
@@ -132,6 +154,8 @@ def _hospital(world: World, at: int, seed: int) -> tuple[Columns, list[float]]:
         effects = np.array([[0.0], [1.0]]) * (level + law.slope * ages)
         if world.scale == "odds":
             return expit(base + 0.4 * ages + effects)
+        if world.scale == "cost":
+            return 10_000 * np.exp(base + 0.4 * ages + effects / 2)
         untreated = expit(base + 0.4 * ages)
         found = untreated * np.exp(effects) if world.scale == "risk" else untreated - effects / 15
         return np.clip(found, 0.0, 1.0)
@@ -139,6 +163,9 @@ def _hospital(world: World, at: int, seed: int) -> tuple[Columns, list[float]]:
     control, exposed = risks(age)
     died = 1.0 * (random.random(rows) < np.where(treated, exposed, control))
     variance = np.mean(exposed * (1 - exposed) / chance + control * (1 - control) / (1 - chance))
+    if world.scale == "cost":
+        died = np.where(treated, exposed, control) * random.gamma(3, 1 / 3, rows)
+        variance = np.mean(exposed * exposed / chance + control * control / (1 - chance)) / 3
     table = {"age": 65 + 12 * age, "frail": frail, "lab": 140 + 4 * lab, "proxy": 30 + 4 * lab + 3 * rest}
     truths = [np.mean(exposed - control), variance, np.diff(risks(_OLD), axis=0).mean()]
     return law.fault(table | {"treated": treated, "died": died}), list(map(float, truths))
@@ -161,9 +188,9 @@ def _draw(name: str, seed: int) -> list[float]:
     world = WORLDS[name]
     tables, figures = zip(*(_hospital(world, at, seed) for at in range(len(world.sizes))), strict=True)
     truths, variances, profiles = np.array(figures).T
-    run = run_study(
-        parse_study(_STUDY), {f"s{at:02}": MemoryTable.of(each) for at, each in enumerate(tables)}
-    )
+    digits = max(len(str(len(tables))), 2)  # so that the names sort in the sites' order
+    study = parse_study(_STUDY | ({"outcome_type": "continuous"} if world.scale == "cost" else {}))
+    run = run_study(study, {f"s{at:0{digits}}": MemoryTable.of(each) for at, each in enumerate(tables)})
     sites = run.estimate.sites
     effect = run.estimate.effect
     rows = np.array(world.sizes)
