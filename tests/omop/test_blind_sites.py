@@ -86,5 +86,19 @@ def test_what_no_other_site_adjusts_for_sets_no_site_apart(estimated):
     assert not any("adjust for" in each and "blind" in each for each in estimate.warnings)
 
 
+def with_bars(folder, *bars):
+    tables = {}
+    for at, barred in enumerate(bars):
+        database = hospitals.hospital(at, 2500)[0]
+        tables[f"site_{at}"] = cdm.compiled(database, folder, STUDY, Access(barred=barred))
+    return run_study(parse_study(STUDY), tables).estimate
+
+
+def test_a_barred_concept_is_allowed_for_though_every_site_bars_something(tmp_path):
+    estimate = with_bars(tmp_path, (cdm.DIABETES,), (cdm.ASPIRIN,), (cdm.ASPIRIN,))
+    (check,) = (each for each in estimate.diagnostics if each.name == "lacking_columns")
+    assert "concepts that its policy bars" in check.sentence and 0 < check.value <= estimate.bias_allowance
+
+
 def test_a_site_with_no_death_table_is_named(estimated):
     assert any("absent or empty at blind." in each for each in estimated(absent=["death"]).warnings)

@@ -28,7 +28,8 @@ def test_a_lacking_sites_own_effects_allow_for_its_bias():
     lacking = estimate.sites[0]
     truth = world.columns[lacking.site]["_ill"].mean()
     assert all(holds(each, truth) for each in (lacking.own, lacking.effect, lacking.borrowed))
-    assert abs(lacking.own.estimate - truth) > 0.025
+    unallowed = world.run(BINARY, **declaring('columns.age.at.site_00 = "never measured"')).estimate.sites[0]
+    assert abs(lacking.own.estimate - truth) < 0.025 < abs(unallowed.own.estimate - truth)
 
 
 def test_a_covariate_in_which_the_arms_are_alike_widens_nothing():

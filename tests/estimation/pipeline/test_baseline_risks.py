@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit, logit
 
 from tests.estimation.pipeline.test_site_apart import apart
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run
+from tests.estimation.pipeline.wards import BINARY, covers, entry, joined, run
 
 ROWS = 30_000
 SCALES = {
@@ -75,3 +75,56 @@ def test_a_small_site_borrows_the_effect_that_goes_with_its_own_risk():
         errors.append(small.borrowed.estimate - truth)
         widths.append((small.borrowed.high - small.borrowed.low) / (small.own.high - small.own.low))
     assert sum(covered) >= 12 and abs(np.mean(errors)) < 0.012 and np.mean(widths) < 0.8
+
+
+def swapped(site):
+    return site | {"treated": 1 - site["treated"]}
+
+
+@pytest.mark.parametrize("scale", SCALES)
+@pytest.mark.parametrize("others", [ONE_RISKIER[1:], VARIED], ids=["alike", "varied"])
+def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
+    sites = hospitals((0.17, *others), scale)
+    for site in sites.values():
+        site["male"] = np.arange(ROWS) % 2.0
+    truth = joined(sites)["effect"].mean()
+    untreated = estimate(sites).arms.control.outcome.estimate
+    sites["site_0"] = swapped(sites["site_0"])
+    asked = {"covariates": ["score", "male"], "modifiers": ["male"], "subgroups": {"men": "male = 1"}}
+    found = run(sites, **BINARY, **asked).estimate
+    assert discordant(found) == ["site_0"] and covers(found.arms.control.outcome, untreated)
+    effects = found.effect, found.consensus, found.subgroups["men"], found.estimands.equal_hospitals
+    assert all(covers(each, truth) for each in (*effects, *(at.effect for at in found.modifiers["male"])))
+    if scale != "difference" or others == VARIED:  # sites of one risk cannot show the scale
+        assert found.effect.estimate == pytest.approx(truth, abs=0.003)
+        assert found.subgroups["men"].estimate == pytest.approx(truth, abs=0.005)
+        assert found.modifiers["male"][1].effect.estimate == pytest.approx(truth, abs=0.005)
+
+
+def with_costs(prices):
+    """The treatment saves a fifth of every cost."""
+    sites = {}
+    for at, price in enumerate(prices):
+        random = np.random.default_rng([1, at])
+        score = random.normal(size=10_000)
+        treated = 1.0 * (random.random(10_000) < expit(0.3 * score))
+        mean = 5000 * price * np.exp(0.4 * score)
+        cost = mean * (1 - treated / 5) * random.gamma(3, 1 / 3, 10_000)
+        sites[f"site_{at}"] = {"score": score, "treated": treated, "cost": cost, "effect": -mean / 5}
+    return sites
+
+
+@pytest.mark.parametrize("prices", [(2.2, 1, 1, 1, 1, 1), (2.2, 1, 1), (0.5, 1, 1.1, 0.9, 1.3, 1)], ids=str)
+def test_costs_that_fall_by_one_share_agree(prices):
+    sites = with_costs(prices)
+    found = run(sites, outcome="cost", covariates=["score"]).estimate
+    assert {site.status for site in found.sites} == {"included"} and found.effect == found.face_value
+    assert covers(found.effect, joined(sites)["effect"].mean())
+
+
+def test_a_replaced_site_keeps_its_own_prices():
+    sites = with_costs((2.2, 1, 1, 1, 1, 1))
+    truth = joined(sites)["effect"].mean()
+    found = run(sites | {"site_0": swapped(sites["site_0"])}, outcome="cost", covariates=["score"]).estimate
+    assert discordant(found) == ["site_0"] and covers(found.consensus, truth)
+    assert found.effect.estimate == pytest.approx(truth, rel=0.06)

@@ -9,10 +9,9 @@ from scipy.special import expit
 from fedeffect.combining.bundle import audit, write_bundle
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.declaring import declaring, lines_in
-from tests.estimation.pipeline.wards import BINARY, check, covers, entry, known, on_some_draws, redrawn, run
+from tests.estimation.pipeline.wards import BINARY, check, covers, entry, redrawn, run
 
 COVARIATES = ["age", "creatinine", "sodium", "urea"]
-KEPT_IN = on_some_draws("sites that have a proxy for the confounder may stay in; 0.4.0 set them aside")
 
 
 def hospital(seed, rows=8000, treats_by="creatinine", dies_by="creatinine", strength=0.8):
@@ -54,7 +53,7 @@ def set_aside(estimate):
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])
 @pytest.mark.parametrize(
     ("lacking", "gap"),
-    [(2, ["creatinine"]), (7, ["creatinine", "urea"]), pytest.param(7, ["creatinine"], marks=KEPT_IN)],
+    [(2, ["creatinine"]), (7, ["creatinine", "urea"]), (7, ["creatinine"])],
     ids=str,
 )
 def test_sites_that_lack_a_confounder_are_set_aside_by_name(lacking, gap, late):
@@ -71,9 +70,7 @@ def test_a_confounder_whose_proxy_is_left_is_allowed_for_or_set_aside(lacking):
     assert sum(covers(each.effect, 0.0) for each in found) >= 3
 
 
-@pytest.mark.parametrize(
-    "labs", [["creatinine", "urea"], pytest.param(["creatinine"], marks=KEPT_IN)], ids=str
-)
+@pytest.mark.parametrize("labs", [["creatinine", "urea"], ["creatinine"]], ids=str)
 def test_a_column_of_blanks_or_nearly_so_is_lacking_too(labs):
     sites = network([], count=5)
     for lab in labs:
@@ -146,7 +143,6 @@ def test_a_small_sites_interval_holds_whether_or_not_its_doctors_knew_the_value(
         assert small.status == "included" and covers(small.own, 0.0) and covers(estimate.effect, 0.0)
 
 
-@known("only its interval allows for the bias: the estimate is 0.07, and was -0.01 in 0.4.0")
 def test_a_small_sites_estimate_is_corrected(with_a_small_site):
     assert abs(entry(with_a_small_site["creatinine"], "small").own.estimate) < 0.03
 

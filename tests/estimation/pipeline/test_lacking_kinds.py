@@ -7,7 +7,7 @@ from scipy.special import expit
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL
 from tests.estimation.pipeline.test_lacking import set_aside
-from tests.estimation.pipeline.wards import BINARY, covers, entry, known, on_some_draws, run
+from tests.estimation.pipeline.wards import BINARY, covers, entry, run
 
 LABS = ["albumin", "lactate", "inr", "troponin", "bnp", "hba1c"]
 
@@ -129,29 +129,21 @@ def lacking_cancer(request):
     return request.param, truths, [run(sites, **study, seed=seed).estimate for seed in range(12)]
 
 
-@on_some_draws("the site was set aside in 6 of 8 studies, and in 1 of 8 in 0.4.0")
 def test_a_site_at_which_a_lacking_flag_confounds_far_more_mostly_stays_in(lacking_cancer):
     *_, estimates = lacking_cancer
     assert sum(not set_aside(estimate) for estimate in estimates) >= 6
 
 
 def test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for(lacking_cancer):
-    kind, truths, estimates = lacking_cancer
-    right = 0
+    _, truths, estimates = lacking_cancer
     for estimate in estimates:
         site = entry(estimate, "s3")
         is_kept = site.own is not None
-        assert is_kept or "cancer" in site.reason
-        is_own_right = not is_kept or covers(site.own, truths[3].mean())
-        right += is_own_right and covers(estimate.effect, np.concatenate(truths[: 3 + is_kept]).mean())
-        assert is_kept or covers(estimate.effect, np.concatenate(truths[:3]).mean())
-        if kind == "commoner":  # the next test has the other kind
-            assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
-    # In about one draw of fifty the riskier site stays in, and its interval just misses.
-    assert right >= (10 if kind == "riskier" else 12)
+        assert covers(site.own, truths[3].mean()) if is_kept else "cancer" in site.reason
+        assert covers(estimate.effect, np.concatenate(truths[: 3 + is_kept]).mean())
+        assert is_kept or covers(estimate.whole_network, np.concatenate(truths).mean())
 
 
-@known("the range takes the site to be like the others; it missed in 3 of 9 networks, as did 0.4.0")
 def test_the_whole_networks_range_allows_for_a_far_riskier_site_that_is_set_aside():
     for seed in range(60):
         sites, truths = with_cancer("riskier", seed)
@@ -181,6 +173,5 @@ def test_the_restricted_mean_allows_for_a_covariate_that_confounds_only_the_comp
     assert not set_aside(competing) and covers(competing.survival.restricted_mean, 0)
 
 
-@on_some_draws("only its interval allows for the bias: it is about 1.5 days off, and was 0.7 in 0.4.0")
 def test_the_restricted_mean_is_corrected_for_that_covariate(competing):
     assert abs(competing.survival.restricted_mean.estimate) < 1.2

@@ -39,7 +39,7 @@ def test_one_of_the_two_sites_that_planned_a_study_is_the_other_way_round(column
     assert covers(wrong.modifiers["diabetes"][0].effect, right.modifiers["diabetes"][0].effect.estimate)
 
 
-@pytest.mark.parametrize("sizes", [FIVE, (3000, 3000)])
+@pytest.mark.parametrize("sizes", [FIVE, (3000, 3000), (3000, 3000, 3000)])
 def test_a_contrary_policy_with_the_usual_effect_costs_nothing(sizes):
     sites, random = wards(*sizes), np.random.default_rng(1)
     own, (first, second) = sites["site_1"], random.random((2, sizes[1]))
@@ -131,3 +131,22 @@ def test_a_reversed_outcome_is_refused_at_a_site_with_too_few_treated_for_its_ow
     assert entry(run(sites, **BINARY).estimate, "site_1").own is None
     own["died"] = 1.0 * (np.random.default_rng(0).random(1500) < expit(-own["risk"]))
     assert list(refused(run(sites, **BINARY).estimate)) == ["site_1"]
+
+
+def test_no_site_is_refused_where_practices_choose_an_arm_by_a_coin():
+    for seed in range(16):
+        sites, random = wards(4000, 3000, 2000, 2000, seed=seed), np.random.default_rng(seed)
+        for at, own in enumerate(sites.values()):
+            practice = random.integers(30, size=len(own["age"]))
+            own["practice"] = 100.0 * at + practice
+            own["age"] += random.normal(0, 6, 30).round()[practice]
+            own["treated"] = 1.0 * (random.random(30) < 0.5)[practice]
+        assert not refused(run(sites, **BINARY, cluster="practice").estimate), seed
+
+
+def test_no_site_is_refused_for_a_policy_that_differs_no_more_than_the_others_do():
+    sites, random = wards(*[6000] * 4), np.random.default_rng(0)
+    for own, policy in zip(sites.values(), (0.7, 0.25, 0.05, -0.25), strict=True):
+        own["treated"] = 1.0 * (random.random(6000) < expit(policy * own["risk"]))
+        own["died"] = 1.0 * (random.random(6000) < expit(own["risk"] - 1))
+    assert not refused(run(sites, **BINARY).estimate)

@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from tests.estimation.pipeline.declaring import declaring, lines_in
 from tests.estimation.pipeline.test_coding import refused
-from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
+from tests.estimation.pipeline.wards import BINARY, covers, run, wards
 
 
 def check_harmless(sites, column, recode, **study):
@@ -58,14 +58,25 @@ def test_a_sex_that_is_filled_with_zeros():
     check_harmless(sites, "male", lambda own: 0 * own["male"], covariates=["male"])
 
 
+def treating_the_least_sick(effect):
+    sites, random = wards(*[1500] * 4), np.random.default_rng(1)
+    sites["site_1"]["treated"] = 1.0 * (random.random(1500) < expit(-sites["site_1"]["risk"]))
+    for own in sites.values():
+        own["days"] = random.normal(10 + 3 * own["risk"] + effect * own["treated"], 2)
+    return sites
+
+
+def test_among_four_sites_one_may_treat_the_least_sick_if_its_effect_is_the_usual_one():
+    found = run(treating_the_least_sick(2.0)).estimate
+    assert not refused(found) and found.effect == found.face_value and covers(found.effect, 2.0)
+
+
 def test_among_four_sites_one_may_treat_the_least_sick_once_that_is_declared():
-    sites = wards(*[1500] * 4)
-    sites["site_1"]["treated"] = 1.0 * (
-        np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
-    )
+    """With no effect, nothing else tells that from swapped arms."""
+    sites = treating_the_least_sick(0.0)
     (line,) = lines_in(refused(run(sites).estimate)["site_1"])
     found = run(sites, declaring(line)).estimate
-    assert not refused(found) and covers(found.effect, true_effect(sites))
+    assert not refused(found) and covers(found.effect, 0.0)
 
 
 def test_ones_in_an_outcome_of_several_flags():

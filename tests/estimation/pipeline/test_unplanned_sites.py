@@ -96,11 +96,13 @@ def test_a_late_site_with_swapped_arms_is_refused_beside_a_mildly_contrary_polic
     assert entry(beside_contrary_policies(-0.25, True), "late").status == "not_estimable"
 
 
-@pytest.mark.parametrize(("sway", "status"), [(-0.25, "included"), (-0.8, "not_estimable")])
-def test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped(sway, status):
+@pytest.mark.parametrize(
+    ("sway", "sign", "status"), [(-0.25, 1, "included"), (-0.8, 1, "included"), (-0.8, -1, "not_estimable")]
+)
+def test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped(sway, sign, status):
     late, random = site(8000, 9), np.random.default_rng(3)
     late["treated"] = 1.0 * (random.random(8000) < expit(sway * late["a"]))
-    late["days"] = late["a"] + EFFECT * late["treated"] + random.normal(0, 1, 8000)
+    late["days"] = late["a"] + sign * EFFECT * late["treated"] + random.normal(0, 1, 8000)
     found = run(early(2) | {"late": late}, {"late": ["late"]}, **COVARIATES).estimate
     assert entry(found, "late").status == status
 

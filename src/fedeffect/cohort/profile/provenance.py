@@ -105,7 +105,8 @@ def _state_sight(
     arrays["omop_has_outage"][:] = stated.has_outage
     if model:
         barred = [each >> (64 - model.histories.bits) for each in stated.barred_hashes]
-        arrays["omop_bars_history"][:] = np.isin(barred, model.histories.listed).any()
+        marks = np.flatnonzero(np.isin(model.histories.listed, barred)) % provenance.BARRED_MARKS
+        arrays["omop_barred"][:] = np.packbits(np.isin(np.arange(provenance.BARRED_MARKS), marks))
 
 
 def _unmapped_percent(table: CohortTable, limits: Limits) -> list[int]:

@@ -29,6 +29,11 @@ def spanning(first: Interval, second: Interval) -> Interval:
     return Interval(first.estimate, min(first.low, second.low), max(first.high, second.high))
 
 
+def multiplied(found: Interval, factor: float) -> Interval:
+    low, high = sorted((found.low * factor, found.high * factor))
+    return Interval(found.estimate * factor, low, high)
+
+
 def within(found: Interval, least: float, most: float) -> Interval:
     """The interval clipped to the possible values. One that is wholly outside is moved to the edge."""
     low, high = max(found.low, least), min(found.high, most)

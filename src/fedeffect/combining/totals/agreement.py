@@ -6,7 +6,8 @@ its own effect less what is expected for its patients, so a different mix or bas
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import lru_cache, partial
+from itertools import compress
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -17,11 +18,11 @@ from fedeffect.combining.totals.copies import same_patients
 from fedeffect.combining.totals.effect_function import symmetric
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.gaps import Gaps
-from fedeffect.combining.totals.mirrors import Mirrors
+from fedeffect.combining.totals.mirrors import Mirrors, Side
 from fedeffect.combining.totals.omitted_bias import Foreseen
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.transfer.apart import FEWEST_SITES, lying_apart, seem_mirrored
+from fedeffect.combining.transfer.apart import FEWEST_SITES, contradict, lying_apart, seem_mirrored
 from fedeffect.combining.transfer.discordance import MARGIN, judge
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags, median
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
@@ -69,6 +70,8 @@ class Agreement:
     has_majority: bool = True
     borrowing: Borrowing | None = None
     """Of the levels. It is None if no site has one."""
+    is_outranked: bool = False
+    """Whether a site lies apart only from the exposed ones, which cannot adjust for all that it does."""
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
@@ -89,19 +92,17 @@ class Agreement:
         for site, summary in summaries.items():
             if (found := read_traits(site, summary)).sums:
                 traits[site] = found
-            if plan := request.own_plan(summary):
-                reading = Reading(
-                    Pooled(plan, [request.own_total(site, summary, plan)]), request.encoding, 0.0
-                )
-                if reading.headline is not None:
-                    effects[site] = reading
-                if reading.headline is not None and is_impossible(reading.headline):
+            if (reading := own_reading(request, site, summary)) and reading.headline:
+                effects[site] = reading
+                if is_impossible(reading.headline):
                     impossible[site] = _IMPOSSIBLE
-        rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
-        gaps = Gaps.of(request, summaries, rows)
+        gaps = Gaps.of(
+            request, summaries, {site: its.headline for site, its in effects.items() if its.headline}
+        )
         intercept = float(request.features.scales[0]) if request.features else 1.0
         unjudged = Agreement(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
-        mirrors = Mirrors.of(request.header, traits, len(summaries), unjudged._opposite())
+        in_cluster = request.plan.rows_in_cluster / request.plan.rows_each
+        mirrors = Mirrors.of(request.header, traits, len(summaries), unjudged._sides(), in_cluster)
         arms = request.plan.headline.whom.rows
         kept = unjudged.without(mirrors.refused | impossible)
         return kept._judged(mirrors.doubts, min(arms) / sum(arms))
@@ -131,16 +132,30 @@ class Agreement:
 
     @cached_property
     def expected(self) -> Floats:
-        """The effect for each site's patients. Its own risk counts, unless its outcomes are in doubt."""
-        is_doubted = self._among(self.sites("discordant") + self.sites("apart"))
-        return self._by_models + self.baselines.shifts * ~is_doubted
+        """The effect for each site's patients, at its own baseline."""
+        baselines = self.baselines
+        return self.by_models + np.where(self._is_odd, baselines.shifts_if_replaced, baselines.shifts)
 
     @cached_property
     def baselines(self) -> Baselines:
-        return Baselines.of(self.own, list(map(self.traits.get, self.names)), self._by_models)
+        return self._baselines_by(~self._is_odd)
 
     @cached_property
-    def _by_models(self) -> Floats:
+    def unbiased_baselines(self) -> Baselines:
+        """As only the agreeing sites imply them."""
+        return self._baselines_by(self._among(self.sites("agreeing")))
+
+    def _baselines_by(self, is_heard: Flags) -> Baselines:
+        traits = list(map(self.traits.get, self.names))
+        of_blanks = floats([self.gaps.foreseen.get(site, Foreseen()).blanks_baseline for site in self.names])
+        return Baselines.of(self.own, traits, of_blanks, self.by_models, is_heard)
+
+    @cached_property
+    def _is_odd(self) -> Flags:
+        return self._among(self.sites("discordant") + self.sites("apart"))
+
+    @cached_property
+    def by_models(self) -> Floats:
         """The effect that the shared models give each site's patients, or the usual one if they cannot."""
         of_blanks = [self.gaps.foreseen.get(site, Foreseen()).of_blanks for site in self.names]
         found = floats(list(map(_expected, self.own))) - of_blanks
@@ -157,7 +172,7 @@ class Agreement:
         if not levels:
             return []
         estimates, errors, degrees, allowances = floats(levels).T
-        rows = self._usual[0]
+        rows = self._rows
         variances = errors * errors
         lacking = np.maximum(median(rows * variances) / rows - variances, 0.0)
         degrees = degrees + _BORROWED_DEGREES
@@ -179,17 +194,16 @@ class Agreement:
     def sites(self, standing: Standing) -> list[str]:
         return [site for site, its in self.standing.items() if its == standing]
 
-    def expected_over(self, sites: Collection[str]) -> float:
-        """A site with no effect of its own is taken to have the usual patients."""
+    def mean_over(self, sites: Collection[str], values: Floats) -> Floats:
+        """Along the last axis, by rows. A site with no effect of its own is taken to have the usual value."""
         places = [self.places[site] for site in sites if site in self.places]
-        rows, usual = self._usual
-        excess = dot(rows[places], self.expected[places] - usual)
-        return usual + float(excess) / sum(self.gaps.rows[site] for site in sites)
+        usual = dot(values, self._rows) / max(float(total(self._rows)), 1.0)
+        excess = dot(values[..., places] - floats(usual)[..., None], self._rows[places])
+        return usual + excess / sum(self.gaps.rows[site] for site in sites)
 
     @cached_property
-    def _usual(self) -> tuple[Floats, float]:
-        rows = floats([self.gaps.rows[site] for site in self.names])
-        return rows, float(dot(rows, self.expected)) / max(float(total(rows)), 1.0)
+    def _rows(self) -> Floats:
+        return floats([self.gaps.rows[site] for site in self.names])
 
     def expected_outcome(self, sites: Collection[str]) -> float:
         """The mean outcome that the shared models give these sites' patients, midway between the arms."""
@@ -210,13 +224,17 @@ class Agreement:
         sums.gram[self._among(self.gaps.shapeless)] = 0.0
         return borrow(sums, off_support=self._among(self.sites("discordant")))
 
-    def _opposite(self) -> list[str]:
-        """The site, if there is just one, whose effect mirrors those of two or more others."""
+    def _sides(self) -> dict[str, Side]:
+        """Of two or more others. Only one site can be against them."""
         if len(self.names) < FEWEST_SITES:
-            return []
+            return {}
         estimates, errors, _, allowances = floats(self.levels).T
-        found = seem_mirrored(estimates + self.expected, estimates, errors * errors, allowances, 0 * errors)
-        return [self.names[int(np.argmax(found))]] if np.count_nonzero(found) == 1 else []
+        mirrored = partial(seem_mirrored, estimates + self.expected, estimates, errors * errors, allowances)
+        undoubted, doubted = mirrored(np.zeros(len(errors))), mirrored(np.ones(len(errors)))
+        sides: dict[str, Side] = dict.fromkeys(compress(self.names, ~doubted), "with")
+        if np.count_nonzero(undoubted) == 1:
+            sides[self.names[int(np.argmax(undoubted))]] = "against"
+        return sides
 
     def _judged(self, doubts: Mapping[str, float], smaller_arm: float) -> "Agreement":
         exposed = self.gaps.exposed(self.sites("agreeing"), smaller_arm)
@@ -234,11 +252,31 @@ class Agreement:
         levels = _moved(levels, -self.baselines.explained(floats(levels)[:, 0] - self.borrowing.implied))
         found = judge(self.borrowing, _excused(levels, by_scale))
         apart = self._apart(levels, ~found.discordant, doubts)
-        for site, is_discordant, is_apart in zip(self.names, found.discordant, apart, strict=True):
-            if is_discordant or is_apart:
-                standing[site] = "discordant" if is_discordant else "apart"
-        judged = replace(self, standing=standing, has_majority=found.has_majority)
+        outranked: set[str] = set()
+        for at in np.flatnonzero(found.discordant | apart).tolist():
+            lacking = self._outranked_by(at, levels)
+            standing[self.names[at]] = "discordant" if found.discordant[at] and not lacking else "apart"
+            outranked |= lacking
+        standing.update((site, "exposed") for site in outranked if standing[site] == "agreeing")
+        judged = replace(
+            self, standing=standing, has_majority=found.has_majority, is_outranked=bool(outranked)
+        )
         return judged.without({}) if (found.discordant | apart).any() else judged
+
+    def _outranked_by(self, odd: int, levels: Sequence[Level]) -> set[str]:
+        """The sites that have no vote against an odd one, since they lack something that it adjusts for.
+
+        They keep their vote if the other sites that adjust for it are clearly on their side.
+        """
+        assert self.borrowing is not None
+        estimates, errors, _, _ = floats(levels).T
+        gaps = estimates - self.borrowing.implied
+        found: set[str] = set()
+        for lacking in self.gaps.outranked_by(self.names[odd]):
+            peers = ~self._among([*lacking, self.names[odd]])
+            if not contradict(gaps[peers], errors[peers], gaps[odd], errors[odd]):
+                found |= lacking - self.refused.keys()
+        return found
 
     def _excusing_gaps(self, exposed: Sequence[str]) -> list[Level]:
         """A gap that a lacking covariate can explain is weighed as such, whichever side has more sites."""
@@ -255,7 +293,7 @@ class Agreement:
         immaterial = allowances + MARGIN * self.borrowing.evidence.scaling.unit
         effects = (floats(self.levels)[:, 0] + self.expected)[among]
         # A site that miscounts its outcome has the usual ratio too.
-        estimates = np.where(self.baselines.is_extreme[among], effects - self._by_models[among], estimates)
+        estimates = np.where(self.baselines.is_doubtful[among], effects - self.by_models[among], estimates)
         has_kin = self.borrowing.family.any() & (total(self.borrowing.shrinkages[0].in_core) > 0.5)
         found = np.zeros(len(levels), bool)
         doubted = floats([doubts.get(site, 0.0) for site in self.names])
@@ -273,6 +311,13 @@ def _moved(levels: Sequence[Level], moves: Floats) -> list[Level]:
 def _excused(levels: Sequence[Level], excuses: Floats) -> list[Level]:
     pairs = zip(levels, excuses.tolist(), strict=True)
     return [level._replace(allowance=level.allowance + excuse) for level, excuse in pairs]
+
+
+def own_reading(request: PooledScore, site: str, summary: Message) -> Reading | None:
+    plan = request.own_plan(summary)
+    if plan is None:
+        return None
+    return Reading(Pooled(plan, [request.own_total(site, summary, plan)]), request.encoding, 0.0)
 
 
 def is_impossible(effect: Contrast) -> bool:

@@ -122,7 +122,7 @@ class Controls:
             # Confounding hides only what the treated would have had without treatment.
             treated = 1.0 if self.network.request.question.whom == "att" else rows[1] / total(rows)
             untreated = main.arms.values[0] * (1 + treated * (risk_ratio.estimate / ratios - 1))
-            ends = untreated * (ratios - 1) + headline.estimate - main.estimate
+            ends = untreated * (ratios - 1) + headline.estimate - main.difference().estimate
             return self.network.possible(Interval(*ends.tolist()))
         usable = list(self._representative().values())
         if len(usable) < bounds.FEWEST_CONTROLS:

@@ -1,12 +1,14 @@
 """Which covariates each site lacks, and which of those sites are opened apart so that a bias can show."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from fedeffect.combining.totals.omitted_bias import Foreseen, foreseen_biases
+from fedeffect.combining.totals.carrying import Scale, baseline, factors
+from fedeffect.combining.totals.omitted_bias import Foreseen, foreseen_biases, unfitted
+from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.unseen_history import unseen_history
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
@@ -47,10 +49,14 @@ class Gaps:
     """The sites that cannot place their patients in every modifier and subgroup as the others do."""
 
     @classmethod
-    def of(cls, request: PooledScore, summaries: Mapping[str, Message], rows: Mapping[str, int]) -> "Gaps":
+    def of(
+        cls, request: PooledScore, summaries: Mapping[str, Message], own: Mapping[str, Contrast]
+    ) -> "Gaps":
+        """`own` has the effect of each site that gives one."""
+        rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
         if request.question.is_omop:  # a measurement that its tables lack was never made
-            unseen = unseen_history(request.question, summaries)
+            unseen = unseen_history(request.question, summaries, own)
             return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
         filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()])
         covariates = {}
@@ -64,9 +70,13 @@ class Gaps:
                 with_gap[others] += rows[site]
         everyone = sum(rows.values())
         by_gap = foreseen_biases(request, {gap: count / everyone for gap, count in with_gap.items()})
-        if request.question.proxies:  # which a covariate may move, whatever it does to the outcome
-            by_gap = dict.fromkeys(by_gap, unknown)
-        foreseen = {site: by_gap[gap] for site, gap in covariates.items()}
+        in_network = matvec(filled.T, floats([*rows.values()])) / everyone
+        unforeseen = unfitted(request, {at for gap in by_gap for at in gap}, in_network)
+        foreseen = dict.fromkeys(covariates, unknown)
+        for site, gap in covariates.items():
+            # A covariate may move proxies, whatever it does to the outcome.
+            if unforeseen.isdisjoint(gap) and not request.question.proxies:
+                foreseen[site] = _at_own_risk(by_gap[gap], own.get(site))
         question = request.question
         modifiers = [question.covariates.index(name) for name in question.modifiers]
         off_scale = _off_scale(request, summaries, modifiers)
@@ -84,6 +94,14 @@ class Gaps:
         rows = floats([self.rows[site] for site in lacking])
         each = floats([self.foreseen[site] for site in lacking])
         return Foreseen(*(matvec(each.T, rows) / sum(self.rows[site] for site in sites)).tolist())
+
+    def outranked_by(self, site: str) -> list[set[str]]:
+        """For each thing that this site adjusts for and others cannot, those others."""
+        lacking = defaultdict[object, set[str]](set)
+        for other, parts in (*self.covariates.items(), *self.unseen.items()):
+            for part in parts:
+                lacking[part].add(other)
+        return [sites for sites in lacking.values() if site not in sites]
 
     def reason(self, question: Question, site: str) -> str:
         """Why a site is set aside."""
@@ -113,6 +131,14 @@ class Gaps:
         if not is_allowed.any():
             return []
         return ranked[: int(np.argmax(is_allowed * excess * excess / (above * below))) + 1]
+
+
+def _at_own_risk(usual: Foreseen, own: Contrast | None) -> Foreseen:
+    """The same odds ratios bias a difference more where the risk is higher."""
+    if own is None or not own.is_risk:
+        return usual
+    times = float(factors(baseline(own), usual.baseline, is_risk=True)[Scale.ODDS_RATIO])
+    return usual._replace(bias=times * usual.bias, most=times * usual.most)
 
 
 def _off_scale(

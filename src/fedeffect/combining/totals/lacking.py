@@ -8,18 +8,22 @@ constants.
 
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fedeffect.combining.totals.agreement import MOST_TIMES, Agreement
+from fedeffect.combining.totals.carrying import Figure, Scale, factors_between
 from fedeffect.combining.totals.figures import once_for_measure
 from fedeffect.combining.totals.gaps import USUAL_SHARE
 from fedeffect.combining.totals.omitted_bias import Foreseen
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.combining.transfer.apart import between_sites
+from fedeffect.combining.totals.stating import Contrast
+from fedeffect.combining.transfer.apart import within_groups
 from fedeffect.combining.transfer.logspace import shares
+from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, floats, log, total
 from fedeffect.messages.score.plan import Measure
 from fedeffect.support.caching import cached_property
@@ -31,10 +35,10 @@ _IN_FULL = 0.35
 """An interval allows in full for a kind of bias that has this probability, and in part for a less likely
 one."""
 _MOST_LEARNED = 2.0  # times the part of a bias that is left in the gap
-_SURE, _LIKELY = 0.95, 0.8
-_OFF_CENTRE, _FAR_OFF_CENTRE = 1.5, 3.0
-"""Sites are set aside if they are surely biased and move the headline by the first of these many standard
-errors, or if they are likely to be and move it by the second."""
+_LIKELY, _WORTH_LEAVING = 2 / 3, 40.0
+"""Sites are set aside if they are likely to be biased, and the odds of that, times the square of the standard
+errors by which they then move the headline, pass the second figure."""
+_OFF_CENTRE = 1.5  # standard errors. No site is set aside for moving the headline less
 _LITTLE = 0.02  # of the outcome's standard deviation. No site is set aside over a smaller bias
 
 
@@ -44,6 +48,8 @@ class Weighed:
     """How far below the estimate, and how far above it, an unbiased one may lie."""
     probability: float = 0.0
     """That there is any bias."""
+    correction: float = 0.0
+    """The opposite of the bias to expect, as far as what is lacked could cause it."""
 
 
 def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float, most: float) -> Weighed:
@@ -54,9 +60,8 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
     """
     bias *= _UNSHARED
     centres = floats([0.0, bias, bias])
-    doubts = floats(
-        [0.0, bias * bias + most * most / 4, MOST_TIMES * MOST_TIMES * (most * most + error * error)]
-    )
+    limit = MOST_TIMES * most
+    doubts = floats([0.0, bias * bias + most * most / 4, limit * limit + np.square(MOST_TIMES * error)])
     if math.isinf(chance):
         probabilities = _PRIOR * [1, 1, 0]
         heed = np.zeros(3)
@@ -70,13 +75,20 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
     further = Z_95 * (np.sqrt(error * error + (1 - heed) * doubts) - error)
     counted = np.clip((probabilities - _PRIOR[-1]) / (_IN_FULL - _PRIOR[-1]), 0.0, 1.0)
     sides = counted * floats([further + means, further - means])
-    return Weighed(sides.max(axis=(1, 2)), 1 - float(probabilities[0]))
+    expected = float(dot(probabilities, means[0].clip(-limit, limit)))
+    return Weighed(sides.max(axis=(1, 2)), 1 - float(probabilities[0]), -expected)
 
 
-class _Side(NamedTuple):
-    foreseen: Foreseen
-    expected: float
-    concentration: float  # the sum of the squares of its sites' shares
+class _Gap(NamedTuple):
+    """By which some sites' effect exceeds what the measuring sites imply for their patients."""
+
+    size: float = 0.0
+    by_mix: float = 0.0
+    """What their mix of patients and their baselines add, and so is no part of it."""
+    variance: float = math.inf
+
+    def times(self, share: float) -> "_Gap":
+        return _Gap(share * self.size, share * self.by_mix, share * share * self.variance)
 
 
 @dataclass(frozen=True)
@@ -88,109 +100,159 @@ class Lacking:
     exposed: Reading
     measuring: Reading
 
-    def allowances(self, measure: Measure) -> Floats:
-        return self._weighed(measure).allowances
-
     @cached_property
-    def _weighed(self) -> Callable[[Measure], Weighed]:
-        return once_for_measure(self._weigh)
+    def of_measure(self) -> Callable[[Measure], Weighed]:
+        return once_for_measure(self._of_measure)
 
-    @cached_property
-    def _sides(self) -> tuple[_Side, _Side, _Side]:
-        """All of the sites, the exposed, and the measuring."""
-        return self._side(self.both), self._side(self.exposed), self._side(self.measuring)
+    def of_figure(self, figure: Figure, spread: float) -> Weighed:
+        """For a figure of some outcome that has no shared model, and has this standard deviation.
 
-    def _side(self, reading: Reading) -> _Side:
-        sites = _sites(reading)
-        if not sites:
-            return _Side(Foreseen(), 0.0, 0.0)
-        rows = floats([self.agreement.gaps.rows[site] for site in sites])
-        concentration = float(total(np.square(rows / total(rows))))
-        return _Side(self.agreement.gaps.over(sites), self.agreement.expected_over(sites), concentration)
+        The part of its gap that the exposed sites' baseline could explain is allowed for, but not corrected.
+        """
+        both, exposed, measuring = map(figure, (self.both, self.exposed, self.measuring))
+        most = self._foreseen.sway * USUAL_SHARE * spread
+        if exposed is None or measuring is None:
+            return _for(both, _Gap(), 0.0, most)
+        variance = float(total(np.square([exposed.standard_error, measuring.standard_error])))
+        gaps = exposed.estimate - factors_between(exposed, measuring) * measuring.estimate
+        whole, unexplained = (
+            _for(both, _Gap(float(gap), 0.0, variance).times(self._in_network(exposed, measuring)), 0.0, most)
+            for gap in (gaps[Scale.DIFFERENCE], np.clip(0.0, gaps.min(), gaps.max()))
+        )
+        return replace(whole, correction=unexplained.correction)
 
     @cached_property
     def is_shown(self) -> bool:
         """Whether the exposed sites are biased by what they lack, and by enough to matter."""
         main = self.both.totals.plan.headline
-        if self.both.headline is None:
+        both = self.both.headline
+        exposed, measuring = self._headlines
+        if not (both and exposed and measuring):
             return False
-        gap, by_mix, _, share = self._gap(main)
-        if not share:
-            return False
-        bias = min(abs(gap + by_mix), MOST_TIMES * self._sides[1].foreseen.most)
-        errors = share * bias / self.both.headline.standard_error
+        sites = _sites(self.exposed)
+        gap = self._gap(sites, exposed, measuring)
+        bias = min(abs(gap.size + gap.by_mix), MOST_TIMES * self.agreement.gaps.over(sites).most)
+        errors = _share(exposed, measuring) * bias / both.standard_error
         if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
             return False
-        return self._weighed(main).probability > (_LIKELY if errors > _FAR_OFF_CENTRE else _SURE)
+        probability = self.of_measure(main).probability
+        return probability > _LIKELY and probability * errors * errors > _WORTH_LEAVING * (1 - probability)
 
-    def at_site(self, site: str) -> Floats:
-        """The allowances of a site's own effect. Its doctors may have known what those at other sites did
-        not."""
+    def at_site(self, site: str) -> Weighed:
+        """For a site's own effect. Its doctors may have known what those at other sites did not."""
         agreement = self.agreement
         if site not in agreement.gaps.foreseen:
-            return np.zeros(2)
-        foreseen = agreement.gaps.foreseen[site]
-        own = agreement.levels[agreement.places[site]]
-        theirs = self.measuring.headline
-        measuring = self._sides[2]
-        gap = 0.0
-        by_mix = 0.0
-        chance = math.inf
-        if theirs is not None and measuring.foreseen.most <= foreseen.most / 2:
-            usual = measuring.expected
-            gap = own.estimate - (theirs.estimate - usual)
-            by_mix = agreement.expected_over([site]) - usual
-            chance = float(total(np.square([own.standard_error, theirs.standard_error]))) + self._between
-        return weighed(gap, by_mix, chance, own.standard_error, foreseen.bias, foreseen.most).allowances
-
-    def _weigh(self, measure: Measure) -> Weighed:
-        whole = self.both.while_followed(measure)
-        if whole is None:
             return Weighed(np.zeros(2))
-        both, _, measuring = self._sides
-        foreseen = both.foreseen
-        gap, by_mix, chance, share = self._gap(measure)
-        if share:  # the gap shows only the part of the bias that the measuring sites do not share
-            share /= max(1 - measuring.foreseen.most / max(foreseen.most, 1e-100), 0.01)
-            chance *= share * share
-        if measure.outcome:
-            bias = 0.0
-            most = foreseen.sway * USUAL_SHARE * measure.what.spread
-        else:  # a subgroup may hold all of it
-            bias = foreseen.bias
-            most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
-        return weighed(share * gap, share * by_mix, chance, whole.standard_error, bias, most)
+        foreseen = agreement.gaps.foreseen[site]
+        own = agreement.effects[site].headline
+        assert own is not None
+        gap = _Gap()
+        if (measuring := self._headlines[1]) and self._shared <= foreseen.most / 2:
+            gap = self._gap([site], own, measuring)
+        found = _for(own, gap, foreseen.bias, foreseen.most)
+        return replace(found, correction=float(self.corrections[agreement.places[site]]))
 
-    def _gap(self, measure: Measure) -> tuple[float, float, float, float]:
-        """The exposed sites' gap for like patients, what their mix adds, its variance, and their share."""
-        exposed = self.exposed.while_followed(measure)
-        measuring = self.measuring.while_followed(measure)
-        if exposed is None or measuring is None:
-            return 0.0, 0.0, math.inf, 0.0
-        gap = exposed.estimate - measuring.estimate
-        chance = float(total(np.square([exposed.standard_error, measuring.standard_error])))
-        by_mix = 0.0
-        if measure.outcome == 0:
-            _, first, second = self._sides
-            by_mix = first.expected - second.expected
-            gap -= by_mix
-            chance += by_mix * by_mix / 100 + self._between * (first.concentration + second.concentration)
-        sizes = total([exposed.arms.denominators, measuring.arms.denominators])
-        return gap, by_mix, chance, float(sizes[0] / total(sizes))
+    @cached_property
+    def corrections(self) -> Floats:
+        """The headline's correction, shared among the sites' own effects by what is foreseen for each."""
+        agreement = self.agreement
+        most = floats([agreement.gaps.foreseen.get(site, Foreseen()).most for site in agreement.names])
+        in_all = self.of_measure(self.both.totals.plan.headline).correction
+        return most * (in_all / max(self._foreseen.most, 1e-100))
+
+    @cached_property
+    def _foreseen(self) -> Foreseen:
+        return self.agreement.gaps.over(_sites(self.both))
+
+    @cached_property
+    def _shared(self) -> float:
+        """The most bias that the measuring sites have too."""
+        return self.agreement.gaps.over(_sites(self.measuring)).most
+
+    def _of_measure(self, measure: Measure) -> Weighed:
+        figure = partial(Reading.while_followed, measure=measure)
+        if measure.outcome:
+            return self.of_figure(figure, measure.what.spread)
+        foreseen = self._foreseen
+        # A subgroup may hold all of it.
+        most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
+        exposed, measuring = (
+            self._headlines if measure.is_headline else map(figure, (self.exposed, self.measuring))
+        )
+        gap = _Gap()
+        if exposed and measuring:
+            gap = self._gap(_sites(self.exposed), exposed, measuring).times(
+                self._in_network(exposed, measuring)
+            )
+        return _for(figure(self.both), gap, foreseen.bias, most)
+
+    def _in_network(self, exposed: Contrast, measuring: Contrast) -> float:
+        """The network's bias for each unit of the gap, which misses what the measuring sites share."""
+        return _share(exposed, measuring) / max(1 - self._shared / max(self._foreseen.most, 1e-100), 0.01)
+
+    @cached_property
+    def _headlines(self) -> list[Contrast | None]:
+        return [self._least_noisy(self.exposed), self._least_noisy(self.measuring)]
+
+    def _least_noisy(self, side: Reading) -> Contrast | None:
+        """A batch has noise to suit the whole network, so a few sites' own sums can have far less."""
+        main = side.totals.plan.headline
+        batch = side.while_followed(main)
+        own = [self.agreement.effects[site] for site in _sites(side) if site in self.agreement.effects]
+        if batch is None or len(own) < len(_sites(side)):
+            return batch
+        arms = replace(side.totals, batches=[each.totals.batches[0] for each in own]).means(main)
+        return replace(batch, arms=arms) if arms and total(arms.noise) < total(batch.arms.noise) else batch
+
+    def _gap(self, sites: Sequence[str], theirs: Contrast, measuring: Contrast) -> _Gap:
+        """In the main outcome. It is as unsure as the scale on which the measuring sites' effect carries."""
+        agreement = self.agreement
+        baselines = agreement.unbiased_baselines
+        (expected, times, concentration), (usual, usual_times, usual_concentration) = (
+            self._patients(sites),
+            self._measuring_patients,
+        )
+        by_scale = (expected - usual)[baselines.likely]
+        by_mix = float(by_scale.max() + by_scale.min()) / 2
+        carried = float((times / usual_times)[baselines.likely].max()) * measuring.standard_error
+        errors = [theirs.standard_error, carried, by_mix / 10, by_scale.max() - by_mix]
+        variance = float(total(np.square(errors))) + self._between * (concentration + usual_concentration)
+        return _Gap(theirs.estimate - measuring.estimate - by_mix, by_mix, variance)
+
+    @cached_property
+    def _measuring_patients(self) -> tuple[Floats, Floats, float]:
+        return self._patients(_sites(self.measuring))
+
+    def _patients(self, sites: Sequence[str]) -> tuple[Floats, Floats, float]:
+        """Their expected effect and its factor, on each scale; and the sum of their sites' squared shares."""
+        agreement = self.agreement
+        baselines = agreement.unbiased_baselines
+        rows = floats([agreement.gaps.rows[site] for site in sites])
+        return (
+            agreement.mean_over(sites, agreement.by_models + baselines.by_scale),
+            1 + agreement.mean_over(sites, baselines.factors - 1),
+            float(total(np.square(rows / total(rows)))),
+        )
 
     @cached_property
     def _between(self) -> float:
         """The variance of the true effects between sites on one side."""
         levels = dict(zip(self.agreement.names, self.agreement.levels, strict=True))
-        squares = 0.0
-        degrees = 0
+        sides = []
         for reading in (self.exposed, self.measuring):
-            side = [levels[site] for site in _sites(reading) if site in levels]
-            if len(side) > 1:
-                estimates, errors = floats([(level.estimate, level.standard_error) for level in side]).T
-                squares += (len(side) - 1) * between_sites(estimates, 1 / (errors * errors))
-                degrees += len(side) - 1
-        return squares / max(degrees, 1)
+            if side := [levels[site] for site in _sites(reading) if site in levels]:
+                estimates, errors, _, _ = floats(side).T
+                sides.append((estimates, 1 / (errors * errors)))
+        return within_groups(sides)
+
+
+def _for(effect: Contrast | None, gap: _Gap, bias: float, most: float) -> Weighed:
+    return weighed(*gap, effect.standard_error, bias, most) if effect else Weighed(np.zeros(2))
+
+
+def _share(exposed: Contrast, measuring: Contrast) -> float:
+    sizes = total([exposed.arms.denominators, measuring.arms.denominators])
+    return float(sizes[0] / total(sizes))
 
 
 def _sites(reading: Reading) -> Sequence[str]:

@@ -7,12 +7,13 @@ Score summaries are read, so it does not matter who helped to fit the models.
 The constants are judgements. journal/sites-from-totals.md has the rule's error rates.
 """
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from typing import Literal
 
 import numpy as np
 
-from fedeffect.combining.transfer.apart import median_of_others
+from fedeffect.combining.transfer.apart import between_sites, median_of_others
 from fedeffect.combining.transfer.discordance import FALSE_ALARM, FEWEST_TO_OVERRULE
 from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.dictionary.lines import add, site_line
@@ -25,10 +26,16 @@ from fedeffect.messages.sums import Total
 from fedeffect.study.roles import uses
 from fedeffect.support.caching import cached_property
 
+Side = Literal["with", "against"]
+
+_NO_SIDES: Mapping[str, Side] = {}
 _CLEAR = 3.5  # a z score
 _FAINT = 2.0  # the z score up to which the others show no pattern in a direction
 _STRONG_CORRELATION = 0.2
 _BETWEEN_SITES = 0.02  # the standard deviation of a correlation over sound sites
+_BETWEEN_POLICIES = 0.03  # that of the treatment's correlations all together, since policies differ
+_BETWEEN_CLUSTERS = 0.25  # the share of a covariate's variance. A cluster's patients may all have one arm
+_BEYOND_CHANCE = 2.0  # times the variance that chance gives the others' figures, which shows no spread
 _MIRRORED_SHARE = {TREATMENT: 0.5, OUTCOME: 0.15}
 """Of the others' correlation. Hospitals' policies differ more than their patients' risks do."""
 _NEARLY = 0.6  # of a site's reversed correlation, which a witness against it must reach
@@ -47,14 +54,19 @@ class Mirrors:
 
     @classmethod
     def of(
-        cls, header: Header, traits: Mapping[str, Total], sites: int, opposite: Collection[str] = ()
+        cls,
+        header: Header,
+        traits: Mapping[str, Total],
+        sites: int,
+        sides: Mapping[str, Side] = _NO_SIDES,
+        in_cluster: float = 0.0,
     ) -> "Mirrors":
-        """`sites` counts also those that are too small to have traits. A site whose effect is the `opposite`
-        of all the others' needs no further witness."""
+        """`sites` counts also those that are too small to have traits. `sides` has those whose effect is
+        clearly on the side of the others', or against it. `in_cluster` counts a cluster's patients."""
         found = cls({}, dict.fromkeys(traits, 0.0))
         if len(traits) < 2:
             return found
-        vote = _Vote(list(traits.values()), are_few=sites < FEWEST_TO_OVERRULE)
+        vote = _Vote(list(traits.values()), in_cluster, are_few=sites < FEWEST_TO_OVERRULE)
         for label, role in ((TREATMENT, "treatment"), (OUTCOME, "outcome")):
             column = next(name for its, name in uses(header.question) if its == role)
             entry = header.dictionary.entry(column)
@@ -65,7 +77,7 @@ class Mirrors:
                 if entry.is_checked_at(site_mark(site)):
                     continue
                 found.doubts[site] = max(found.doubts[site], float(odds[at] / vote.sure_odds))
-                finding = vote.finding(at, label, site in opposite)
+                finding = vote.finding(at, label, sides.get(site))
                 if finding and not header.question.is_omop:  # whose columns no dictionary can vouch for
                     found.refused[site] = (
                         f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients "
@@ -82,6 +94,8 @@ class _Pattern:
     errors: Floats
     is_comparable: Flags
     mirrored_share: float
+    policies: Floats | None = None
+    """If sound sites may differ in kind: the least variance that this gives all of a site's figures."""
 
     @cached_property
     def _expected(self) -> tuple[Floats, Floats]:
@@ -112,9 +126,24 @@ class _Pattern:
         reversal is material, and the site follows no direction, since a mirror reverses them all."""
         own = total(self.weights * self.figures)
         variance = np.maximum(total(np.square(self.weights * self.errors)), 1e-300)
+        variance += self._by_policy()
         usual = total(self.weights * np.apply_along_axis(median_of_others, 0, self.figures))
         is_reversed = (usual > 0) & (-own > self.mirrored_share * usual) & (self.followed == 0)
         return floats(np.minimum(-2 * own, own * own / variance) * is_reversed)
+
+    def _by_policy(self) -> Floats | float:
+        """The variance of sound sites along the pattern that each is held to, as the others show it."""
+        if self.policies is None:
+            return 0.0
+        least = self.policies * np.square(total(np.abs(self.weights)))
+        others = len(self.figures) - 1
+        if others < 2:
+            return least
+        suspects = np.flatnonzero(total(self.weights * self.figures) < 0)
+        for site in suspects.tolist():
+            along, errors = (np.delete(each, site) for each in self._along(site))
+            least[site] += between_sites(along, 1 / (_BEYOND_CHANCE * errors * errors))
+        return least
 
     def witnesses(self, site: int) -> int:
         """The sites that follow the pattern, and may do so nearly as strongly as this one opposes it."""
@@ -134,7 +163,7 @@ class _Pattern:
 
 
 class _Vote:
-    def __init__(self, traits: list[Total], *, are_few: bool) -> None:
+    def __init__(self, traits: list[Total], in_cluster: float, *, are_few: bool) -> None:
         self._traits = traits
         self._are_few = are_few
         self.sure_odds = float(log(len(traits) / FALSE_ALARM))
@@ -145,8 +174,11 @@ class _Vote:
         usual = np.apply_along_axis(median_of_others, 0, means)
         is_comparable = np.abs(means - usual) < _APART * np.sqrt(np.median(variances[:, 0], axis=0))
         is_comparable[:, :PREDICTORS] &= is_comparable[:, PREDICTORS:].all(axis=1, keepdims=True)
+        policies = {TREATMENT: np.square(_BETWEEN_POLICIES) + _BETWEEN_CLUSTERS * in_cluster / self._patients}
         self.patterns = {
-            label: _Pattern(correlations[:, label], errors[:, label], is_comparable, share)
+            label: _Pattern(
+                correlations[:, label], errors[:, label], is_comparable, share, policies.get(label)
+            )
             for label, share in _MIRRORED_SHARE.items()
         }
 
@@ -158,12 +190,16 @@ class _Vote:
         pattern = _Pattern(rates - 0.5, errors, np.ones(rates.shape, bool), _MIRRORED_SHARE[TREATMENT])
         return pattern.log_odds * (self.patterns[OUTCOME].followed < _STRONG_CORRELATION)
 
-    def finding(self, site: int, label: int, is_opposite: bool) -> str | None:
+    def finding(self, site: int, label: int, side: Side | None) -> str | None:
         """What the others show of a site's label, if they outvote it.
 
-        Swapped arms look like a contrary policy. Where sites are many, discordance tells the two apart.
+        Swapped arms look like a contrary policy. The effect tells the two apart, and where sites are many
+        it alone does. A site whose effect is against all the others' needs no further witness, and
+        has no excuse in its policy.
         """
-        pattern = self.patterns[label]
+        if label == TREATMENT and side == "with":
+            return None
+        pattern = replace(self.patterns[label], policies=None) if side == "against" else self.patterns[label]
         if pattern.log_odds[site] > self.sure_odds and (self._are_few or label == OUTCOME):
             finding = REVERSED
         elif label == OUTCOME and self._are_few and pattern.is_unrelated(site) and self._is_lopsided(site):
@@ -171,7 +207,7 @@ class _Vote:
         else:
             return None
         is_dominant = 11 * self._patients[site] >= 10 * total(self._patients)
-        return finding if (is_opposite or pattern.witnesses(site) >= 2) and not is_dominant else None
+        return finding if (side == "against" or pattern.witnesses(site) >= 2) and not is_dominant else None
 
     def _is_lopsided(self, site: int) -> bool:
         """Where the covariates sway neither label, the patients may be of another kind. And a rarer outcome

@@ -5,18 +5,20 @@ worked out with them and without, and its interval spans both.
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
 from functools import reduce
+from itertools import chain
 
 import numpy as np
 
 from fedeffect.combining.estimate.intervals import UPPER_95, spanning, within
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.agreement import Agreement, Standing, is_impossible
+from fedeffect.combining.totals.carrying import Figure, Omitting, Scale
 from fedeffect.combining.totals.copies import inflation
 from fedeffect.combining.totals.figures import Pooled
-from fedeffect.combining.totals.lacking import Lacking
+from fedeffect.combining.totals.lacking import Lacking, Weighed
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.unlearned import unlearned_shares
@@ -120,8 +122,7 @@ class Network:
         )
 
     @cached_property
-    def readings(self) -> list[Reading]:
-        """The first gives each estimate. It leaves out only the discordant sites."""
+    def _cuts(self) -> list[Omitting]:
         discordant = self.standing("discordant")
         apart = self.standing("apart")
         left_out = [discordant, []] if discordant else [[]]
@@ -129,8 +130,20 @@ class Network:
             left_out.append(discordant + apart)
         if len(apart) == 2:
             left_out += [[*discordant, site] for site in apart]
-        readings = [self._allowing(sites) if sites else self.everyone for sites in left_out]
-        return [reading for reading in readings if reading.headline is not None]
+        if self.agreement.is_outranked:
+            left_out.append(discordant + self.standing("exposed"))
+        return [cut for cut in map(self._cut, left_out) if cut.reading.headline is not None]
+
+    def _cut(self, left_out: Sequence[str]) -> Omitting:
+        if not left_out:
+            return Omitting(self.everyone, self.everyone, None)
+        theirs = self._without({*self.sites} - {*left_out})
+        return Omitting(self._allowing(left_out), self._allowing(left_out, for_everyone=False), theirs)
+
+    @cached_property
+    def readings(self) -> list[Reading]:
+        """The first gives each estimate. It leaves out only the discordant sites."""
+        return [cut.reading for cut in self._cuts]
 
     @cached_property
     def soundest(self) -> Reading:
@@ -144,16 +157,55 @@ class Network:
         """For figures whose bias from a lacking covariate is not weighed, and which span the soundest too."""
         return self.readings if self.soundest is self.readings[0] else [*self.readings, self.soundest]
 
+    def multiples(self, reading: Reading) -> list[float]:
+        """What a reading's effect in like patients may be multiplied by, at the baselines of every site.
+
+        The likeliest is first.
+        """
+        agreement = self.agreement
+        kept = [site for batch in reading.totals.batches for site in batch.sites]
+        excess = agreement.baselines.factors - 1
+        times = (1 + agreement.mean_over(self.sites, excess)) / (1 + agreement.mean_over(kept, excess))
+        scales = [scale for cut, scale in self._stand_ins if cut.reading is reading]
+        return [float(times[scale or Scale.DIFFERENCE]) for scale in scales] or [1.0]
+
     def state(self, show: Callable[[Reading], Interval | None]) -> Interval | None:
-        shown = [found for found in map(show, self.readings) if found is not None]
-        return reduce(spanning, shown) if shown else None
+        return _spanned(map(show, self.readings))
+
+    def of_figure(self, figure: Figure, show: Callable[[Contrast], Interval | None]) -> Interval | None:
+        found = (cut.contrast(figure, scale) for cut, scale in self._stand_ins)
+        return _spanned(show(each) for each in found if each)
+
+    @cached_property
+    def _stand_ins(self) -> list[tuple[Omitting, Scale | None]]:
+        """The ways of standing in for the sites that are left out. The nearest to the consensus is first."""
+        likely = self.agreement.baselines.likely
+        first, *others = ([(cut, scale) for scale in cut.scales(likely)] for cut in self._cuts)
+
+        def distance(stand_in: tuple[Omitting, Scale | None]) -> float:
+            cut, scale = stand_in
+            found = cut.contrast(lambda reading: reading.headline, scale)
+            return abs(found.difference().estimate - self.consensus.estimate) if found else math.inf
+
+        return [*sorted(first, key=distance), *chain(*others)]
 
     def of_measure(self, measure: Measure, show: Callable[[Contrast], Interval | None]) -> Interval | None:
-        def shown(reading: Reading) -> Interval | None:
-            contrast = reading.contrast(measure)
-            return None if contrast is None else show(contrast)
+        return self.of_figure(lambda reading: reading.contrast(measure), show)
 
-        return self.state(shown)
+    def weighing_gaps(self, figure: Figure) -> Figure:
+        """For a figure that a lacking covariate may bias where it does not bias the headline."""
+        if self.lacking is None:
+            return figure
+        weighed = self.lacking.of_figure(figure, self.plan.headline.what.spread)
+
+        def corrected(reading: Reading) -> Contrast | None:
+            found = figure(reading)
+            if found is None:
+                return None
+            further = np.maximum(weighed.allowances - found.allowances, 0.0)
+            return replace(found.corrected(0.0, further), correction=weighed.correction)
+
+        return corrected
 
     def difference(self, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
         return self.of_measure(measure, lambda contrast: contrast.difference(quantile))
@@ -184,19 +236,28 @@ class Network:
         others = self._allowing(sites, for_everyone=False).headline or self.face_value
         places = [agreement.places[site] for site in sites]
         shares = sizes / total(sizes)
-        implied = float(dot(shares, (borrowing.implied + agreement.expected)[places]))
+        baselines = agreement.baselines
+        implied = float(dot(shares, (borrowing.implied + agreement.expected)[places])) + others.correction
+        by_scale = dot(shares, (baselines.by_scale - baselines.shifts_if_replaced)[:, places])
+        times = dot(shares, np.where(baselines.is_doubtful, 1.0, baselines.factors)[:, places])
+        times /= agreement.mean_over(self._rest(sites), baselines.factors)
         variance = float(np.max(borrowing.implied_variance[places]))
         variance += borrowing.spread * borrowing.spread * float(dot(shares, shares))
-        reach = Z_95 * math.sqrt(variance) + others.allowance
-        ends = [implied, *(others.estimate + self._carried(sites, others)).tolist()]
+        reach = (Z_95 * math.sqrt(variance) + others.allowance) * max(times[baselines.likely].max(), 1.0)
+        ends = [
+            implied,
+            *(implied + by_scale[baselines.likely]),
+            *(others.estimate + self._carried(sites, others)),
+        ]
         return Interval(
             *(floats([implied, min(ends) - reach, max(ends) + reach]) * others.scaling.scale).tolist()
         )
 
     @cached_property
     def headline(self) -> Interval:
-        others = (reading.headline for reading in self.readings[1:])
-        return reduce(spanning, (each.difference() for each in others if each), self.consensus)
+        if len(self._cuts) == 1:
+            return self.consensus
+        return spanning(self.consensus, self.difference(self.plan.headline) or self.consensus)
 
     def possible(self, found: Interval) -> Interval:
         return within(found, -1.0, 1.0) if self.plan.headline.is_risk else found
@@ -221,11 +282,14 @@ class Network:
             moves = share * self._carried(left_out, reading.headline)
             by_mix = np.maximum([-moves.min(), moves.max()], 0.0)
 
-        def further(measure: Measure) -> Floats:
-            by_gaps = self.lacking.allowances(measure) if self.lacking else 0.0
-            return by_mix * (measure.outcome == 0) + by_gaps
+        def further(measure: Measure) -> Weighed:
+            by_gaps = self.lacking.of_measure(measure) if self.lacking else Weighed(np.zeros(2))
+            return replace(by_gaps, allowances=by_gaps.allowances + by_mix * (measure.outcome == 0))
 
         return widened(reading, further)
+
+    def _rest(self, sites: Collection[str]) -> list[str]:
+        return sorted({*self.sites} - {*sites}) or self.sites
 
     def _carried(self, sites: Sequence[str], others: Contrast) -> Floats:
         """What the effect in these sites' patients may add to that of the `others`.
@@ -234,13 +298,19 @@ class Network:
         change by the same share everywhere. The sites' own outcomes play no part, since they are in doubt.
         """
         agreement = self.agreement
-        rest = sorted({*self.sites} - {*sites}) or self.sites
-        by_models = (agreement.expected_over(sites) - agreement.expected_over(rest)) * floats([0.5, 1.5])
+        rest = self._rest(sites)
+        theirs, usual = (agreement.mean_over(each, agreement.by_models) for each in (sites, rest))
+        by_models = (theirs - usual) * floats([0.5, 1.5])
         means = others.scaling.centre / others.scaling.scale + others.arms.values
         if others.is_risk or means.min() <= 0:
             return by_models
         higher = agreement.expected_outcome(sites) - agreement.expected_outcome(rest)
         return np.append(by_models, others.estimate * max(higher / float(total(means) / 2), -1.0))
+
+
+def _spanned(intervals: Iterable[Interval | None]) -> Interval | None:
+    shown = [each for each in intervals if each is not None]
+    return reduce(spanning, shown) if shown else None
 
 
 def _require_covariates(request: PooledScore, summaries: Mapping[str, Message]) -> None:
@@ -255,18 +325,18 @@ def _require_covariates(request: PooledScore, summaries: Mapping[str, Message]) 
 
 @dataclass(frozen=True, kw_only=True)
 class _Widened(Reading):
-    further: Callable[[Measure], Floats]
+    further: Callable[[Measure], Weighed]
 
     def while_followed(self, measure: Measure) -> Contrast | None:
         found = super().while_followed(measure)
         if found is None:
             return None
-        below, above = (floats(found.allowances) + self.further(measure)).tolist()
-        return replace(found, allowances=(below, above))
+        weighed = self.further(measure)
+        return found.corrected(weighed.correction, weighed.allowances)
 
 
-def widened(reading: Reading, further: Callable[[Measure], Floats]) -> Reading:
-    """The reading, with further allowances below and above each effect."""
+def widened(reading: Reading, further: Callable[[Measure], Weighed]) -> Reading:
+    """The reading, with a correction to each effect and further allowances below and above it."""
     return _Widened(**{each.name: getattr(reading, each.name) for each in fields(Reading)}, further=further)
 
 

@@ -5,7 +5,7 @@ The bias is the covariance of what that changes in her chance of being seen in a
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +13,7 @@ import numpy as np
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
-from fedeffect.messages.cohort.encoding import Category
+from fedeffect.messages.cohort.encoding import Category, Number
 from fedeffect.messages.gaps import Gap
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.learner.published import Predictor
@@ -21,6 +21,7 @@ from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.table_terms import TableColumn, table_columns
 
 _PATIENTS = 2048
+_SELDOM = 16.0
 
 
 class Foreseen(NamedTuple):
@@ -36,6 +37,10 @@ class Foreseen(NamedTuple):
     of_blanks: float = 0.0
     """What their being blank adds to the effect that the models expect. The models may have learned the
     bias."""
+    blanks_baseline: float = 0.0
+    """What it adds to the outcome that they expect. They may have learned the sites' own baselines."""
+    baseline: float = 0.0
+    """The mean outcome of the patients for whom all this holds."""
 
 
 def foreseen_biases(request: PooledScore, shares: Mapping[Gap, float]) -> dict[Gap, Foreseen]:
@@ -56,7 +61,26 @@ def foreseen_biases(request: PooledScore, shares: Mapping[Gap, float]) -> dict[G
         _, blank_means = models.by_arm(np.where(is_changed, blank, first))
         selection = (other_seen - seen) / (other_seen + seen + 1e-100)
         changes[covariate] = floats([selection, other_means - means, blank_means - means])
-    return {gap: _foreseen(*total([changes[covariate] for covariate in gap], 0)) for gap in shares}
+    baseline = float(total(means.ravel())) / means.size
+    found = {gap: _foreseen(*total([changes[covariate] for covariate in gap], 0)) for gap in shares}
+    return {gap: each._replace(baseline=baseline) for gap, each in found.items()}
+
+
+def unfitted(request: PooledScore, covariates: Collection[int], filled: Floats) -> set[int]:
+    """Those of which the models can foresee nothing, since the sites that have them took no part in the fit.
+
+    `filled` is the share of the network's rows that have a value of each covariate.
+    """
+    columns = request.encoding.columns
+    with_blanks = [at for at in covariates if columns[at].blanks]
+    if not with_blanks:
+        return set()
+    models = Predictor(request.message)
+    return {at for at in with_blanks if _SELDOM * models.seen_share(at, _blank(columns[at])) < filled[at]}
+
+
+def _blank(column: Category | Number) -> int:
+    return column.size - 1 if isinstance(column, Category) else BLANK
 
 
 def _foreseen(selection: Floats, outcome: Floats, of_blanks: Floats) -> Foreseen:
@@ -66,9 +90,9 @@ def _foreseen(selection: Floats, outcome: Floats, of_blanks: Floats) -> Foreseen
     most = total(sways * np.sqrt(total(outcome * outcome) / _PATIENTS))
     modifies = math.sqrt(total(np.square(outcome[1] - outcome[0])) / (2 * _PATIENTS))
     moved = total(of_blanks[1] - of_blanks[0]) / _PATIENTS
-    return Foreseen(
-        float(biases[1] - biases[0]), float(most), math.sqrt(2) * float(total(sways)), modifies, float(moved)
-    )
+    raised = float(total(of_blanks.ravel())) / of_blanks.size
+    sway = math.sqrt(2) * float(total(sways))
+    return Foreseen(float(biases[1] - biases[0]), float(most), sway, modifies, float(moved), raised)
 
 
 def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, Shorts, Shorts]:
@@ -78,7 +102,7 @@ def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, 
     shares = floats(request.plan.shares)
     columns = table_columns(encoding)
     codes = [_drawn(each, shares[each.terms], lacked[at], stream) for at, each in enumerate(columns)]
-    blanks = [each.size - 1 if isinstance(each, Category) else BLANK for each in encoding.columns]
+    blanks = list(map(_blank, encoding.columns))
     lines = len(encoding.plain) - encoding.seasons - encoding.tails
     for place, source in enumerate(encoding.plain):
         slope = encoding.plain_line(place)[1][-1] / CODE_UNIT * (place < lines)

@@ -145,7 +145,7 @@ class ProfileFit:
         below, above = (
             with_bias(critical, errors, np.maximum(each + further, 0.0)) for each in headline.allowances
         )
-        likely = self.function.likely.at(self.values)
+        likely = self.function.likely.at(self.values) + headline.correction
         cautious = self.function.cautious.at(self.values)
         ends = np.stack([likely, np.minimum(cautious - below, likely), np.maximum(cautious + above, likely)])
         return list(map(Interval, *(ends * headline.scaling.scale).tolist()))

@@ -8,7 +8,7 @@ from itertools import compress
 
 import numpy as np
 
-from fedeffect.combining.estimate.intervals import spanning
+from fedeffect.combining.estimate.intervals import multiplied, spanning
 from fedeffect.combining.estimate.types import Interval, ModifierPoint, Omission
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profile_fit import ProfileFit, ProfileSums
@@ -43,8 +43,13 @@ class Profiles:
 
     def at(self, bins: Mapping[Trait, Bins]) -> list[Interval]:
         """The mean effect among patients with these traits, whatever their others."""
-        by_row = zip(*(ProfileFit(sums, bins).intervals() for sums in self.sums), strict=True)
-        return [self.network.possible(reduce(spanning, found)) for found in by_row]
+        readings = []
+        for sums in self.sums:
+            found = ProfileFit(sums, bins).intervals()
+            readings += [
+                [multiplied(each, by) for each in found] for by in self.network.multiples(sums.reading)
+            ]
+        return [self.network.possible(reduce(spanning, row)) for row in zip(*readings, strict=True)]
 
     def curve(self, modifier: str) -> tuple[ModifierPoint, ...]:
         trait = next((each for each in self.features.traits if each.column and each.name == modifier), None)

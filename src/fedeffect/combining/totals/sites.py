@@ -11,13 +11,16 @@ from msgspec import UNSET, structs
 from fedeffect.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
+from fedeffect.combining.totals.agreement import is_impossible, own_reading
 from fedeffect.combining.totals.attrition import attrition, unassigned
+from fedeffect.combining.totals.carrying import Scale, factors_between
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
 from fedeffect.combining.totals.network import Network, mixed, widened
 from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
 from fedeffect.combining.transfer.posterior import LowRank
-from fedeffect.exact.maths import Z_95, floats, t_quantile, total
+from fedeffect.exact.linalg import matvec
+from fedeffect.exact.maths import Z_95, Floats, floats, t_quantile, total
 from fedeffect.exact.message import sha256
 from fedeffect.messages.protocol import NonContributor
 
@@ -36,6 +39,7 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
     contributing = _reconciled_rows(network)
     places = network.agreement.places
     like_any = _like_any(network)
+    corrections = _borrowed_corrections(network)
     for site in network.summaries:
         encoded = network.summaries[site].encode()
         rows = contributing.get(site, network.rows_of(site))
@@ -46,7 +50,7 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
                 entry, status="not_estimable", reason=reason, rows=None, expected_rows=rows
             )
         elif site in places:
-            entry = _with_own_effect(network, places[site], entry)
+            entry = _with_own_effect(network, places[site], entry, float(corrections[places[site]]))
         else:
             entry = structs.replace(entry, family=1, borrowed=like_any)
         entries.append(entry)
@@ -68,7 +72,15 @@ def reconciled(by_site: Mapping[str, float], in_all: float) -> dict[str, int]:
     return dict(zip(by_site, map(int, rows), strict=True))
 
 
-def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
+def _borrowed_corrections(network: Network) -> Floats:
+    """Each site takes its lenders' corrections for what they lack, by the weights with which it borrows."""
+    borrowing = network.agreement.borrowing
+    if network.lacking is None or borrowing is None:
+        return np.zeros(len(network.agreement.names))
+    return borrowing.low_rank().times(network.lacking.corrections)
+
+
+def _with_own_effect(network: Network, place: int, entry: Site, correction: float) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
     reading = agreement.own[place].with_bias_of(network.everyone)
@@ -83,7 +95,7 @@ def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
     allowance = max(own.allowance, network.face_value.allowance)  # the second is its lenders'
     variance = borrowing.variance[place] + agreement.baselines.variances[place]
     reach = with_bias(Z_95, math.sqrt(variance), allowance)
-    borrowed = around((borrowing.effect[place] + expected) * scale, reach * scale)
+    borrowed = around((borrowing.effect[place] + expected + correction) * scale, reach * scale)
     near, far = (
         scale * float(with_bias(t_quantile(quantile, own.arms.degrees), own.standard_error, own.allowance))
         for quantile in QUANTILES
@@ -194,12 +206,27 @@ def whole_network(network: Network, headline: Interval, entries: Sequence[Site])
     for entry in entries:
         if entry.status == "included" and entry.borrowed:
             like = spanning(like, around(entry.borrowed.estimate, 0.0))
+    like = _at_their_baselines(network, like, entries)
     found = mixed(headline, like, share)
     return Range(found.low, found.high), (
         f"It assumes that the mean effect among the {100 * share:.3g}% of patients at sites that did not "
         f"contribute is between {like.low:.3g} and {like.high:.3g}, as it would be at a hospital like those "
         f"that did. If it is outside, the network's effect may be too, by up to {share:.2g} times as much."
     )
+
+
+def _at_their_baselines(network: Network, like: Interval, entries: Sequence[Site]) -> Interval:
+    """A range for the missing patients' effect. A site that answered has shown its baseline all the same."""
+    missing = [entry for entry in entries if entry.expected_rows]
+    times = np.ones((len(missing), len(Scale)))
+    for row, entry in zip(times, missing, strict=True):
+        summary = network.summaries.get(entry.site)
+        own = own_reading(network.request, entry.site, summary) if summary else None
+        if own and own.headline and not is_impossible(own.headline):
+            row[:] = factors_between(own.headline, network.face_value)
+    rows = floats([entry.expected_rows or 0 for entry in missing])
+    ends = matvec(times.T, rows / total(rows))[:, None] * [like.low, like.high]
+    return network.possible(spanning(like, Interval(like.estimate, float(ends.min()), float(ends.max()))))
 
 
 def leaning(centre: float, near: float, far: float, expected: float) -> Interval:

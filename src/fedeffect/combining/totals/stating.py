@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -30,6 +30,8 @@ class Contrast:
     """How far below their difference, and how far above it, an unbiased estimate may lie."""
     scaling: Outcome = AS_IT_IS
     is_risk: bool = True
+    correction: float = 0.0
+    """Where that one most likely lies. Every stated estimate moves by this, and no interval does."""
 
     @property
     def estimate(self) -> float:
@@ -51,6 +53,7 @@ class Contrast:
         correlation = covariance[0, 1] / math.sqrt(covariance[0, 0] * covariance[1, 1])
         errors = np.sqrt(control * control + treated * treated - 2 * correlation * control * treated)
         ends = _ends(self.estimate, errors, self.arms.degrees, floats(self.allowances), quantile)
+        ends[0] += self.correction
         found = Interval(*(ends * self.scaling.scale).tolist())
         return within(found, -1.0, 1.0) if self.is_risk else found
 
@@ -59,6 +62,7 @@ class Contrast:
         errors = self._errors_at_ends(UPPER_95)[arm]
         allowances = floats(self.allowances if arm else self.allowances[::-1])
         ends = _ends(float(self.arms.values[arm]), errors, self.arms.arm_degrees[arm], allowances, UPPER_95)
+        ends[0] += self.correction * DIFFERENCE[arm] / 2
         found = Interval(*(self.scaling.centre + self.scaling.scale * ends).tolist())
         return within(found, 0.0, 1.0) if self.is_risk else found
 
@@ -83,7 +87,13 @@ class Contrast:
             return None
         allowances = floats(self.allowances) / self.standard_error * found.standard_error
         allowances -= log(1 - used) + used  # what the delta method misses of a large one
-        return exponentiated(found, allowances, quantile)
+        correction = self.correction / self.standard_error * found.standard_error
+        return exponentiated(found, allowances, quantile, correction)
+
+    def corrected(self, correction: float, further: Floats) -> "Contrast":
+        """With further allowances below and above, which reach at least as far as the correction."""
+        below, above = (self.allowances + np.maximum(further, [-correction, correction])).tolist()
+        return replace(self, allowances=(below, above), correction=self.correction + correction)
 
     def _errors_at_ends(self, quantile: float) -> Floats:
         """(arms, low and high): the standard error that an arm would have, were the truth at that end.
@@ -119,9 +129,10 @@ def _ends(estimate: float, error: ArrayLike, degrees: float, allowances: Floats,
 
 
 def exponentiated(
-    found: LogRatio, allowances: ArrayLike = UNBIASED, quantile: float = UPPER_95
+    found: LogRatio, allowances: ArrayLike = UNBIASED, quantile: float = UPPER_95, correction: float = 0.0
 ) -> Interval | None:
     ends = _ends(found.estimate, found.standard_error, found.degrees, floats(allowances), quantile)
+    ends[0] += correction
     if ends[2] - ends[1] > 2 * _WIDEST_LOG_RATIO:
         return None
     return Interval(*exp(ends).tolist())

@@ -1,15 +1,15 @@
 """The main outcome over time: its curves, the time that it takes away, and its crude rates."""
 
 import math
-from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 from msgspec.structs import astuple
 
-from fedeffect.combining.estimate.intervals import spanning
+from fedeffect.combining.estimate.intervals import multiplied
 from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
+from fedeffect.combining.totals.carrying import Figure
 from fedeffect.combining.totals.counts import least_shown
 from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
@@ -18,9 +18,6 @@ from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS
-
-Figure = Callable[[Reading], Contrast | None]
-Show = Callable[[Contrast], Interval]
 
 _DEGREES = 1e6
 
@@ -32,9 +29,7 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     origin = follow_up.landmark or 0.0
     period = follow_up.horizon - origin
 
-    def state(figure: Figure, show: Show) -> Interval | None:
-        return network.state(lambda reading: _shown(figure(reading), show))
-
+    state = network.of_figure
     edges = network.plan.headline.edges
     earlier: list[Figure] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
 
@@ -44,13 +39,11 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     times = [*(origin + period * point / CURVE_POINTS for point in range(1, CURVE_POINTS)), follow_up.horizon]
     differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
     curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences, _at_risk(network.everyone))
-    gone_by = partial(_time_lost, to_either=_has_deaths(network))
-    gone = state(gone_by, Contrast.difference)
     # A lacking covariate may confound the competing event alone.
-    if gone and (soundest := gone_by(network.soundest)):
-        gone = spanning(gone, soundest.difference())
+    gone_by = network.weighing_gaps(partial(_time_lost, to_either=_has_deaths(network)))
+    gone = state(gone_by, Contrast.difference)
     lost = state(partial(_time_lost, to_either=False), Contrast.difference)
-    return Survival(_times(gone, -period), tuple(curve), _times(lost, period))
+    return Survival(gone and multiplied(gone, -period), tuple(curve), lost and multiplied(lost, period))
 
 
 def _has_deaths(network: Network) -> bool:
@@ -82,10 +75,6 @@ def _rising(risks: list[Interval | None]) -> list[Interval | None]:
     known[:-1, -1] = np.maximum.accumulate(known[:-1, -1])
     lowered = iter(np.minimum.accumulate(known[::-1])[::-1].tolist())
     return [None if risk is None else Interval(*next(lowered)) for risk in risks]
-
-
-def _shown(contrast: Contrast | None, show: Show) -> Interval | None:
-    return None if contrast is None else show(contrast)
 
 
 def _headline(reading: Reading) -> Contrast | None:
@@ -123,14 +112,7 @@ def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms, missed
     accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
     either_way = reading.trimmed * abs(float(arms.values[1] - arms.values[0])) + float(np.abs(missed).max())
     below, above = (each * accrued + either_way for each in headline.allowances)
-    return Contrast(arms, (below, above))
-
-
-def _times(found: Interval | None, factor: float) -> Interval | None:
-    if found is None:
-        return None
-    low, high = sorted((found.low * factor, found.high * factor))
-    return Interval(found.estimate * factor, low, high)
+    return Contrast(arms, (below, above), correction=headline.correction * accrued)
 
 
 def rates(network: Network, arms: Arms) -> Rates | None:

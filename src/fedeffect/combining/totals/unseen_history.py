@@ -2,6 +2,11 @@
 
 from collections.abc import Mapping
 
+import numpy as np
+
+from fedeffect.combining.totals.stating import Contrast
+from fedeffect.exact.linalg import dot
+from fedeffect.exact.maths import floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import read_provenance
 from fedeffect.study.model import Question
@@ -9,7 +14,9 @@ from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import HISTORY_DOMAINS
 
 
-def unseen_history(question: Question, summaries: Mapping[str, Message]) -> dict[str, tuple[str, ...]]:
+def unseen_history(
+    question: Question, summaries: Mapping[str, Message], own: Mapping[str, Contrast]
+) -> dict[str, tuple[str, ...]]:
     """In words, for each site that misses anything. What no site can see sets none apart."""
     sites = {site: read_provenance(question, summaries[site]) for site in sorted(summaries)}
     design = design_of(question)
@@ -20,13 +27,37 @@ def unseen_history(question: Question, summaries: Mapping[str, Message]) -> dict
         if {*design.columns_of(name)} & {*question.covariates}
         and any(name in its.recorded_sets for its in sites.values())
     ]
-    do_all_bar = all(its.bars_history for its in sites.values())
+    barring = _barring({site: its.barred for site, its in sites.items()}, own)
     unseen = {}
     for site, its in sites.items():
         parts = [f"{domain} records" for domain in used if domain not in its.domains]
         parts += [f"the concept set {name!r}" for name in adjusted if not its.set_hashes[name]]
-        if its.bars_history and not do_all_bar:
+        if site in barring:
             parts.append("concepts that its policy bars")
         if parts:
             unseen[site] = tuple(parts)
     return unseen
+
+
+def _barring(barred: Mapping[str, frozenset[int]], own: Mapping[str, Contrast]) -> set[str]:
+    """The sites that bar what others see.
+
+    If that is all of them, none could show the others' bias. They are then those that bar the one concept
+    which best divides the sites' effects.
+    """
+    marks = frozenset.union(*barred.values()) - frozenset.intersection(*barred.values())
+    barring = {site for site, its in barred.items() if its & marks}
+    if len(barring) < len(barred):
+        return barring
+    effects = floats([each.estimate for each in own.values()])
+    precision = 1 / np.square([each.standard_error for each in own.values()])
+
+    def statistic(sites: set[str]) -> float:
+        inside = precision * [site in sites for site in own]
+        sides = floats([inside, precision - inside])
+        if not sides.any(axis=1).all():
+            return 0.0
+        first, second = dot(sides, effects) / total(sides)
+        return float(np.square(first - second) / total(1 / total(sides)))
+
+    return max(({site for site in barred if mark in barred[site]} for mark in sorted(marks)), key=statistic)

@@ -136,10 +136,13 @@ def lacking_check(network: Network) -> list[Diagnostic]:
             f"{site!r} ({', '.join(gaps.unseen[site])})" for site in network.sites if site in gaps.unseen
         )
         finding = f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}."
-    allowance = (
-        float(network.lacking.allowances(network.plan.headline).max()) * network.face_value.scaling.scale
+    weighed = network.lacking.of_measure(network.plan.headline)
+    scale = network.face_value.scaling.scale
+    allowance = float(weighed.allowances.max()) * scale
+    sentence = (
+        f"{finding} By what the other sites show, the estimate is moved by "
+        f"{weighed.correction * scale + 0.0:.2g}, and the interval allows for a bias of {allowance:.2g}."
     )
-    sentence = f"{finding} By what the other sites show, the interval allows for a bias of {allowance:.2g}."
     if not gaps.unseen:
         sentence += " If a site never measures a column, saying so in the dictionary removes that."
     return [Diagnostic("lacking_columns", allowance, "pass", sentence)]

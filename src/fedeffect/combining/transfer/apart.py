@@ -4,10 +4,12 @@ It needs no verdict on who is right: intervals span the estimates with the site 
 journal/a-site-apart.md has the trials behind the rule, and the cost in sound networks.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from fedeffect.combining.transfer.discordance import FALSE_ALARM
-from fedeffect.combining.transfer.evidence import Flags
+from fedeffect.combining.transfer.evidence import Flags, weighted_median
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, log, t_quantile, total
 
@@ -64,6 +66,15 @@ def seem_mirrored(
     return np.asarray(found)
 
 
+def contradict(gaps: Floats, errors: Floats, odd_gap: float, odd_error: float) -> bool:
+    """Whether sites with these gaps are far likelier to have none than to share an odd site's."""
+    if not len(gaps):
+        return False
+    middle = weighted_median(gaps, 1 / errors)
+    noise = odd_error * odd_error + 1 / total(1 / (errors * errors))
+    return bool(odd_gap * (odd_gap / 2 - middle) > _SURE * noise)
+
+
 def median_of_others(values: Floats) -> Floats:
     """For each of two or more values."""
     order = np.argsort(values, kind="stable")
@@ -82,7 +93,15 @@ def _of_others(values: Floats) -> Floats:
 
 def between_sites(level: Floats, precision: Floats) -> float:
     """DerSimonian and Laird's variance of the true effects."""
-    deviation = level - dot(precision, level) / total(precision)
-    excess = dot(precision, deviation * deviation) - (len(level) - 1)
-    scale = dot(precision, _of_others(precision)) / total(precision)
-    return max(float(excess / scale), 0.0)
+    return within_groups([(level, precision)])
+
+
+def within_groups(groups: Iterable[tuple[Floats, Floats]]) -> float:
+    """The same about each group's own mean, from the groups' levels and precisions."""
+    excess = 0.0
+    scale = 0.0
+    for level, precision in groups:
+        deviation = level - dot(precision, level) / total(precision)
+        excess += float(dot(precision, deviation * deviation)) - (len(level) - 1)
+        scale += float(dot(precision, _of_others(precision)) / total(precision))
+    return max(excess / scale, 0.0) if scale else 0.0

@@ -140,3 +140,7 @@ def _noise_reach(variance: float, size: int) -> float:
 
 def median(values: Floats) -> float:
     return float(np.sort(values)[(len(values) - 1) // 2])
+
+
+def weighted_median(values: Floats, weights: Floats) -> float:
+    return float(np.quantile(values, 0.5, weights=weights, method="inverted_cdf"))

@@ -64,6 +64,9 @@ class LowRank:
     right: Floats
     own: Floats
 
+    def times(self, values: Floats) -> Floats:
+        return matvec(self.left, matvec(transpose(self.right), values)) + self.own * values
+
 
 @dataclass(frozen=True)
 class Borrowing:

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import compress
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -20,6 +21,8 @@ from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
 
 VERSION_BYTES = 48
 NAME_BYTES = 112
+BARRED_MARKS = 1024
+"""A concept's mark is its place among those that a request lists, modulo this."""
 
 OFFERED_MEASUREMENTS = 24
 """In Profile, a site describes this many of its commonest measurements after the covariates. A judgement."""
@@ -42,8 +45,8 @@ class SiteProvenance:
     """Those in which enough of its cohort have a history with standard concepts."""
     has_deaths: bool
     has_outage: bool
-    bars_history: bool
-    """In Score: its policy bars a concept that the sparse model reads."""
+    barred: frozenset[int]
+    """In Score: the marks of the concepts that the sparse model reads and its policy bars."""
     outcomes: dict[str, tuple[float, Domain]]
     """For those that enough of its people have: a lower bound on their share, and the usual domain."""
     unrecorded_outcomes: set[str]
@@ -68,7 +71,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_used_domains": ("uint8", (len(HISTORY_DOMAINS),)),
         "omop_has_deaths": ("uint8", (1,)),
         "omop_has_outage": ("uint8", (1,)),
-        "omop_bars_history": ("uint8", (1,)),
+        "omop_barred": ("uint8", (BARRED_MARKS // 8,)),
         "omop_outcome_shares": ("uint8", (outcomes,)),  # as `halvings`
         "omop_outcome_domains": ("uint8", (outcomes,)),
         "omop_unrecorded": ("uint8", (outcomes,)),
@@ -90,7 +93,6 @@ def check(summary: Message) -> None:
         "used_domains",
         "has_deaths",
         "has_outage",
-        "bars_history",
         "unrecorded",
     ):
         layout.check_range(summary, f"omop_{name}", 0, 1)
@@ -118,7 +120,7 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         used_domains=set(compress(HISTORY_DOMAINS, arrays["omop_used_domains"])),
         has_deaths=bool(arrays["omop_has_deaths"][0]),
         has_outage=bool(arrays["omop_has_outage"][0]),
-        bars_history=bool(arrays["omop_bars_history"][0]),
+        barred=frozenset(np.flatnonzero(np.unpackbits(arrays["omop_barred"])).tolist()),
         outcomes={name: (share, DOMAINS[domain]) for name, share, domain in recorded if share},
         unrecorded_outcomes=set(compress(outcomes, arrays["omop_unrecorded"])),
     )

@@ -5,11 +5,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.maths import Floats, exp, expit, floats
+from fedeffect.exact.maths import Floats, exp, expit, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.rows import Shorts
 from fedeffect.messages.learner.linear import Linear
-from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.models import FIRST_LINE, SharedModels
 from fedeffect.messages.learner.regressions import CENSORED, TREATMENT
 from fedeffect.messages.learner.sparse.model import NamedFlag, SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
@@ -21,6 +21,12 @@ class Predictor:
     def __init__(self, request: Message) -> None:
         self._models = SharedModels.of(request)
         self._linear = Linear(self._models.coefficients * self._models.basis.scales)
+
+    def seen_share(self, covariate: int, blank: int) -> float:
+        """About the share of the fitted rows that had a value of this covariate, given a blank's code."""
+        columns = self._models.columns
+        lines = np.flatnonzero((columns.covariate == covariate) & (columns.level != blank))
+        return float(total(self._models.mean_squares[FIRST_LINE + lines])) if len(lines) else 0.0
 
     def by_arm(self, codes: Shorts) -> tuple[Floats, Floats]:
         """(arms, patients): the chance of being in the arm with a known outcome, and that outcome's mean."""

@@ -1,0 +1,55 @@
+"""Sites that lack a covariate have no vote against one that adjusts for it, however many they are."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.messages.learner.models import SharedModels
+from tests.estimation.pipeline.test_lacking import network, set_aside, study
+from tests.estimation.pipeline.test_site_apart import apart
+from tests.estimation.pipeline.wards import BINARY, covers, entry, run
+
+ROWS = 15_000
+
+
+def hospital(seed, *, has_lactate):
+    """Lactate confounds, and the treatment does nothing."""
+    random = np.random.default_rng([7, seed])
+    age, shock = random.normal(size=(2, ROWS))
+    diabetes = 1.0 * (random.random(ROWS) < 0.3)
+    return {
+        "age": np.rint(65 + 11 * age),
+        "diabetes": diabetes,
+        "treated": 1.0 * (random.random(ROWS) < expit(0.9 * shock + 0.3 * diabetes - 0.3)),
+        "died": 1.0 * (random.random(ROWS) < expit(0.7 * shock + 0.2 * age - 1.5)),
+    } | ({"lactate": np.exp(0.35 * shock).round(2)} if has_lactate else {})
+
+
+@pytest.mark.parametrize("late", [[], ["site_0"]], ids=["in time", "only for Score"])
+def test_the_headline_follows_the_one_site_of_ten_that_has_a_confounder(late):
+    sites = {f"site_{at}": hospital(at, has_lactate=at == 0) for at in range(10)}
+    done = run(sites, {"late": late}, **BINARY, covariates=["age", "lactate", "diabetes"])
+    assert SharedModels.of(done.request).rows == pytest.approx((10 - len(late)) * ROWS, rel=0.01)
+    assert entry(done.estimate, "site_0").status == "included"
+    assert set_aside(done.estimate) == list(sites)[1:] and covers(done.estimate.effect, 0.0)
+
+
+def with_a_swapped_site(lacking):
+    """The last site's arms are swapped. Sodium, which the first few lack, is noise."""
+    sites = network([["sodium"]] * lacking, rows=4000)
+    for at, columns in enumerate(sites.values()):
+        columns["died"] *= np.random.default_rng([at, 2]).random(4000) > 0.4 * columns["treated"]
+    truth = study(sites).estimate.effect.estimate
+    sites["site_7"]["treated"] = 1 - sites["site_7"]["treated"]
+    return study(sites).estimate, truth
+
+
+def test_the_interval_spans_both_sides_if_the_odd_site_alone_has_a_covariate_that_seems_harmless():
+    estimate, truth = with_a_swapped_site(lacking=7)
+    assert {site.status for site in estimate.sites} == {"included"} and apart(estimate) == ["site_7"]
+    assert covers(estimate.effect, truth) and covers(estimate.effect, entry(estimate, "site_7").own.estimate)
+
+
+def test_a_site_is_still_outvoted_if_others_with_its_covariates_side_with_the_rest():
+    estimate, truth = with_a_swapped_site(lacking=5)
+    assert entry(estimate, "site_7").status == "discordant" and covers(estimate.consensus, truth)
