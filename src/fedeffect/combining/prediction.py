@@ -1,19 +1,22 @@
 """The effect for given patients, by the present method."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
 from fedeffect.combining.combine import effects_or_causes
 from fedeffect.combining.estimate.types import Interval
+from fedeffect.dictionary.blanks import with_declared_blanks
+from fedeffect.dictionary.model import Dictionary
 from fedeffect.exact.message import Message
-from fedeffect.messages.request import question_of
+from fedeffect.messages.request import header_of, question_of
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.derived import behind
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas, named
-from fedeffect.study.table import Table, fold
+from fedeffect.study.table import Table, fold, to_precision
 
 _POSITION = "\0position"
 
@@ -31,8 +34,19 @@ def answers(
     wanted = _used(question, {*map(fold, profiles)})
     columns = {name: cells for name, cells in profiles.items() if fold(name) in wanted}
     table = MemoryTable.of(columns | {_POSITION: np.arange(rows)})
+    table = _as_declared(table, header_of(request).dictionary)
     found = effects_or_causes(request, summaries, _completed(question, table), site, opening)
     return [found[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
+
+
+def _as_declared(profiles: MemoryTable, dictionary: Dictionary) -> MemoryTable:
+    """A cell means in a profile what it meant in the study's tables."""
+    columns = dict(profiles.columns)
+    for name, entry in dictionary.columns.items():
+        if profiles.kinds.get(name) in ("number", "text", "blank"):
+            missing = to_precision(np.array(entry.missing or (), float))
+            columns[name] = with_declared_blanks(profiles.read(name, 0, profiles.rows), entry, missing)
+    return replace(profiles, columns=columns)
 
 
 def _used(question: Question, given: set[str]) -> set[str]:

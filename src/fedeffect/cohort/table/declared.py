@@ -1,6 +1,5 @@
 """A site's table as the dictionary says to read it."""
 
-from bisect import bisect_left
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -9,11 +8,12 @@ from msgspec import json
 from numpy.typing import NDArray
 
 from fedeffect.cohort.table.cache import CachedTable, TableCache
+from fedeffect.dictionary.blanks import with_declared_blanks
 from fedeffect.dictionary.model import Entry
 from fedeffect.dictionary.origins import origin_of
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.protocol import NotEstimable
-from fedeffect.study.codes import as_number, as_text
+from fedeffect.study.codes import as_text
 from fedeffect.study.table import Kind, Labels, Listed, Table, Values, spans, to_precision
 
 MOST_CODES = 100_000  # different numbers in a column that is declared to hold codes
@@ -72,13 +72,7 @@ class AsDeclared(CachedTable):
             return np.full(len(values), np.nan)
         if self.kinds[column] in ("date", "time"):
             return values
-        missing = self._missing_of(column)
-        if isinstance(values, Labels):
-            is_missing = np.isin([*map(as_number, values.levels), np.nan], missing)[values.codes]
-            labels = _with_zeros(values) if entry.blank == "zero" else values
-            return Labels(np.where(is_missing, np.int32(-1), labels.codes), labels.levels)
-        filled = np.nan_to_num(values) if entry.blank == "zero" else values
-        return np.where(np.isin(values, missing), np.nan, filled)
+        return with_declared_blanks(values, entry, self._missing_of(column))
 
     def _missing_of(self, column: str) -> Floats:
         """Its codes for a blank, as the table holds them.
@@ -120,13 +114,3 @@ def _is_ordinary(number: float, values: Floats) -> bool:
     below, above = counts[distinct < number][-_NEIGHBOURS:], counts[distinct > number][:_NEIGHBOURS]
     is_among = len(below) == len(above) == _NEIGHBOURS
     return is_among and counts[distinct == number].sum() <= _STANDS_OUT * max(below.max(), above.max())
-
-
-def _with_zeros(labels: Labels) -> Labels:
-    """Text is read as numbers only if it is all numerals. A word cannot be zero."""
-    if np.isnan([*map(as_number, labels.levels)]).any():
-        return labels
-    zero = next((level for level in labels.levels if as_number(level) == 0), "0")
-    levels = tuple(sorted({*labels.levels, zero}))
-    places = np.array([bisect_left(levels, level) for level in (*labels.levels, zero)], np.int32)
-    return Labels(places[labels.codes], levels)

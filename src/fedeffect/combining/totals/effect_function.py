@@ -26,6 +26,7 @@ _STANDS_OUT = 9.0
 """The χ² at which a coefficient is as likely as not to be unlike the rest of its groups."""
 _UNSHRUNK, _INTERCEPT, _AT_FIRST, _LEAST = 1.0, 100.0, 0.01, 1e-12
 """Variances of a coefficient, over the outcome's. In an interval, the plain features are unshrunk."""
+_TAIL_DOUBT = 9.0  # in an interval, so that a line which does go on is hardly shrunk
 _SIGN_STEPS = 40
 
 
@@ -132,10 +133,21 @@ class EffectFunction:
                 prior = prior.likelier(evidence)
             coefficients = evidence.posterior(prior.variances).mean
         is_plain = floats([feature.kind == "plain" for feature in sums.features[1:]])
+        tails = _of_tails(sums, coefficients)
         return cls(
-            evidence.posterior(prior.raised(evidence, _FOR_ESTIMATES)),
-            evidence.posterior(prior.raised(evidence, _FOR_INTERVALS) + _UNSHRUNK * is_plain),
+            evidence.posterior(prior.raised(evidence, _FOR_ESTIMATES) + tails),
+            evidence.posterior(
+                prior.raised(evidence, _FOR_INTERVALS) + _TAIL_DOUBT * tails + _UNSHRUNK * is_plain
+            ),
         )
+
+
+def _of_tails(sums: Regression, coefficients: Floats) -> Floats:
+    """A tail's few patients seldom tell whether a line levels off or goes on, so its variance spans both."""
+    slopes: dict[Hashable, float] = {}
+    for feature, slope in zip(sums.features, coefficients * sums.scales / sums.spread, strict=True):
+        slopes.setdefault(feature.traits, slope)  # a number's first feature is its plain one
+    return np.square([each.shapes[0].continues * slopes[each.traits] for each in sums.features[1:]])
 
 
 class _Evidence:

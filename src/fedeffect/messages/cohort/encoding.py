@@ -100,8 +100,15 @@ class Number(Struct, frozen=True, tag=True):
         return lines.through(floats(codes), self.codes, self.knots)
 
     def standard_values(self) -> Floats:
-        """(value - mean) / scale for every code, from -CODE_LIMIT up."""
-        return (self.decode(np.arange(-CODE_LIMIT, CODE_LIMIT + 1)) - self.mean) / self.scale
+        """(value - mean) / scale for every code, from -CODE_LIMIT up.
+
+        A knot's code stands for the knot itself, which may be nearly everyone's value.
+        """
+        values = self.decode(np.arange(-CODE_LIMIT, CODE_LIMIT + 1))
+        codes = self.encode(knots := floats(self.knots))
+        is_inside = np.abs(codes) < CODE_LIMIT
+        values[codes[is_inside] + CODE_LIMIT] = knots[is_inside]
+        return (values - self.mean) / self.scale
 
 
 class Category(Struct, frozen=True, tag=True):

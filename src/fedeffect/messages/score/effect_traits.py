@@ -26,6 +26,8 @@ _MOST_PLAIN = 148
 _LEAST_SUBGROUP = 66.0
 """The rows that the Census must show both inside a subgroup and outside it."""
 _FURTHEST = 4.0  # standard deviations, for a number's own value
+_LONG_TAIL = 1.5 * _FURTHEST  # for its outermost quantile; a judgement
+_TAIL_END = 16.0  # a bend gets about a quarter of a plain shape's length, and a shorter tail drowns in noise
 _SPAN = 3.0  # normal scores each way, beyond which every other shape is constant
 _WIDENED = 1.5
 """A number's waves are even in its rank under a normal law that is so much wider than its own."""
@@ -43,6 +45,8 @@ class Shape:
     """Its mean square over usual patients."""
     weight: float = 1.0
     """Its coefficient's prior variance, relative to others of its order."""
+    continues: float = 0.0
+    """For a tail: the multiple of its number's plain coefficient with which it would carry that line on."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,10 +72,22 @@ class NumberTrait:
         return math.inf if self.column.continuous else len(self.column.knots) - 1
 
     def bends(self, count: int) -> list[Shape]:
-        """A parabola, and then a cosine series."""
+        """A parabola, a cosine series, and any long tail."""
         parabola = _of_number((SCORES * SCORES - 1) / math.sqrt(2), 1)
         series = [replace(_wave(1), order=2), *map(_wave, range(2, count))]  # the first is nearly a line
-        return [parabola, *series][: int(min(count, max(self.highest_order - 1, 0)))]
+        return [parabola, *series][: int(min(count, max(self.highest_order - 1, 0)))] + self._tail()
+
+    def _tail(self) -> list[Shape]:
+        """What its plain shape cuts off a long tail, on a scale that keeps a patient's features as short.
+
+        Without it, the patients in that tail would tilt the line for everyone else.
+        """
+        column = self.column
+        if max(abs(end - column.mean) for end in column.bounds) <= _LONG_TAIL * column.scale:
+            return []
+        cut = column.standard_values() - self.plain[0].values[1:]
+        scale = float(np.abs(cut).max()) / _TAIL_END
+        return [replace(_of_number(cut / scale, 1), power=0.0, continues=scale)] if scale else []
 
     def factors(self, order: int) -> list[Shape]:
         """The shapes of this order, by which those of other traits are multiplied."""
