@@ -83,6 +83,7 @@ _RISKS = replace(_RISKS, baseline_spread=0.4)
 _RISKIER = replace(_RISKS, odd=(1, 5), riskier=1.2)
 _COSTS = replace(_RISKS, sizes=_RISKS.sizes[::2], scale="cost", baseline_spread=0.1, confounding=0.3)
 _MOSTLY = World(sizes=(15_000,) * 10, odd=tuple(range(1, 10)), fault=_without("lab", "proxy"))
+_EIGHT = World(sizes=(12_000, 9000, *(5000,) * 6), odd=(0,), riskier=1.0, baseline=-2.5, baseline_spread=0.1)
 WORLDS = {
     "sound": World(),
     "varied": World(spread=0.25),
@@ -131,6 +132,15 @@ WORLDS = {
     "varied-3": World(sizes=(6000, 4000, 2000), spread=0.25, baseline_spread=0.3),
     "varied-4": World(sizes=(8000, 6000, 4000, 2000), spread=0.25, baseline_spread=0.3),
     "varied-120": World(sizes=(300,) * 120, spread=0.25, baseline_spread=0.3),
+    "varied-never-ordered": replace(_LACKING, knows_lab=False, spread=0.25, baseline_spread=0.3),
+    "varied-left-out": replace(_LACKING, spread=0.25, baseline_spread=0.3),
+    "varied-swapped": World(odd=(1, 4), fault=_reversing("treated"), spread=0.15, baseline_spread=0.3),
+    "ratio-swapped": replace(_EIGHT, baseline=-2.0, scale="risk", fault=_reversing("treated")),
+    "difference-swapped": replace(_EIGHT, scale="difference", fault=_reversing("treated")),
+    "riskier-no-effect": replace(_EIGHT, fault=_shuffling_arms),
+    "safer-left-out": replace(_EIGHT, baseline=-1.0, riskier=-1.5, fault=_without("lab", "proxy")),
+    "prices": replace(_EIGHT, scale="cost", confounding=0.3, riskier=0.0, baseline_spread=0.4),
+    "dearer-left-out": replace(_EIGHT, scale="cost", confounding=0.3, riskier=0.6, fault=_without("lab")),
 }
 
 
