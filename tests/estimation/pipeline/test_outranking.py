@@ -53,3 +53,19 @@ def test_the_interval_spans_both_sides_if_the_odd_site_alone_has_a_covariate_tha
 def test_a_site_is_still_outvoted_if_others_with_its_covariates_side_with_the_rest():
     estimate, truth = with_a_swapped_site(lacking=5)
     assert entry(estimate, "site_7").status == "discordant" and covers(estimate.consensus, truth)
+
+
+def test_sites_that_stop_short_do_not_outvote_the_one_that_sees_a_delayed_effect():
+    sites = {}
+    for at in range(8):
+        random = np.random.default_rng([8, at])
+        age = random.normal(size=ROWS)
+        treated = random.random(ROWS) < expit(0.4 * age)
+        day = random.exponential(730 * np.exp(-0.3 * age))
+        day += 1.5 * treated * np.maximum(day - 120, 0)
+        last = random.uniform(40, 120, ROWS) if at else np.full(ROWS, 400.0)
+        ends = {"time": np.minimum(day, last), "died": 1.0 * (day <= last)}
+        sites[f"site_{at}"] = {"age": age, "treated": 1.0 * treated} | ends
+    asked = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 365}}
+    estimate = run(sites, covariates=["age"], **asked).estimate
+    assert entry(estimate, "site_0").status == "included" and covers(estimate.effect, -0.135)

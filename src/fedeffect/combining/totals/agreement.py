@@ -30,6 +30,7 @@ from fedeffect.exact.linalg import diagonal, dot
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.score.sealed import REACHED
 from fedeffect.messages.score.traits import patients_read, read_traits
 from fedeffect.messages.sums import Total
 from fedeffect.support.caching import cached_property
@@ -42,6 +43,7 @@ MOST_TIMES = 4.0
 """What a site lacks can explain up to so many times the bias that the models foresee, since they know only
 the other sites' patients."""
 _BORROWED_DEGREES = 4.0
+_FAR_SHORTER = 4.0
 _IMPOSSIBLE = "Its sums give a risk far outside 0 to 1, so its models or its computation are at fault."
 
 
@@ -256,7 +258,7 @@ class Agreement:
         for at in np.flatnonzero(found.discordant | apart).tolist():
             lacking = self._outranked_by(at, levels)
             standing[self.names[at]] = "discordant" if found.discordant[at] and not lacking else "apart"
-            outranked |= lacking
+            outranked |= lacking & self.gaps.foreseen.keys()
         standing.update((site, "exposed") for site in outranked if standing[site] == "agreeing")
         judged = replace(
             self, standing=standing, has_majority=found.has_majority, is_outranked=bool(outranked)
@@ -264,19 +266,26 @@ class Agreement:
         return judged.without({}) if (found.discordant | apart).any() else judged
 
     def _outranked_by(self, odd: int, levels: Sequence[Level]) -> set[str]:
-        """The sites that have no vote against an odd one, since they lack something that it adjusts for.
+        """Those with no vote against an odd one, since they lack a covariate or follow-up that it has.
 
-        They keep their vote if the other sites that adjust for it are clearly on their side.
+        They keep their vote if the other sites that have it are clearly on their side.
         """
         assert self.borrowing is not None
         estimates, errors, _, _ = floats(levels).T
         gaps = estimates - self.borrowing.implied
         found: set[str] = set()
-        for lacking in self.gaps.outranked_by(self.names[odd]):
+        for lacking in filter(None, [*self.gaps.outranked_by(self.names[odd]), self._shorter_than(odd)]):
             peers = ~self._among([*lacking, self.names[odd]])
             if not contradict(gaps[peers], errors[peers], gaps[odd], errors[odd]):
                 found |= lacking - self.refused.keys()
         return found
+
+    def _shorter_than(self, place: int) -> set[str]:
+        """The sites that follow a far smaller share of their patients to the horizon than this one does."""
+        if not self.own[place].totals.plan.is_survival:
+            return set()
+        reached = floats(list(map(_share_followed, self.own)))
+        return set(compress(self.names, _FAR_SHORTER * reached < reached[place]))
 
     def _excusing_gaps(self, exposed: Sequence[str]) -> list[Level]:
         """A gap that a lacking covariate can explain is weighed as such, whichever side has more sites."""
@@ -330,6 +339,13 @@ def _expected(reading: Reading) -> float:
     expected = reading.totals.part("expected")
     assert expected is not None and reading.headline is not None
     return float(expected.values[0] / reading.headline.arms.denominators[0])
+
+
+def _share_followed(reading: Reading) -> float:
+    followed = reading.totals.part("followed")
+    assert followed is not None
+    least = 2 * np.sqrt(total(followed.variances[REACHED]))  # that noise could not give
+    return max(float((total(followed.values[REACHED]) - least) / total(reading.rows)), 0.0)
 
 
 def _level(reading: Reading, expected: float) -> Level:
