@@ -36,6 +36,8 @@ def is_doubted(estimate, **truly):
     share = entry(estimate, "site_0").rows / estimate.rows
     effect, truth = estimate.effect, others + share * (first - others)
     assert effect.high - effect.low < abs(effect.estimate - truth) + 0.01
+    # The estimate is no further off than the site's share of its own error puts it.
+    assert abs(effect.estimate - truth) < share * abs(entry(estimate, "site_0").own.estimate - first) + 0.002
     return is_named and covers(effect, truth)
 
 
