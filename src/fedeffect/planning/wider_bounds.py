@@ -34,7 +34,7 @@ def with_wider_bounds(
     outcomes = [encoding.outcome, *encoding.others]
     spreads = [1.0] * len(outcomes)
     for place, name in enumerate(continuous_outcomes(header.question)):
-        if outcomes[place].bounds_from == "profile":
+        if outcomes[place].bounds_from == "profile" and not outcomes[place].leaves_out_a_site:
             possible = header.dictionary.entry(name).range or (-math.inf, math.inf)
             outcomes[place], squares = _widened(outcomes[place], counts[place], variance, possible)
             spreads[place] = math.sqrt(1 + squares / rows)

@@ -57,12 +57,7 @@ def test_a_site_in_other_units_does_not_move_the_others(factor, monkeypatch):
         assert site.effect.estimate == pytest.approx(was.effect.estimate, abs=0.1)
 
 
-WIDENS_BOUNDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its values widen the bounds, and so every site's noise"
-)
-
-
-@pytest.mark.parametrize("factor", [1e-3, pytest.param(1e3, marks=WIDENS_BOUNDS)])
+@pytest.mark.parametrize("factor", [1e-3, 1e3])
 def test_a_site_in_other_units_does_not_move_the_others_under_default_bounds(factor, monkeypatch):
     sites = hospitals()
     sites[0]["y"] *= factor
@@ -73,3 +68,13 @@ def test_a_site_in_other_units_does_not_move_the_others_under_default_bounds(fac
     assert found.effect.estimate == pytest.approx(before.effect.estimate, abs=0.05)
     for site, was in zip(found.sites[1:], before.sites[1:], strict=True):
         assert site.effect.estimate == pytest.approx(was.effect.estimate, abs=0.1)
+
+
+def test_other_units_in_the_cohorts_rows_alone_do_not_swamp_the_other_sites():
+    """The check of units reads whole tables, so it lets this site through."""
+    sites, asked = hospitals(), {"cohort": "frail = 1", "subgroups": {}}
+    before = run(sites, **asked).estimate.effect.estimate
+    sites[0]["y"] *= np.where(sites[0]["frail"], 1e3, 1.0)
+    found = run(sites, **asked).estimate
+    assert found.effect.low < before < found.effect.high
+    assert found.effect.estimate == pytest.approx(before, abs=0.5)

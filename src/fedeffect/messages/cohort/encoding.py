@@ -9,7 +9,7 @@ from bisect import bisect_left
 from typing import Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact import lines
@@ -186,6 +186,8 @@ class Outcome(Struct, frozen=True):
     """In the outcome's units. A value beyond them counts as the nearer one, so they limit what a patient adds
     to any sum."""
     bounds_from: BoundsSource = "study"
+    leaves_out_a_site: bool | UnsetType = UNSET
+    """Whether the bounds ignore a site in far larger units. Its values must not widen them later."""
 
     @property
     def standard_bounds(self) -> tuple[float, float]:

@@ -161,7 +161,7 @@ class AgreedColumns(Struct, frozen=True):
         far = bool(plain) and all(profile.rows < _ROWS_TO_LEARN_TAILS for profile in profiles)
         outcome = Outcome()
         if self.outcome:
-            declared = header.dictionary.entry(question.outcome).range
+            declared = header.dictionary.entry(question.outcome)
             outcome = agree_outcome(
                 question, self.outcome, declared, profiles, in_tables=self.outcome_in_tables
             )

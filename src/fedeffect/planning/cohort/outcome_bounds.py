@@ -11,11 +11,14 @@ from dataclasses import dataclass
 from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
+from fedeffect.dictionary.model import Entry
 from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.maths import Floats, log, total
 from fedeffect.messages.cohort import distances
+from fedeffect.messages.cohort.description import Description
 from fedeffect.messages.cohort.encoding import BoundsSource, Number, Outcome
 from fedeffect.messages.cohort.profile_summary import Profile
 from fedeffect.study.model import Question, StudyError
@@ -34,6 +37,7 @@ _WIDEST_JUMP, _BEYOND_DOUBT = 2, 6.5
 counts far values again, so it can widen bounds that are too narrow. Nothing can narrow wide ones."""
 _ROOMIEST_RANGE = 2.0
 """A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
+_SWAMPING = 20.0  # times the usual site's spread
 _UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
 _LEAST_SCALE = 5e-5  # of that width, so that sums can hold the squares of values at a bound
 
@@ -110,17 +114,20 @@ class _Tails:
 def agree_outcome(
     question: Question,
     column: Number,
-    declared: Bounds | None,
+    entry: Entry,
     profiles: Sequence[Profile],
     place: int = 0,
     in_tables: Number | None = None,
 ) -> Outcome:
-    """`column` is the outcome as the sites describe it, and `declared` its range in the dictionary.
+    """`column` is the outcome as the sites describe it, and `entry` as the dictionary does.
 
     `place` is 0 for the main outcome, and more for a secondary one. `in_tables` is the column as the sites
     registered it, which serves if too few of the cohort differ.
     """
-    seen, scale = _seen(column, _Tails.of(profiles, place))
+    declared = entry.range
+    is_vouched_for = entry.checked or "checked" in entry.at.values()
+    usual = [each for each in profiles if is_vouched_for or not _swamps(each.outcomes[place], column)]
+    seen, scale = _seen(column, _Tails.of(usual, place))
     if seen is None and in_tables:
         seen, scale = _seen(in_tables, _Tails.of((), place))
     if seen is None and not profiles:  # the sites' own refusals, or their absence, say what is wrong
@@ -145,8 +152,20 @@ def agree_outcome(
     centre = min(max(column.mean, low), high)
     scale = min(scale, (high - low) / 2) or _UNSEEN_SCALE * (high - low)
     return Outcome(
-        centre, max(scale, _LEAST_SCALE * (high - low), 1e-12), bounds=(low, high), bounds_from=source
+        centre,
+        max(scale, _LEAST_SCALE * (high - low), 1e-12),
+        bounds=(low, high),
+        bounds_from=source,
+        leaves_out_a_site=len(usual) < len(profiles) or UNSET,
     )
+
+
+def _swamps(site: Description, column: Number) -> bool:
+    """Whether a site has such units that the noise for its patients would hide every other site's effect."""
+    typical = column.typical
+    if typical is None or not site.numeric:
+        return False
+    return site.spread > _SWAMPING * typical.spread and typical.in_other_units(site.centre, site.spread)
 
 
 def _seen(column: Number, tails: _Tails) -> tuple[Bounds | None, float]:

@@ -16,6 +16,6 @@ def agree_secondary(header: Header, profiles: Sequence[Profile]) -> tuple[Outcom
     for place, name in enumerate(continuous_outcomes(header.question)[1:], 1):
         column = AgreedColumn.of(name, [each.outcomes[place] for each in profiles], measured=True).column
         assert isinstance(column, Number)
-        declared = header.dictionary.entry(name).range
+        declared = header.dictionary.entry(name)
         agreed.append(agree_outcome(header.question, column, declared, profiles, place))
     return tuple(agreed)
