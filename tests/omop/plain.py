@@ -119,6 +119,7 @@ def patient(database, person, document):
         takes["days"] = len(window & covered_days(matching(lookback["concepts"])))
         columns[name] = takes[lookback["take"]]
 
+    arms = arms[1:] if "entry" in document else arms
     arms += tuple(
         document["concepts"][arm]["during"] for arm in arms if "during" in document["concepts"][arm]
     )

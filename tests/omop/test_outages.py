@@ -72,3 +72,83 @@ def test_site_check_gives_the_dates_of_an_outage(tmp_path, is_recorded, expected
     assert [(each.severity, each.column, each.message.split(",")[0]) for each in found] == [
         ("warning", "condition_occurrence", f"It has no records {dates}") for dates in expected
     ]
+
+
+def busy(is_recorded, enrolment=2200, others=((cdm.NAIL, 8),), people=2000):
+    """`is_recorded` gives the chance that a record of a concept on a day is in its table."""
+    random, database = np.random.default_rng(0), cdm.Database()
+    for person in range(people):
+        day0 = int(random.integers(enrolment))
+        found = [(cdm.GUT_BLEED, day0 + 1 + int(random.exponential(2000)))]
+        found += [
+            (concept, int(day)) for concept, count in others for day in random.integers(-500, 3000, count)
+        ]
+        recorded = (each for each in found if random.random() < is_recorded(*each))
+        death = day0 + 1 + int(random.exponential(3000))
+        deaths = [death] * bool(is_recorded("death", death))
+        database.patient(person, (cdm.TARGET, day0), *recorded, periods=[(-500, 3000)], deaths=deaths)
+    return database
+
+
+def followed(table, database):
+    """The first and last days at risk of those who are in the cohort."""
+    starts = {person: day for person, drug, day in database.rows["drug_exposure"] if drug == cdm.TARGET}
+    keys = cdm.identifier_hashes(cdm.pa.array(list(starts)))
+    day0 = np.array([*starts.values()])[np.argsort(keys)]
+    is_in = table.read("prior_observation", 0, table.rows) == 1
+    return day0[is_in], (day0 + table.read("days_at_risk", 0, table.rows))[is_in]
+
+
+def test_an_outage_is_found_though_it_touches_everyone_s_follow_up(tmp_path):
+    database = busy(lambda concept, day: day < 730, enrolment=365)
+    table = cdm.compiled(database, tmp_path, cdm.study(follow_up={"horizon": 1095}))
+    assert followed(table, database)[1].max() == 729
+
+
+def test_an_outage_is_found_in_many_rows_that_are_in_order_of_date(tmp_path):
+    database = busy(lambda concept, day: day < 1800, others=[(cdm.NAIL, 500)], people=2500)
+    database.rows["condition_occurrence"].sort(key=lambda row: row[2])
+    assert followed(cdm.compiled(database, tmp_path), database)[1].max() == 1799
+
+
+@pytest.mark.parametrize("share", [0.005, 0.08])
+def test_a_feed_that_thins_to_a_trickle_is_an_outage(tmp_path, share):
+    database = busy(lambda concept, day: 1 if day < 1500 else share)
+    assert followed(cdm.compiled(database, tmp_path), database)[1].max() == pytest.approx(1499, abs=15)
+
+
+@pytest.mark.parametrize(
+    "is_recorded",
+    [
+        pytest.param(lambda concept, day: 2 ** ((day - 3000) / 500), id="grows"),
+        pytest.param(lambda concept, day: 0.5 if 900 < day < 1100 else 1, id="a lull"),
+        pytest.param(lambda concept, day: concept != cdm.GUT_BLEED or day < 900, id="the outcome vanishes"),
+    ],
+)
+def test_true_changes_of_rate_are_no_outage(tmp_path, is_recorded):
+    database = busy(is_recorded, others=[(cdm.NAIL, 30)])
+    assert not cdm.compiled(database, tmp_path).provenance.has_outage
+
+
+@pytest.mark.parametrize("concept", [cdm.ASPIRIN, cdm.SCAN])
+def test_an_outage_in_the_history_breaks_prior_observation_but_not_follow_up(tmp_path, concept):
+    database = busy(lambda each, day: each != concept or not 700 < day < 1000, others=[(concept, 8)])
+    drugs = database.rows["drug_exposure"]
+    drugs[:] = [row for row in drugs if concept == cdm.SCAN or not 700 < row[2] < 1000]
+    first, last = followed(cdm.compiled(database, tmp_path), database)
+    assert not ((first > 700) & (first < 1365)).any() and last[first < 700].max() > 1000
+
+
+def test_a_washout_is_not_served_during_an_outage(tmp_path):
+    database = busy(lambda concept, day: not 700 < day < 1000)
+    database.patient(9999, (cdm.TARGET, 1100), (cdm.TARGET, 1600), periods=[(-500, 3000)])
+    table = cdm.compiled(database, tmp_path, cdm.study(new_users={"washout_days": 180}))
+    assert cdm.values(table, 9999, "prior_observation", "index_year") == (1, cdm.date(1600).year)
+
+
+def test_an_outage_of_another_outcome_leaves_the_main_cohort_alone(tmp_path):
+    database = busy(lambda concept, day: concept != "death" or day < 1200)
+    document = cdm.study(secondary_outcomes=["dead"], concepts={"dead": {"death": True}})
+    table = cdm.compiled(database, tmp_path, document)
+    assert len(followed(table, database)[0]) == 2000
+    assert [loss.concept_set for loss in table.provenance.losses] == ["dead"]

@@ -177,7 +177,7 @@ def _rule(operator: str, kinds: tuple[Kind, ...]) -> tuple[Kind, Callable[..., A
     if alike and operator == "-":
         return "number", _elapsed
     if (operator, kinds) in (("+", ("date", "number")), ("+", ("number", "date")), ("-", ("date", "number"))):
-        return "date", _NUMERIC[operator]
+        return "date", lambda a, b: _elapsed(_NUMERIC[operator](a, b), np.zeros(()))
     return None
 
 

@@ -185,3 +185,9 @@ def test_an_unreadable_file_is_read_once_and_lasts_only_when_it_has_stopped_chan
     assert not isinstance(raised.value, Unreadable)
     path.write_text("age,sex\n70,f\n71,m\n")
     assert site.current().rows == 2
+
+
+def test_a_date_plus_hours_is_the_instant_that_it_names(tmp_path):
+    table = saved(tmp_path, {"admitted": pd.Timestamp("2021-01-10") + pd.to_timedelta(ROWS % 24, "h")})
+    read = vetted(table, derived={"later": "admitted + 1/24"}, cohort="later > '2021-01-01'")
+    assert {matches(read, f"later = '2021-01-10 {hour:02}:00'") for hour in range(1, 24)} == {125}

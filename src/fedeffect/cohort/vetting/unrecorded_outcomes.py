@@ -1,4 +1,4 @@
-"""Finds the outcomes that a site's OMOP tables do not record, though other sites' tables do.
+"""Finds the outcomes that a site's OMOP tables do not record, though others do, or record only in part.
 
 It judges by the whole database, so a cohort that happens to have no event is never left out.
 """
@@ -7,11 +7,15 @@ from collections.abc import Collection
 from functools import lru_cache
 from typing import Any, cast
 
-from fedeffect.disclosure.decisions import always_enough, are_enough
+from fedeffect.disclosure.decisions import always_enough, are_enough, is_enough
 from fedeffect.messages.cohort.conventions import SURELY_EXPECTED
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
+from fedeffect.study.model import Question
+from fedeffect.study.omop.columns import days_to
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import CohortTable, Events, Provenance
+from fedeffect.study.roles import uses
 
 
 def are_common(stated: Provenance, limits: Limits) -> dict[str, bool]:
@@ -32,9 +36,10 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     """Each with its cause."""
     least = max(SURELY_EXPECTED, 2 * always_enough(limits))
     common = are_common(stated, limits)
-    causes = {}
+    lost = _lost(header.question, stated, limits)
+    causes = {name: lost[name] for name in stated.outcomes if name in lost}
     for name, usual in header.usual_outcomes.items():
-        if common[name] or name not in stated.set_hashes:
+        if common[name] or name in causes or name not in stated.set_hashes:
             continue
         if not {*usual.domains} & {*stated.domains}:
             causes[name] = (
@@ -49,12 +54,39 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     return causes
 
 
+def _lost(question: Question, stated: Provenance, limits: Limits) -> dict[str | None, str]:
+    """The causes of the losses that could move the answer, by concept set."""
+    causes: dict[str | None, str] = {}
+    for loss in stated.losses:
+        about = "loss", loss.cause, stated.set_hashes.get(loss.concept_set or "")
+        if loss.patients is None or is_enough(loss.patients, limits, *about, least=loss.tolerated):
+            causes.setdefault(loss.concept_set, loss.cause)
+    for name, concepts in design_of(question).concepts.items() if causes else ():
+        if concepts.during and concepts.during in causes:
+            causes.setdefault(
+                name, f"it counts only during {concepts.during!r}, and {causes[concepts.during]}"
+            )
+    return causes
+
+
+def _check_cohort(question: Question, lost: dict[str | None, str]) -> None:
+    if None in lost:
+        raise NotEstimable(f"The site cannot follow its patients rightly: {lost[None]}.")
+    design = design_of(question)
+    read = {column for _, column in uses(question)} - {*design.outcomes, *map(days_to, design.outcomes)}
+    for name in filter(None, lost):
+        if name in (*design.arms, *design.censoring) or read.intersection(design.columns_of(name)):
+            raise NotEstimable(f"The concept set {name!r} cannot be used here: {lost[name]}.")
+
+
 def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTable:
-    """The table without those outcomes. Raises NotEstimable if the main one is among them."""
+    """The table without those outcomes. Raises NotEstimable if the main one, or the cohort, is at fault."""
     causes = unrecorded_outcomes(header, table.provenance, limits)
     main = header.question.outcome
     if main in causes:
-        raise NotEstimable(f"The site does not record the outcome {main!r}: {causes[main]}.")
+        raise NotEstimable(f"The site does not record the outcome {main!r} in full: {causes[main]}.")
+    if lost := _lost(header.question, table.provenance, limits):
+        _check_cohort(header.question, lost)
     return cast(CohortTable, _WithoutOutcomes(table, causes)) if causes else table
 
 

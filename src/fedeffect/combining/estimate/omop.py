@@ -120,13 +120,14 @@ def _of_unrecorded(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
             name: [site for site in sites if name in sites[site].unrecorded_outcomes] for name in outcomes
         }
         yield (
-            "Some sites' whole databases have next to no record of an outcome that others record, so they "
-            f"are left out of it: {_by_set(where)}."
+            "Some sites record an outcome only in part, or have next to no record of one that others record, "
+            f"so they are left out of it: {_by_set(where)}."
         )
     if interrupted := [site for site, its in sites.items() if its.has_outage]:
         yield (
-            f"A table of outcomes has no records for months at {some_of(interrupted, _MOST_NAMED)}, though "
-            "observation periods go on. Nobody there counts as observed in those months."
+            "A table that the study reads has next to no records for months at "
+            f"{some_of(interrupted, _MOST_NAMED)}, though observation periods go on. Those months count "
+            "neither as prior observation nor, if the table holds the outcome, as time at risk."
         )
     if deathless := [site for site, its in sites.items() if not its.has_deaths]:
         yield (

@@ -103,3 +103,8 @@ TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, VOCABULARY
 
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""
+
+NEVER = 47_117  # 1 January 2099, in days from 1970
+IS_UNDATED = f"coalesce(day <= -25567 OR day IN (0, -3653) OR day >= {NEVER}, true)"
+"""No date, one up to 1900-01-01, the day zero of Unix or of SAS, or one that stands for never."""
+DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.losses import find_losses
 from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
 from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
@@ -47,7 +48,10 @@ def compile_cohort(
             if name in resolved.problems:
                 raise Unusable(resolved.problems[name])
         find_matches(engine, tables, design, resolved)
-        keys, dense, has_outage = find_patients(engine, tables, design, resolved)
+        keys, dense, has_outage, gaps = find_patients(engine, tables, design, resolved, access)
+        losses = tuple(find_losses(engine, design, resolved, gaps, source.accept))
+        for used in ("starts", "persons", "deaths", "periods", "observed"):
+            engine.run(f"DROP TABLE {used}")
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
         records.gather(engine, tables, design, resolved, access)
@@ -67,6 +71,7 @@ def compile_cohort(
             has_deaths=tables.has_rows(cdm.DEATH),
             has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
+            losses=losses,
         )
     checked.write(folder / "members", resolved.members.values())
     edges = accumulate(map(len, resolved.members.values()), initial=0)

@@ -167,8 +167,8 @@ class FileStore:
     def has(self, table: cdm.CdmTable) -> bool:
         return table.name in self._files
 
-    def columns(self, table: cdm.CdmTable) -> Collection[str]:
-        return {column for part in self._parts(table) for column in part.columns}
+    def columns(self, table: cdm.CdmTable) -> list[Collection[str]]:
+        return [part.columns for part in self._parts(table)]
 
     def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
         if table.name not in self._views:

@@ -5,8 +5,6 @@ It leaves the table `matches (place, person, day, last_day, domain, value, unit)
 
 from collections.abc import Iterable
 
-from msgspec import UNSET
-
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
@@ -21,7 +19,7 @@ _LAST_DAYS: dict[Domain, str] = {
 
 
 def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> None:
-    lasting = _lasting_sets(design)
+    lasting = design.lasting
     others = {*design.qualified, *design.censoring, *lasting}.difference(design.arms, resolved.problems)
     names = {*design.arms, *others}
     engine.run(
@@ -56,15 +54,6 @@ def value_and_unit(table: cdm.CdmTable) -> str:
     if "value" not in table.fields:
         return "NULL, NULL"
     return "CASE WHEN isfinite(try_cast(value AS FLOAT)) THEN value::FLOAT + 0 END, coalesce(unit, 0)"
-
-
-def _lasting_sets(design: Design) -> set[str]:
-    """Those whose records' ends matter."""
-    names = {each.during for each in design.concepts.values() if each.during}
-    names |= {each.concepts for each in design.lookbacks.values() if each.take == "days"}
-    if design.index.washout_days is not UNSET or (design.new_users and design.new_users.on_treatment):
-        names |= {*design.arms}
-    return names
 
 
 def _has_result(design: Design, table: cdm.CdmTable) -> str:

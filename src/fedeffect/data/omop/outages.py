@@ -1,10 +1,11 @@
-"""Finds the months in which a table of outcomes has no records, though observation periods go on.
+"""Finds the months in which a table has next to no records, though observation periods go on.
 
-Such time would count as free of events. It is taken out of everyone's observation periods instead.
+Such time would count as free of events, and of history. Patients are compared at the same stage, in days from
+their day 0, so a stage at which records are rare is no outage. journal/seeing-and-counting.md has the limits.
 """
 
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,60 +13,163 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.exact.maths import log, total
 
 WITNESSES = 20_000
 """The patients whose records are read for this."""
-_LEAST_DAYS = 62  # so that holidays, and dates that are rounded to the month, are no outage
-_LEAST_EXPECTED = 30.0
-"""The patient-days with a record that a gap would have held, at the rate of the follow-up outside it."""
-_FIRST_RECORDS = 200_000  # which mostly leave no gap, and so spare a scan
+LEAST_DAYS = 62  # so that holidays, and dates that are rounded to the month, are no outage
+_LEAST_EVIDENCE = 20.0  # the logarithm of a likelihood ratio
+_SPELL_DAYS = 91  # within which one patient's records count as one piece of evidence
+_A_DATE = 2  # the most pieces of evidence that one date gives, since records may come in batches
+_TRICKLE, _LULL = 0.1, 0.4  # shares of the usual rate: of a feed that has failed, and of a quiet time
+_EDGE_DAYS = 180  # on each side of the start or end of a trickle
+_MOST_TRICKLES = 4
 _EVER = 2**30
 
-Outage = tuple[int, int]
-"""The last day with a record before it, and the first after it."""
+Days = NDArray[np.int64]
+
+
+class Outage(NamedTuple):
+    paused: int  # the last day with records before it
+    resumed: int
+
+    def in_words(self) -> str:
+        before, after = (np.datetime64(day, "D") for day in self)
+        if self.paused == -_EVER:
+            return f"before {after}"
+        return f"after {before}" if self.resumed == _EVER else f"between {before} and {after}"
+
+
+class Witnesses(NamedTuple):
+    """A random sample of patients, each with the days of theirs that a study reads."""
+
+    person: Days
+    day0: Days
+    first_day: Days
+    last_day: Days
+
+    def days_in(self, outage: Outage) -> Days:
+        first, last = self._within(outage)
+        return np.maximum(last - first + 1, 0)
+
+    def at_stages(self, stages: Days, outage: Outage) -> Days:
+        """How many are at each stage during the outage."""
+        first, last = self._within(outage)
+        return _covering((first - self.day0)[first <= last], (last - self.day0)[first <= last], stages)
+
+    def _within(self, outage: Outage) -> tuple[Days, Days]:
+        return np.maximum(self.first_day, outage.paused + 1), np.minimum(self.last_day, outage.resumed - 1)
+
+
+class _Counts(NamedTuple):
+    """Of the witnesses' days that have a record, by date or by stage."""
+
+    at: Days  # in rising order
+    counts: Days
 
 
 def find_outages(
     engine: Engine,
     tables: Tables,
-    searched: Iterable[cdm.CdmTable],
-    witnesses: dict[str, NDArray[Any]],
+    table: cdm.CdmTable,
+    witnesses: Witnesses,
     among: Among,
+    studied: str = "false",
 ) -> list[Outage]:
-    """`witnesses` is a random sample of `among`: each one's person, day0 and last_day at risk."""
-    engine.put("witnesses", witnesses)
-    outages: list[Outage] = []
-    for table in searched:
-        records = f"FROM {tables.read(table, among)} JOIN witnesses USING (person) WHERE day IS NOT NULL"
-        some = engine.arrays(f"SELECT DISTINCT day FROM ({records} LIMIT {_FIRST_RECORDS}) ORDER BY day")
-        if not any(_outages(some["day"], _EVER, witnesses)):
-            continue
-        by_day = engine.arrays(
-            f"""SELECT day, count(DISTINCT person) FILTER (day > day0 AND day <= witnesses.last_day) AS seen
-            {records} GROUP BY day ORDER BY day"""
+    """The records that meet the condition `studied` may truly come and go, so they show no trickle."""
+    if not len(witnesses.person) or not tables.has_rows(table):
+        return []
+    dates, spells, by_date, by_stage = _count(engine, tables.read(table, among), witnesses, studied)
+    edges = np.concatenate([[-_EVER], dates.at, [_EVER]])
+    gaps = (Outage(*edges[at : at + 2].tolist()) for at in np.flatnonzero(np.diff(edges) > LEAST_DAYS))
+    found = [gap for gap in gaps if _evidence(witnesses, spells, gap, 0.0) >= _LEAST_EVIDENCE]
+    weight = min(spells.counts.sum() / max(by_stage.counts.sum(), 1), 1)
+    gaps_found = [*found]
+    for trickle in _sudden_drops(witnesses, by_date, weight):
+        inside = by_date.counts[(by_date.at > trickle.paused) & (by_date.at < trickle.resumed)].sum()
+        failed, quiet = (
+            _evidence(witnesses, by_stage, trickle, share) + inside * log(np.array([share]))[0]
+            for share in (_TRICKLE, _LULL)
         )
-        outages += _outages(by_day["day"], int(by_day["seen"].sum()), witnesses)
-    engine.run("DROP TABLE witnesses")
-    return outages
+        overlaps = (
+            Outage(max(trickle.paused, gap.paused), min(trickle.resumed, gap.resumed)) for gap in gaps_found
+        )
+        is_known = (
+            sum(witnesses.days_in(each).sum() for each in overlaps) > 0.9 * witnesses.days_in(trickle).sum()
+        )
+        if weight * (failed - quiet) >= _LEAST_EVIDENCE and not is_known:
+            found.append(trickle)
+    return found
 
 
-def outage_in_words(outage: Outage) -> str:
-    before, after = (np.datetime64(day, "D") for day in outage)
-    if outage[0] == -_EVER:
-        return f"before {after}"
-    return f"after {before}" if outage[1] == _EVER else f"between {before} and {after}"
+def _count(engine: Engine, records: str, witnesses: Witnesses, studied: str) -> Iterator[_Counts]:
+    """Every date; one day of each spell, by stage; and the days with other records than those studied.
+
+    Day 0 has a record by definition, so it counts only among the dates.
+    """
+    engine.put("witnesses", witnesses._asdict())
+    engine.run(
+        f"""CREATE TEMP TABLE witnessed AS SELECT person, day, day - day0 AS stage,
+            bool_or(stage <> 0 AND day BETWEEN first_day AND witnesses.last_day) AS is_read,
+            bool_or(NOT coalesce({studied}, false)) AS is_other
+        FROM {records} JOIN witnesses USING (person) WHERE day IS NOT NULL GROUP BY person, day, day0"""
+    )
+    by_lot = "((day::BIGINT + 1000000) * 2654435761 + abs(person % 1000003) * 40503) % 1000003"
+    for rows in (
+        "SELECT day FROM witnessed",
+        f"""SELECT stage FROM (
+            FROM witnessed WHERE is_read
+            QUALIFY row_number() OVER (PARTITION BY person, stage // {_SPELL_DAYS} ORDER BY {by_lot}) = 1
+        ) QUALIFY row_number() OVER (PARTITION BY day ORDER BY {by_lot}, person) <= {_A_DATE}""",
+        "SELECT day FROM witnessed WHERE is_read AND is_other",
+        "SELECT stage FROM witnessed WHERE is_read AND is_other",
+    ):
+        query = f"SELECT key::BIGINT AS key, count(*) AS days FROM ({rows}) keys(key) GROUP BY 1 ORDER BY 1"
+        yield _Counts(*engine.arrays(query).values())
+    engine.run("DROP TABLE witnesses; DROP TABLE witnessed")
 
 
-def _outages(days: NDArray[Any], records: int, witnesses: dict[str, NDArray[Any]]) -> Iterator[Outage]:
-    day0 = witnesses["day0"].astype(np.int64)
-    last_day = witnesses["last_day"].astype(np.int64)
-    at_risk = last_day - day0
-    edges = np.concatenate([[-_EVER], days, [_EVER]])
-    for at in np.flatnonzero(np.diff(edges) > _LEAST_DAYS):
-        before, after = edges[at : at + 2].tolist()
-        inside = np.maximum(np.minimum(last_day, after - 1) - np.maximum(day0, before), 0)
-        if not inside.any() or at_risk[inside == 0].max(initial=0) < at_risk.max():
-            continue  # with no whole follow-up outside it, it may be a stage at which events are rare
-        expected = records * int(inside.sum()) / int((at_risk - inside).sum())
-        if expected >= _LEAST_EXPECTED:
-            yield before, after
+def _evidence(witnesses: Witnesses, records: _Counts, outage: Outage, share: float) -> float:
+    """For a rate of that share of the usual one in the outage, from records that all lie outside it."""
+    if not witnesses.days_in(outage).any() or not len(records.at):
+        return 0.0
+    inside = witnesses.at_stages(records.at, outage) / witnesses.at_stages(records.at, Outage(-_EVER, _EVER))
+    return -float(total(records.counts * log(1 - (1 - share) * inside)))
+
+
+def _sudden_drops(witnesses: Witnesses, by_date: _Counts, weight: float) -> Iterator[Outage]:
+    """The longest spans of few records that begin and end at once. A table that grows by degrees has none."""
+    dates = np.arange(witnesses.first_day.min(), witnesses.last_day.max() + 1)
+    people = _covering(witnesses.first_day, witnesses.last_day, dates)
+    records = np.zeros(len(dates), np.int64)
+    records[by_date.at - dates[0]] = by_date.counts
+    lack = (_TRICKLE + _LULL) / 2 * people * (records.sum() / people.sum()) - records
+
+    def is_drop(outer: slice, inner: slice) -> bool | None:
+        """None if too few are observed beyond this edge to tell."""
+        if weight * people[outer].sum() * records.sum() < _LEAST_EVIDENCE * people.sum():
+            return None
+        return bool(
+            records[inner].sum() * people[outer].sum()
+            <= 2 * _TRICKLE * records[outer].sum() * people[inner].sum()
+        )
+
+    for _ in range(_MOST_TRICKLES):
+        sums = np.concatenate([[0], lack.cumsum()])
+        stop = int((sums - np.minimum.accumulate(sums)).argmax())
+        start = int(sums[: stop + 1].argmin())
+        if stop - start <= LEAST_DAYS:
+            return
+        lack[start:stop] = -records.sum()
+        begins = is_drop(
+            slice(max(start - _EDGE_DAYS, 0), start), slice(start, min(start + _EDGE_DAYS, stop))
+        )
+        ends = is_drop(slice(stop, stop + _EDGE_DAYS), slice(max(stop - _EDGE_DAYS, start), stop))
+        if True in (begins, ends) and False not in (begins, ends):
+            paused = int(dates[start]) - 1 if start else -_EVER
+            yield Outage(paused, int(dates[stop]) if stop < len(dates) else _EVER)
+
+
+def _covering(firsts: NDArray[Any], lasts: NDArray[Any], days: Days) -> Days:
+    """How many of those spans hold each day."""
+    return np.searchsorted(np.sort(firsts), days, "right") - np.searchsorted(np.sort(lasts), days)

@@ -1,11 +1,12 @@
 """Finds each patient's day 0, arm and follow-up.
 
 It leaves the table `cohort (row, person, day0, observed_from, at_risk)` of those who meet the design's rules,
-and `exposed (person)` of all who have a record that could be a day 0.
+and `exposed (person)` of all who have a record that could be a day 0, with their `persons`,
+ `deaths` and `starts`.
 """
 
 import datetime
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,18 +16,23 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.matches import in_sets
-from fedeffect.data.omop.outages import WITNESSES, Outage, find_outages
+from fedeffect.data.omop.outages import LEAST_DAYS, WITNESSES, Outage, Witnesses, find_outages
+from fedeffect.data.omop.periods import merged, observe
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.events import HISTORY_DOMAINS
 from fedeffect.study.omop.sections import Entry, OnTreatment
 
 _EPOCH = datetime.date(1970, 1, 1)
-_STARTERS = Among("person", "SELECT person FROM starts")
+_LEAST_LOOKBACK = 365  # days before day 0 in which outages are sought
+_IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
+"""Any other comes of a year that stands for unknown, as 0, 1900 and 9999 do."""
 EXPOSED = Among("person", "FROM exposed")
 """Any design of these arms has its cohort among them, so all can share their extracts."""
 
@@ -40,21 +46,20 @@ class Patients(NamedTuple):
     keys: Keys  # in rising order
     dense: Dense
     has_outage: bool
+    gaps: dict[str, list[Outage]]  # by outcome, the outages that end nobody's follow-up
 
 
-def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Patients:
-    _find_exposures(engine, design)
-    if design.index.washout_days is not UNSET:
-        _skip_to_eligible_start(engine, tables, design)
-    if design.entry:
-        _start_at_entry(engine, design.entry)
-    else:
-        _start_new_users(engine, design)
-    _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
-    keys, found = _in_order(_followed(engine, tables, design, ()))
-    outages = find_outages(engine, tables, _outcome_tables(design, resolved), _witnesses(found), EXPOSED)
-    if outages:
-        keys, found = _in_order(_followed(engine, tables, design, outages))
+def find_patients(
+    engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access
+) -> Patients:
+    _find_exposed(engine, tables, design)
+    observe(engine, tables, EXPOSED, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
+    engine.put("outages", {"paused": (), "resumed": (), "hides_past": (), "ends_follow_up": ()})
+    keys, found = _placed(engine, design)
+    gaps = _note_outages(engine, tables, design, resolved, access, _witnesses(design, found))
+    [(has_outage,)] = engine.rows("SELECT count(*) > 0 FROM outages")
+    if has_outage:
+        keys, found = _placed(engine, design)
     first, last = _study_period(design)
     found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
     if design.index.study_period:
@@ -62,9 +67,8 @@ def find_patients(engine: Engine, tables: Tables, design: Design, resolved: Reso
     rows = np.flatnonzero(found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD])
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
     engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
-    engine.run("DROP TABLE exposures; DROP TABLE starts; DROP TABLE ends")
     dense = {name: values.astype(np.float32) for name, values in found.items()}
-    return Patients(keys, dense, bool(outages))
+    return Patients(keys, dense, has_outage, gaps)
 
 
 def _study_period(design: Design) -> tuple[int, int]:
@@ -72,10 +76,70 @@ def _study_period(design: Design) -> tuple[int, int]:
     return (first - _EPOCH).days, (last - _EPOCH).days
 
 
-def _outcome_tables(design: Design, resolved: Resolved) -> list[cdm.CdmTable]:
-    found = [cdm.EVENTS[domain] for domain in resolved.domains_of(design.with_settings(design.outcomes))]
-    has_death = any(design.concepts[name].death for name in design.outcomes)
-    return [*found, cdm.DEATH] if has_death else found
+def _placed(engine: Engine, design: Design) -> tuple[Keys, _Found]:
+    """Every record of the two sets that decide the arms is among the `exposures`."""
+    engine.run(
+        f"""DROP TABLE IF EXISTS starts; CREATE TEMP TABLE exposures AS
+        SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
+        FROM matches WHERE {in_sets(design, design.arms)}"""
+    )
+    if design.index.washout_days is not UNSET:
+        _skip_to_eligible_start(engine, design)
+    if design.entry:
+        _start_at_entry(engine, design.entry)
+    else:
+        _start_new_users(engine, design)
+    _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
+    found = _followed(engine, design)
+    engine.run("DROP TABLE exposures; DROP TABLE ends")
+    return _in_order(found)
+
+
+def _note_outages(
+    engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access, witnesses: Witnesses
+) -> dict[str, list[Outage]]:
+    """Fills the table `outages`, and gives those that bear on other outcomes alone.
+
+    So the main outcome's cohort is the same whatever other outcomes the study has.
+    """
+
+    def tables_of(names: Iterable[str]) -> set[str]:
+        sets = design.with_settings(names)
+        found = {cdm.EVENTS[domain].name for domain in resolved.domains_of(sets)}
+        return found | {cdm.DEATH.name for name in sets if design.concepts[name].death}
+
+    main, *others = design.outcomes
+    follows_arms = design.entry or (design.new_users and design.new_users.on_treatment)
+    after = tables_of([main, *design.censoring, *(design.arms if follows_arms else ())])
+    idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
+    before = tables_of(design.concepts.keys() - idle) - {cdm.DEATH.name}
+    before |= {cdm.EVENTS[domain].name for domain in HISTORY_DOMAINS if domain in access.domains}
+    of_others = {name: tables_of([name]) - after for name in others}
+    gaps: dict[str, list[Outage]] = {name: [] for name in others}
+    for table in (each for each in cdm.TABLES if each.name in before.union(after, *of_others.values())):
+        studied = "concept IN (SELECT concept FROM members)" if "concept" in table.fields else "true"
+        for outage in find_outages(engine, tables, table, witnesses, EXPOSED, studied):
+            hides_past = table.name in before and _hides_past(outage, witnesses)
+            ends_follow_up = (
+                table.name in after and witnesses._replace(first_day=witnesses.day0).days_in(outage).any()
+            )
+            if hides_past or ends_follow_up:
+                engine.run(f"INSERT INTO outages VALUES {(*outage, int(hides_past), int(ends_follow_up))}")
+            for name in (name for name in others if table.name in of_others[name]):
+                gaps[name].append(outage)
+    return gaps
+
+
+def _hides_past(outage: Outage, witnesses: Witnesses) -> bool:
+    """A table may begin or end some weeks apart from the rest."""
+    return bool(
+        min(outage.resumed, witnesses.day0.max()) - max(outage.paused, witnesses.first_day.min()) > LEAST_DAYS
+    )
+
+
+def _seen_from(day: str) -> str:
+    """The first day of the unbroken observation that leads up to this one."""
+    return f"greatest(first_day, (SELECT max(resumed) FROM outages WHERE hides_past = 1 AND paused < {day}))"
 
 
 def _in_order(found: _Found) -> tuple[Keys, _Found]:
@@ -84,44 +148,32 @@ def _in_order(found: _Found) -> tuple[Keys, _Found]:
     return keys[order], {name: values[order] for name, values in found.items()}
 
 
-def _witnesses(found: _Found) -> _Found:
+def _witnesses(design: Design, found: _Found) -> Witnesses:
     rows = np.flatnonzero(found[columns.OBSERVED])[:WITNESSES]
-    day0 = found["day0"][rows]
-    return {
-        "person": found["person"][rows],
-        "day0": day0,
-        "last_day": day0 + found[columns.DAYS_AT_RISK][rows],
-    }
+    day0 = found["day0"][rows].astype(np.int64)
+    lookback = max(design.index.prior_observation_days, _LEAST_LOOKBACK)
+    first_day = day0 + np.maximum(found["observed_from"][rows], -lookback)
+    return Witnesses(found["person"][rows], day0, first_day, day0 + found[columns.DAYS_AT_RISK][rows])
 
 
-def merged(spans: str, gap: str) -> str:
-    """A query that joins each person's spans which leave at most `gap` days uncovered between them."""
-    return f"""SELECT person, min(first_day) AS first_day, max(last_day) AS last_day FROM (
-        SELECT *, count(*) FILTER (is_apart) OVER (PARTITION BY person ORDER BY first_day, last_day) AS run
-        FROM (
-            SELECT *, first_day - 1 - {gap} > max(last_day) OVER (
-                PARTITION BY person ORDER BY first_day, last_day
-                ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
-            ) AS is_apart
-            FROM (SELECT DISTINCT person, first_day, last_day FROM ({spans}) WHERE first_day <= last_day)
-        )
-    ) GROUP BY person, run"""
-
-
-def _find_exposures(engine: Engine, design: Design) -> None:
-    """Every record of the two sets that decide the arms."""
+def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
+    """Repeated rows of a person give the least of each value, so the earliest death ends all observation."""
+    openers = in_sets(design, design.openers)
+    engine.run(f"CREATE TEMP TABLE exposed AS SELECT DISTINCT person FROM matches WHERE {openers}")
     engine.run(
-        f"""CREATE TEMP TABLE exposures AS
-            SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
-            FROM matches WHERE {in_sets(design, design.arms)};
-        CREATE TEMP TABLE exposed AS SELECT DISTINCT person FROM exposures
-            WHERE is_first OR {design.entry is None}"""
+        f"""CREATE TEMP TABLE persons AS SELECT person, min(born) AS born, count(DISTINCT born) AS births,
+            min(sex) FILTER (list_contains($sexes, sex)) AS sex
+        FROM {tables.read(cdm.PERSON, EXPOSED)} GROUP BY person""",
+        sexes=list(cdm.SEX_CONCEPTS),
+    )
+    engine.run(
+        f"""CREATE TEMP TABLE deaths AS SELECT person, min(day) AS day
+        FROM {tables.read(cdm.DEATH, EXPOSED)} GROUP BY person"""
     )
 
 
-def _skip_to_eligible_start(engine: Engine, tables: Tables, design: Design) -> None:
+def _skip_to_eligible_start(engine: Engine, design: Design) -> None:
     """Forgets the exposures before the first that ends a washout, in the study period and in observation."""
-    periods = merged(f"FROM {tables.read(cdm.PERIOD, EXPOSED)}", "0")
     first, last = _study_period(design)
     engine.run(
         f"""DELETE FROM exposures USING (
@@ -130,9 +182,9 @@ def _skip_to_eligible_start(engine: Engine, tables: Tables, design: Design) -> N
                     PARTITION BY person ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
                 ) AS previous
                 FROM exposures WHERE is_first OR $either
-            ) JOIN ({periods}) USING (person)
+            ) JOIN observed USING (person)
             WHERE coalesce(day - previous > $washout, true) AND day BETWEEN $first AND $last
-                AND day BETWEEN first_day + $prior AND last_day
+                AND day BETWEEN {_seen_from("day")} + $prior AND last_day
             GROUP BY person
         ) eligible WHERE exposures.person = eligible.person AND day < day0""",
         either=design.new_users is not None,
@@ -188,43 +240,36 @@ def _end_treatment(engine: Engine, rule: OnTreatment | None) -> None:
     )
 
 
-def _followed(engine: Engine, tables: Tables, design: Design, outages: Sequence[Outage]) -> _Found:
-    """Repeated rows of a person give the least of each value, so the earliest death ends all observation."""
-    periods = merged(f"FROM {tables.read(cdm.PERIOD, _STARTERS)}", "0")
+def _followed(engine: Engine, design: Design) -> _Found:
     return engine.arrays(
-        f"""WITH people AS (
-            SELECT person, min(born) AS born, min(sex) FILTER (list_contains($sexes, sex)) AS sex
-            FROM {tables.read(cdm.PERSON, _STARTERS)} GROUP BY person
-        ), deaths AS (
-            SELECT person, min(day) AS death
-            FROM {tables.read(cdm.DEATH, _STARTERS)} GROUP BY person
-        ), censorings AS (
+        f"""WITH censorings AS (
             SELECT person, min(day) AS censored FROM matches JOIN starts USING (person)
             WHERE {in_sets(design, design.censoring)} AND day > day0 GROUP BY person
-        ), outages AS (
-            SELECT unnest($paused::INTEGER[]) AS paused, unnest($resumed::INTEGER[]) AS resumed
-        ), periods AS (
-            SELECT person,
-                greatest(first_day, (SELECT max(resumed) FROM outages WHERE paused < day0)) AS first_day,
-                least(last_day, (SELECT min(paused) FROM outages WHERE resumed > day0)) AS last_day
-            FROM ({periods}) JOIN starts USING (person)
+        ), spans AS (
+            SELECT person, {_seen_from("day0")} AS first_day, least(last_day, (
+                SELECT min(paused) FROM outages WHERE ends_follow_up = 1 AND resumed > day0
+            )) AS last_day
+            FROM observed JOIN starts USING (person)
             WHERE day0 BETWEEN first_day AND last_day
+        ), aged AS (
+            SELECT *, year(DATE '1970-01-01' + day0) AS year, year - born AS age
+            FROM starts JOIN persons USING (person)
         )
         SELECT person, day0, coalesce(first_day - day0, 0) AS observed_from,
             is_one_drug AS {columns.ONE_DRUG},
             coalesce(day0 BETWEEN first_day + $prior AND least(last_day, death), false) AS {columns.OBSERVED},
             treated::FLOAT AS {columns.TREATED},
             treated_on::FLOAT AS {columns.DAYS_TO_TREATMENT},
-            year(DATE '1970-01-01' + day0) AS {columns.INDEX_YEAR},
-            ({columns.INDEX_YEAR} - born)::FLOAT AS {columns.AGE},
+            year AS {columns.INDEX_YEAR},
+            CASE WHEN {_IS_AGE} THEN age::FLOAT END AS {columns.AGE},
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
-            CASE WHEN {columns.OBSERVED} THEN least(day0 + $horizon, last_day, death, stopped, censored) -
-            day0 ELSE 0 END AS {columns.DAYS_AT_RISK}, {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0
-            + {columns.DAYS_AT_RISK} AS {columns.DIED} FROM starts JOIN people USING (person) LEFT JOIN deaths
-            USING (person) LEFT JOIN periods USING (person) LEFT JOIN ends USING (person) LEFT JOIN censorings
-            USING (person)""",
-        paused=[before for before, _ in outages],
-        resumed=[after for _, after in outages],
+            CASE WHEN {columns.OBSERVED}
+                THEN least(day0 + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
+            END AS {columns.DAYS_AT_RISK},
+            {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + {columns.DAYS_AT_RISK} AS {columns.DIED}
+        FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
+            LEFT JOIN spans USING (person) LEFT JOIN ends USING (person)
+            LEFT JOIN censorings USING (person)""",
         sexes=list(cdm.SEX_CONCEPTS),
         prior=design.index.prior_observation_days,
         horizon=design.horizon,

@@ -67,16 +67,16 @@ class SchemaStore:
     def has(self, table: cdm.CdmTable) -> bool:
         return table.name in self._columns
 
-    def columns(self, table: cdm.CdmTable) -> Collection[str]:
+    def columns(self, table: cdm.CdmTable) -> list[Collection[str]]:
         fields.check_columns(table, self._columns[table.name], self._names[table.name])
-        return self._columns[table.name].keys()
+        return [self._columns[table.name]]
 
     def relation(self, table: cdm.CdmTable, among: Among | None) -> str:
         """Tables of events are read one at a time, so each takes the place of the last."""
         self.looked_at.add(table.name)
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
-        read = [field.column for field in table.fields.values() if field.column in self.columns(table)]
+        read = [field.column for field in table.fields.values() if field.column in self.columns(table)[0]]
         moved = [name for name in read if self._is_moved(table, columns[name])]
         selected = [f"{columns[name].copied} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"

@@ -13,13 +13,14 @@ from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
 from fedeffect.data.omop.matches import in_sets, value_and_unit
-from fedeffect.data.omop.patients import EXPOSED, merged
-from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.patients import EXPOSED
+from fedeffect.data.omop.periods import merged
+from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
-from fedeffect.exact.message import sha256
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
@@ -56,7 +57,7 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
         f"(after BETWEEN {first:d} AND {last:d})::INT * {1 << at}" for at, (first, last) in enumerate(spans)
     ]
     is_near = f"after BETWEEN {min(map(min, spans)):d} AND {max(map(max, spans)):d}"
-    searched = set(HISTORY_DOMAINS).intersection(access.domains).union(*resolved.domains.values())
+    searched = set(HISTORY_DOMAINS).intersection(access.domains).union(resolved.domains_of(design.concepts))
     for domain in sorted(searched):
         table = cdm.EVENTS[domain]
         windows = (
@@ -73,14 +74,11 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
             domain=DOMAINS.index(domain),
         )
     qualified = in_sets(design, design.qualified)
-    left_out = design.with_settings(design.arms).union(design.index.excluded_covariates or ())
     engine.run(
         f"""CREATE TEMP TABLE named AS SELECT place, row, day, domain, value, unit
             FROM records JOIN members USING (concept) WHERE NOT {qualified}
             UNION ALL SELECT place, row, day - day0, domain, value, unit
             FROM matches JOIN cohort USING (person) WHERE {qualified} AND day <= day0 + at_risk;
-        CREATE TEMP TABLE arms AS
-            SELECT concept FROM members WHERE {in_sets(design, left_out)};
         CREATE TEMP VIEW covariates AS FROM records
         WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
     )
@@ -124,41 +122,25 @@ def set_patients(engine: Engine, design: Design) -> dict[str, int]:
 def outcome_patients(
     engine: Engine, tables: Tables, design: Design, resolved: Resolved
 ) -> dict[str, _Struck]:
-    """Over the whole database, for `Provenance.outcomes`. A plain set is counted once for all studies."""
-    parts = {
-        domain: frozenset(tables.parts(cdm.EVENTS[domain])) for domain in resolved.domains_of(design.outcomes)
+    """Over the whole database, for `Provenance.outcomes`."""
+    tallies = {name: resolved.tallies.get(name, Tally()) for name in design.outcomes}
+    found: dict[str, _Struck] = {
+        name: (tally.dated, tally.domains[-1] if tally.dated else None) for name, tally in tallies.items()
     }
-    keys = {
-        name: (
-            sha256(resolved.members[name].tobytes()),
-            *((each, parts[each]) for each in resolved.domains_of([name])),
-        )
-        for name in resolved.members.keys() & {*design.outcomes} - {*design.qualified}
-    }
-    found = {name: tables.counts[key] for name, key in keys.items() if key in tables.counts}
-    found |= _struck(engine, tables, design, resolved, {*design.outcomes} - found.keys())
-    tables.counts.update({key: found[name] for name, key in keys.items()})
-    return {name: found[name] for name in design.outcomes}
+    return found | _qualified_patients(engine, tables, design, {*design.outcomes} & {*design.qualified})
 
 
-def _struck(
-    engine: Engine, tables: Tables, design: Design, resolved: Resolved, names: set[str]
+def _qualified_patients(
+    engine: Engine, tables: Tables, design: Design, names: set[str]
 ) -> dict[str, _Struck]:
     """Deaths do not count towards a composite, or they would hide a site that never codes its other parts."""
-    plain = names.difference(design.qualified)
-    members = f"FROM members WHERE {in_sets(design, plain)}"
+    if not names:
+        return {}
     engine.run(
-        f"""CREATE TEMP TABLE struck AS SELECT DISTINCT place, person, domain FROM matches
-        WHERE {in_sets(design, names - plain)}
-            AND (domain IS NOT NULL OR place NOT IN (SELECT place FROM members))"""
+        f"""CREATE TEMP TABLE struck AS SELECT DISTINCT place, person, domain
+        FROM matches SEMI JOIN {tables.read(cdm.PERSON)} USING (person)
+        WHERE {in_sets(design, names)} AND (domain IS NOT NULL OR place NOT IN (SELECT place FROM members))"""
     )
-    for domain in resolved.domains_of(plain):
-        records = tables.read(cdm.EVENTS[domain], Among("concept", f"SELECT concept {members}"))
-        engine.run(
-            f"""INSERT INTO struck SELECT DISTINCT place, person, $domain
-            FROM {records} JOIN ({members}) USING (concept) WHERE day IS NOT NULL""",
-            domain=DOMAINS.index(domain),
-        )
     commonest_last = engine.rows(
         "SELECT place, domain, count(person) FROM struck GROUP BY ALL ORDER BY count(*), domain"
     )

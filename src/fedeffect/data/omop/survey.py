@@ -7,11 +7,12 @@ import numpy as np
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
+from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.outages import find_outages, outage_in_words
-from fedeffect.data.omop.patients import merged
+from fedeffect.data.omop.outages import Witnesses, find_outages
+from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.events import HISTORY_DOMAINS
@@ -26,7 +27,6 @@ _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
 _PERSON_BYTES = 5120  # about 300 records, before they are compressed
 _MANY_UNMAPPED = 0.1  # a judgement
 _HISTORY_TABLES = {cdm.EVENTS[domain].name for domain in HISTORY_DOMAINS}
-_DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date
 
 
 class Sample(NamedTuple):
@@ -56,6 +56,8 @@ class Coverage(NamedTuple):
 class Survey(NamedTuple):
     coverages: dict[str, Coverage]
     inventory: Inventory
+    unenforceable: dict[int, str]
+    """If the policy has any such bar, the inventory may show what it forbids."""
 
 
 class Fault(NamedTuple):
@@ -98,7 +100,11 @@ def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
             f"""INSERT INTO bulk.held SELECT {source}, row, {concept}, day
             FROM {tables.read(table, _SAMPLED)} JOIN sampled USING (person)"""
         )
-    return Survey(_coverages(engine, tables, dated, sample), _inventory(engine, tables, access, sample))
+    return Survey(
+        _coverages(engine, tables, dated, sample),
+        _inventory(engine, tables, access, sample),
+        unenforceable(engine, tables, access),
+    )
 
 
 def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -> Inventory:
@@ -141,14 +147,10 @@ def _coverages(
 
     For `person` and `observation_period`, it is the share of the other's people that each has.
     """
-    engine.run(
-        f"""CREATE TEMP TABLE periods AS FROM {tables.read(cdm.PERIOD)};
-        CREATE TEMP TABLE observed AS SELECT row, first_day, last_day
-            FROM ({merged(f"FROM periods WHERE {_IN_SAMPLE}", "0")}) JOIN sampled USING (person)"""
-    )
+    observe(engine, tables, _SAMPLED, dated)
     [(listed, known)] = engine.rows(
-        """SELECT count(*), count(*) FILTER (person IN (FROM people))
-        FROM (SELECT DISTINCT person FROM periods)"""
+        f"""SELECT count(*), count(*) FILTER (person IN (FROM people))
+        FROM (SELECT DISTINCT person FROM {tables.read(cdm.PERIOD)})"""
     )
     found = {
         cdm.PERSON.name: Coverage(known, known / max(listed, 1)),
@@ -158,7 +160,8 @@ def _coverages(
     for source, table in enumerate(dated):
         [(people, covered)] = engine.rows(
             f"""SELECT count(DISTINCT row), count(*) FROM (
-                SELECT DISTINCT row, day // 365 FROM held JOIN observed USING (row)
+                SELECT DISTINCT row, day // 365
+                FROM held JOIN sampled USING (row) JOIN observed USING (person)
                 WHERE source = {source} AND day BETWEEN first_day AND last_day
             )"""
         )
@@ -171,13 +174,17 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     missing = {
         cdm.DEATH.name: "Nobody counts as having died.",
         cdm.CONCEPT.name: "A study's concept ids cannot be checked.",
-        cdm.ANCESTOR.name: "Each concept stands for itself alone, so a drug's products will not match it.",
         **{cdm.EVENTS[domain].name: "Studies cannot adjust for it." for domain in HISTORY_DOMAINS},
     }
     for table in cdm.TABLES:
         if table.name in missing and not tables.has(table):
             yield Fault(table.name, f"There is no such table. {missing[table.name]}")
-    yield from _of_periods(engine, tables)
+    if not tables.has_rows(cdm.ANCESTOR):
+        yield Fault(cdm.ANCESTOR.name, "It is absent or empty. No concept set with descendants can be used.")
+    dated = [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
+    yield from _of_periods(engine, tables, dated)
+    for table in dated:
+        yield from _of_unusable(engine, tables, table)
     engine.run(f"CREATE TEMP TABLE deaths AS FROM {tables.read(cdm.DEATH, _SAMPLED)} WHERE {_IN_SAMPLE}")
     [(conflicts,)] = engine.rows(
         "SELECT count(*) FROM (FROM deaths SELECT 1 GROUP BY person HAVING min(day) < max(day))"
@@ -186,38 +193,65 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
         yield Fault(
             cdm.DEATH.name, f"People with several dates of death: {conflicts:,}. The earliest is used."
         )
+    [(late,)] = engine.rows(
+        """SELECT count(DISTINCT person) FROM deaths JOIN (
+            SELECT person, max(last_day) AS last_day FROM observed GROUP BY person
+        ) USING (person) WHERE day > last_day"""
+    )
+    if late:
+        yield Fault(
+            cdm.DEATH.name, f"Deaths after the last observation period, which no study counts: {late:,}."
+        )
     for domain in access.domains:
         if tables.has(cdm.EVENTS[domain]):
             yield from _of_events(engine, tables, cdm.EVENTS[domain])
-    yield from _of_outages(engine, tables, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
+    yield from _of_outages(engine, tables, dated)
 
 
 def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -> Iterator[Fault]:
     """Those that a study would find if it followed each person for a year from a random day."""
-    witnesses = engine.arrays(
+    found = engine.arrays(
         f"""SELECT DISTINCT ON (person) person,
             first_day + (hash(person, first_day) % (last_day - first_day + 1))::INTEGER AS day0,
             least(day0 + 365, last_day) AS last_day
         FROM periods WHERE {_IN_SAMPLE} AND first_day <= last_day ORDER BY person, hash(first_day)"""
     )
+    witnesses = Witnesses(*(found[name].astype(np.int64) for name in ("person", "day0", "day0", "last_day")))
     for table in dated:
-        for outage in find_outages(engine, tables, [table], witnesses, _SAMPLED):
+        for outage in find_outages(engine, tables, table, witnesses, _SAMPLED):
             yield Fault(
                 table.name,
-                f"It has no records {outage_in_words(outage)}, though observation periods go on. A study of "
-                "an outcome in this table counts nobody as observed then.",
+                f"It has no records {outage.in_words()}, or next to none, though observation periods go "
+                "on. A study that reads this table counts nobody as observed then.",
             )
 
 
-def _of_periods(engine: Engine, tables: Tables) -> Iterator[Fault]:
-    engine.run(f"CREATE TEMP TABLE periods AS FROM {tables.read(cdm.PERIOD)}")
-    sound = f"FROM periods WHERE {_IN_SAMPLE} AND first_day <= last_day"
+def _of_unusable(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[Fault]:
+    """In the whole table, since a record of nobody is in no sample."""
+    [(undated, misdated, unjoined)] = engine.rows(
+        f"""SELECT count(*) - count(day), count(day) FILTER ({cdm.IS_UNDATED}),
+            count(*) - count(people.person)
+        FROM {tables.read(table)} LEFT JOIN people USING (person)"""
+    )
+    if undated:
+        yield Fault(table.name, f"Records with no date, which are left out: {undated:,}.")
+    if misdated:
+        message = f"Records with a date that may stand for unknown, such as 1970-01-01: {misdated:,}."
+        yield Fault(table.name, message, False)
+    if unjoined:
+        yield Fault(table.name, f"Records of nobody in person, which are left out: {unjoined:,}.")
+
+
+def _of_periods(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -> Iterator[Fault]:
+    unended = observe(engine, tables, _SAMPLED, dated)
     [(strangers, unobserved, joined)] = engine.rows(
-        f"""SELECT (SELECT count(*) FROM periods ANTI JOIN people USING (person)),
-            (SELECT count(*) FROM sampled ANTI JOIN ({sound}) USING (person)),
-            (SELECT count(*) {sound}) - (SELECT count(*) FROM ({merged(sound, "0")}))"""
+        f"""SELECT (SELECT count(*) FROM {tables.read(cdm.PERIOD)} ANTI JOIN people USING (person)),
+            (SELECT count(*) FROM sampled ANTI JOIN observed USING (person)),
+            (SELECT count(*) FROM periods WHERE first_day <= last_day) - (SELECT count(*) FROM observed)"""
     )
     name = cdm.PERIOD.name
+    if unended:
+        yield Fault(name, f"Periods with no end, which last as long as the records do: {unended:,}.", False)
     if strangers:
         yield Fault(name, f"Rows of people who are not in person, which are left out: {strangers:,}.")
     if unobserved:
@@ -232,9 +266,9 @@ def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[
     is_open = "coalesce(last_day < day, true)" if "supply" in table.fields else "false"
     has_supply = "supply > 0" if "supply" in table.fields else "false"
     has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
-    [(records, unmapped, undated, posthumous, open_ended, supplied, unitless)] = engine.rows(
-        f"""SELECT count(*), count(*) FILTER (coalesce(concept, 0) = 0), count(*) FILTER (day IS NULL),
-            count(DISTINCT person) FILTER (day > death + {_DAYS_AFTER_DEATH}), count(*) FILTER ({is_open}),
+    [(records, unmapped, posthumous, open_ended, supplied, unitless)] = engine.rows(
+        f"""SELECT count(*), count(*) FILTER (coalesce(concept, 0) = 0),
+            count(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}), count(*) FILTER ({is_open}),
             count(*) FILTER ({is_open} AND {has_supply}), count(*) FILTER ({has_no_unit})
         FROM {tables.read(table, _SAMPLED)}
             LEFT JOIN (SELECT person, min(day) AS death FROM deaths GROUP BY person) USING (person)
@@ -245,10 +279,8 @@ def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[
     if unmapped:
         message = f"{unmapped / records:.1%} of {records:,} records have concept 0, which no study can match."
         yield Fault(table.name, message, unmapped >= _MANY_UNMAPPED * records)
-    if undated:
-        yield Fault(table.name, f"Records with no date, which are left out: {undated:,}.")
     if posthumous:
-        message = f"People with records over {_DAYS_AFTER_DEATH} days after their death: {posthumous:,}."
+        message = f"People with records over {cdm.DAYS_AFTER_DEATH} days after their death: {posthumous:,}."
         yield Fault(table.name, f"{message} Follow-up ends at death, so check those dates.")
     if open_ended:
         message = f"Exposures with no usable end date: {open_ended:,}. Of those, {supplied:,} last for their"

@@ -18,8 +18,8 @@ class Among(NamedTuple):
 class Store(Protocol):
     def has(self, table: CdmTable) -> bool: ...
 
-    def columns(self, table: CdmTable) -> Collection[str]:
-        """In lower case. Raises TableError if any part of the table lacks one that it must have."""
+    def columns(self, table: CdmTable) -> list[Collection[str]]:
+        """Of each part, in lower case. Raises TableError if any lacks one that the table must have."""
 
     def relation(self, table: CdmTable, among: Among | None) -> str:
         """The name of a relation that has the table's fields."""
@@ -45,7 +45,14 @@ class Tables:
 
     def has(self, table: CdmTable, field: str | None = None) -> bool:
         is_there = self._store.has(table)
-        return is_there and (field is None or table.fields[field].column in self._store.columns(table))
+        return is_there and (field is None or any(self._parts_with(table, field)))
+
+    def has_in_part(self, table: CdmTable, field: str) -> bool:
+        """Whether some parts have its column, and some do not."""
+        return self.has(table, field) and not all(self._parts_with(table, field))
+
+    def _parts_with(self, table: CdmTable, field: str) -> list[bool]:
+        return [table.fields[field].column in columns for columns in self._store.columns(table)]
 
     def has_rows(self, table: CdmTable) -> bool:
         return self.has(table) and self._store.has_rows(table)
@@ -56,6 +63,10 @@ class Tables:
 
     def read(self, table: CdmTable, among: Among | None = None) -> str:
         """A subquery with the table's fields. A table that is absent has no rows."""
+        return self.scan(table, among)
+
+    def scan(self, table: CdmTable, among: Among | None) -> str:
+        """The same, for rows that no later study will ask for."""
         if not self.has(table):
             blanks = (f"NULL::{SQL_TYPES[field.kind]} AS {name}" for name, field in table.fields.items())
             return f"(SELECT {', '.join(blanks)} WHERE false)"

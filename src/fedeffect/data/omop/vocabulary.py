@@ -1,21 +1,30 @@
 """Resolves a design's concept sets in a site's own vocabulary.
 
-It leaves two tables: `members (place, concept)`, by each set's place in the design, and `barred (concept)`.
+It leaves the tables `members (place, concept)`, by each set's place in the design, `barred (concept)`, and
+`arms (concept)`, which has those that are left out of the history.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.bars import unenforceable
+from fedeffect.data.omop.census import DEATHS, Tally, take_census
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.manifest import Access, Problem
+from fedeffect.data.omop.manifest import Access, Problem, Unusable
+from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.omop.sections import ConceptSet
+
+_UNENFORCEABLE = (
+    "The site cannot apply its policy, which bars a concept whose descendants its vocabulary does not give. "
+    "`fedeffect site check` at the hospital says which."
+)
 
 
 @dataclass(frozen=True)
@@ -23,90 +32,89 @@ class Resolved:
     members: dict[str, NDArray[np.int64]]
     """The concepts of each set that can be used, in rising order."""
     domains: dict[str, set[Domain]]
-    """The tables in which each set's records can be."""
+    """Those of each set's concepts, and any other that holds its records, as after a change of vocabulary."""
+    tallies: dict[str, Tally]
+    deaths: Tally
     problems: dict[str, Problem]
+    unfilled: dict[str, Domain]
+    """For some outcomes, a domain of their concepts whose table has no rows."""
 
     def domains_of(self, names: Iterable[str]) -> list[Domain]:
         return sorted({domain for name in names for domain in self.domains.get(name, ())})
 
 
 def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> Resolved:
+    """Raises `Unusable` if the policy cannot be applied."""
+    if unenforceable(engine, tables, access):
+        raise Unusable(Problem(_UNENFORCEABLE, is_denied=True))
     _expand(engine, tables, list(design.concepts.values()), access)
+    engine.run(
+        "CREATE TEMP TABLE arms AS SELECT concept FROM members WHERE list_contains($places::BIGINT[], place)",
+        places=design.places(design.unadjusted),
+    )
+    sight = _look(engine, tables, design, access)
+    barred = {concept for (concept,) in engine.rows("FROM barred")}
+    expanded = engine.rows(
+        """SELECT place, list(DISTINCT concept ORDER BY concept), list(DISTINCT domain),
+            bool_or(concept IN (FROM barred))
+        FROM members LEFT JOIN described USING (concept) GROUP BY place"""
+    )
+    by_place = {place: rest for place, *rest in expanded}
+    places = {name: place for place, name in enumerate(design.concepts)}
+    members, placed = {}, {}
+    problems: dict[str, Problem] = {}
+    for name, concepts in sorted(design.concepts.items(), key=lambda each: bool(each[1].during)):
+        ids, domains, is_barred = by_place.get(places[name], ([], [], False))
+        needed = set(DOMAINS).intersection(domains)
+        fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
+        denied = f"The site's policy does not allow the concept set {name!r}."
+        if is_barred or barred.intersection(concepts.results):
+            problems[name] = Problem(denied, is_denied=True)
+        elif closed := needed.difference(access.domains):
+            problems[name] = Problem(f"{denied} It has concepts of the domain {min(closed)}.", is_denied=True)
+        elif concepts.during in problems:
+            problems[name] = problems[concepts.during]
+        elif fault:
+            problems[name] = Problem(f"The concept set {name!r} cannot be used here: {fault}")
+        else:
+            members[name] = np.array(ids, np.int64)
+            placed[name] = needed
+    engine.run(
+        "DELETE FROM members WHERE list_contains($places::BIGINT[], place)", places=design.places(problems)
+    )
+    census = take_census(engine, tables, {places[name]: ids for name, ids in members.items()}, sight.filled)
+    tallies = {name: census[places[name]] for name in members}
+    held = {name: placed[name].union(tallies[name].domains) for name in members}
+    unfilled = {
+        name: min(lacking)
+        for name in design.outcomes
+        if (lacking := placed.get(name, set()).difference(sight.filled))
+    }
+    return Resolved(members, held, tallies, census[DEATHS], problems, unfilled)
+
+
+def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sight:
     among = Among("concept", "SELECT concept FROM members UNION SELECT id FROM listed")
     engine.run(
         f"""CREATE TEMP TABLE described AS SELECT concept, lower(domain) AS domain, standard
         FROM {tables.read(cdm.CONCEPT, among)} WHERE concept IN ({among.query})"""
     )
-    described = engine.rows(
-        "SELECT concept, domain, standard FROM described WHERE concept IN (SELECT id FROM listed)"
-    )
-    domain_of = {concept: domain for concept, domain, _ in described}
-    known = {*domain_of, *(concept for (concept,) in engine.rows("SELECT DISTINCT ancestor FROM lineage"))}
-    results = [result for each in design.concepts.values() for result in each.results]
-    if results:
-        known.update(names_of(engine, tables, results))
-    barred = {concept for (concept,) in engine.rows("FROM barred")}
-    retired = {concept for concept, _, standard in described if standard is None}
-    retired = retired if tables.has(cdm.CONCEPT, "standard") else set()
-    members = engine.rows(
-        """SELECT place, list(DISTINCT concept ORDER BY concept), list(DISTINCT domain),
-            bool_or(concept IN (FROM barred))
-        FROM members LEFT JOIN described USING (concept) GROUP BY place"""
-    )
-    by_place = {place: rest for place, *rest in members}
-    present = [domain for domain in access.domains if tables.has(cdm.EVENTS[domain])]
-    resolved = Resolved({}, {}, {})
-    settings_first = sorted(enumerate(design.concepts.items()), key=lambda each: bool(each[1][1].during))
-    for place, (name, concepts) in settings_first:
-        ids, domains, is_barred = by_place.get(place, ([], [], False))
-        included = concepts.included
-        needed = set(DOMAINS).intersection(map(domain_of.get, included))
-        listed = (*included, *concepts.results)
-        missing = [concept for concept in listed if concept not in known and tables.has(cdm.CONCEPT)]
-        fault = _fault(missing, retired.intersection(included), needed.difference(present))
-        if included and not ids:
-            fault = fault or "it excludes every concept that it includes."
-        fault = fault or _unrecorded(tables, concepts, needed, resolved)
-        if is_barred or barred.intersection(concepts.results) or not needed <= {*access.domains}:
-            reason = f"The site's policy does not allow the concept set {name!r}."
-            resolved.problems[name] = Problem(reason, is_denied=True)
-        elif concepts.during in resolved.problems:
-            resolved.problems[name] = resolved.problems[concepts.during]
-        elif fault:
-            resolved.problems[name] = Problem(f"The concept set {name!r} cannot be used here: {fault}")
-        else:
-            resolved.members[name] = np.array(ids, np.int64)
-            is_placed = {*domains} <= {*DOMAINS}
-            resolved.domains[name] = {each for each in present if each in domains or not is_placed}
-    unusable = [place for place, name in enumerate(design.concepts) if name in resolved.problems]
-    engine.run("DELETE FROM members WHERE list_contains($places::BIGINT[], place)", places=unusable)
-    return resolved
-
-
-def _fault(missing: list[int], retired: set[int], lacking: Collection[Domain]) -> str | None:
-    if missing:
-        return f"the site's vocabulary has no concept {missing[0]}. Check that id."
-    if retired:
-        return (
-            f"{min(retired)} is not a standard concept in the site's vocabulary. Use the one that it maps to."
+    unknown, retired = (
+        {concept for (concept,) in engine.rows(f"SELECT id FROM listed {others}")}
+        for others in (
+            "EXCEPT SELECT concept FROM described EXCEPT SELECT ancestor FROM lineage",
+            "INTERSECT SELECT concept FROM described WHERE standard IS NULL",
         )
-    if lacking:
-        return f"the site has no table {cdm.EVENTS[min(lacking)].name}."
-    return None
-
-
-def _unrecorded(tables: Tables, concepts: ConceptSet, needed: set[Domain], resolved: Resolved) -> str | None:
-    """What the set asks of a record that the site's tables cannot tell."""
-    if concepts.death and not tables.has_rows(cdm.DEATH):
-        return "the site's table death is absent or empty."
-    for table in (cdm.EVENTS[domain] for domain in sorted(needed)):
-        if concepts.results and "result" in table.fields and not tables.has(table, "result"):
-            return f"the site's table {table.name} has no column {table.fields['result'].column}."
-    if concepts.during in resolved.domains:
-        settings = (cdm.EVENTS[domain] for domain in resolved.domains[concepts.during])
-        if not any(map(tables.has_rows, settings)):
-            return f"the site's table for {concepts.during!r} is empty."
-    return None
+    )
+    if results := [result for each in design.concepts.values() for result in each.results]:
+        unknown.update({*results} - names_of(engine, tables, results).keys())
+    return Sight(
+        tables,
+        [domain for domain in access.domains if tables.has_rows(cdm.EVENTS[domain])],
+        unknown if tables.has(cdm.CONCEPT) else set(),
+        retired if tables.has(cdm.CONCEPT, "standard") else set(),
+        tables.has_rows(cdm.ANCESTOR),
+    )
 
 
 def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Access) -> None:

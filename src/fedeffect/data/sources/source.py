@@ -14,6 +14,19 @@ TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
 PARQUET_SUFFIXES = (".parquet", ".pq")
 STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
 
+LossKind = Literal[
+    "undated records",
+    "undated deaths",
+    "records of nobody",
+    "deaths of nobody",
+    "blank results",
+    "late deaths",
+    "early deaths",
+    "faulty periods",
+    "absent periods",
+    "shared ids",
+]
+
 
 class TableError(ValueError):
     """A table that cannot be read. The message is for the hospital's operator, and must not be released.
@@ -58,6 +71,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     schema: str | None = None
     """Of OMOP tables. Those of the vocabulary may be in a `vocabulary_schema` of their own."""
     vocabulary_schema: str | None = None
+    accept: tuple[LossKind, ...] = ()
+    """The faults of OMOP tables that the hospital has looked into, and says are harmless."""
     extract_date: datetime.date | None = None
 
     encoding: str = "utf-8"

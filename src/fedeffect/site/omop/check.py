@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from fedeffect.data.omop import survey, vocabulary
+from fedeffect.data.omop import bars, survey, vocabulary
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.source import Source
 from fedeffect.site.access.policy import Policy
@@ -16,6 +16,7 @@ def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
         sample = survey.draw_sample(engine, tables)
         vocabulary_version, _ = vocabulary.versions(engine, tables)
         barred = vocabulary.names_of(engine, tables, list(access.barred))
+        open_bars = bars.unenforceable(engine, tables, access)
         faults = list(survey.faults(engine, tables, access))
     overview = (
         f"The OMOP tables have {sample.people:,} people. Vocabulary: {vocabulary_version or 'not stated'}."
@@ -29,14 +30,11 @@ def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
         )
         findings.append(Finding("error", None, advice))
     for concept in access.barred:
-        if concept in barred:
+        if concept in barred and concept not in open_bars:
             findings.append(
                 Finding("note", None, f"{concept} {barred[concept]} is barred, with its descendants.")
             )
-        else:
-            findings.append(
-                Finding("error", None, f"policy.toml bars {concept}, which is not in the vocabulary.")
-            )
+    findings += [Finding("error", None, sentence) for sentence in open_bars.values()]
     return findings + [
         Finding("warning" if each.is_serious else "note", each.table, each.message) for each in faults
     ]

@@ -14,7 +14,7 @@ from fedeffect.disclosure.decisions import always_enough, are_enough, noise_room
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.messages.cohort.concept_counts import LONGEST_NAME, ROOM_BYTES, ConceptCount, ConceptCounts
 from fedeffect.messages.protocol import Limits
-from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.omop.cohorts import Cohorts, allowance
 from fedeffect.site.tables.snapshots import QUERY_EVERY_S
 from fedeffect.wire import api, site_api
@@ -47,7 +47,9 @@ class Offer:
         access = policy.omop_access()
         allowed = allowance(policy.resources)
         self._cohorts.refreshes.check_finished(source, access, allowed)
-        inventory = self._cohorts.refreshes.survey(source, access, allowed).inventory
+        _, inventory, unenforceable = self._cohorts.refreshes.survey(source, access, allowed)
+        if unenforceable:
+            raise PolicyError(min(unenforceable.values()))
         version = sha256(canonical_json(inventory))
         return site_api.Registration(
             rows=inventory.sample.people,

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
@@ -33,6 +33,30 @@ class Design(Struct, frozen=True):
         if isinstance(self.index, NewUsers):
             return self.index.target, self.index.comparator
         return self.index.event, self.index.treatment
+
+    @property
+    def openers(self) -> tuple[str, ...]:
+        """Those of them whose records can be a day 0."""
+        return self.arms[:1] if self.entry else self.arms
+
+    @property
+    def unadjusted(self) -> set[str]:
+        """Those that are left out of the history. An entry event is common to both arms, and may confound."""
+        treatments = (
+            self.with_settings(self.arms[1:]) - {self.arms[0]}
+            if self.entry
+            else self.with_settings(self.arms)
+        )
+        return treatments.union(self.index.excluded_covariates or ())
+
+    @property
+    def lasting(self) -> set[str]:
+        """Those whose records' ends matter."""
+        names = {each.during for each in self.concepts.values() if each.during}
+        names |= {each.concepts for each in self.lookbacks.values() if each.take == "days"}
+        if self.index.washout_days is not UNSET or (self.new_users and self.new_users.on_treatment):
+            names |= {*self.arms}
+        return names
 
     @property
     def landmark(self) -> int:

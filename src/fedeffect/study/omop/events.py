@@ -48,7 +48,16 @@ class History(Protocol):
         """It reads from the first of the rows to the last, so give it a block at a time."""
 
 
-class Provenance(Struct, frozen=True):
+class Loss(Struct, frozen=True):
+    """Records that a study needs, and that the site cannot use or cannot see."""
+
+    cause: str  # which may be released
+    concept_set: str | None  # None if it bears on the whole cohort
+    patients: int | None  # None if it is everyone's, whatever their records
+    tolerated: int  # the most patients that could not move the answer
+
+
+class Provenance(Struct, frozen=True, omit_defaults=True):
     """What a cohort was compiled from. Its counts are exact, and stay at the site."""
 
     vocabulary: str
@@ -72,9 +81,10 @@ class Provenance(Struct, frozen=True):
     has_deaths: bool
     """Whether their table has a row."""
     has_outage: bool
-    """Whether some months were taken out of observation, since a table of outcomes has no records in them."""
+    """Whether some months were taken out of observation, since a table has no records in them."""
     barred_hashes: tuple[int, ...]
     """Of the concepts that the policy lists as barred. The first bits of each are its cell."""
+    losses: tuple[Loss, ...] = ()
 
 
 class CohortTable(Table, Protocol):

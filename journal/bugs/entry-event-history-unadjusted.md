@@ -1,0 +1,9 @@
+# The kind of entry event was not adjusted for
+
+A tester of 0.5.0 found it (`entry_event_history_unadjusted`). The effect was 0.118 for 0.
+
+**Cause.** The event's concepts were left out of the history, as if they were an arm's.
+
+**Fix.** Only the treatment's are: see `Design.unadjusted`.
+
+**Test.** `test_an_entry_event_s_kind_and_earlier_episodes_are_history` in `tests/omop/test_lost_records.py`. The plain twin in `tests/omop/plain.py` had the same mistake, and is corrected.

@@ -1,0 +1,86 @@
+"""Counts each concept set's patients in the whole database, in whichever tables its records lie."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.exact.message import sha256
+from fedeffect.study.omop.events import DOMAINS, Domain
+
+DEATHS = -1
+"""The place at which the table of deaths is counted."""
+
+
+class Tally(NamedTuple):
+    """In patients. One who has sound records too counts by the share of theirs that have the fault."""
+
+    domains: tuple[Domain, ...] = ()  # that hold any record, the one with most patients last
+    patients: int = 0  # who are in `person`
+    dated: int = 0  # those of them with any date
+    undated: int = 0
+    resultless: int = 0  # whose measurements or observations have no coded result
+    strangers: int = 0  # ids that are not in `person`
+    nameless: int = 0  # records with no id
+
+
+def take_census(
+    engine: Engine, tables: Tables, sets: Mapping[int, NDArray[Any]], domains: Sequence[Domain]
+) -> dict[int, Tally]:
+    """`sets` has the concepts at some places of the table `members`. Each is counted once for all studies."""
+    read = (cdm.PERSON, cdm.DEATH, *(cdm.EVENTS[domain] for domain in domains))
+    state = sha256(repr([(table.name, *tables.parts(table)) for table in read]).encode())
+    keys = {place: (state, sha256(ids.tobytes())) for place, ids in sets.items()} | {DEATHS: (state, "")}
+    found = {place: tables.counts[key] for place, key in keys.items() if key in tables.counts}
+    if places := sorted(keys.keys() - found.keys()):
+        found |= dict.fromkeys(places, Tally()) | _counted(engine, tables, places, domains)
+        tables.counts.update({key: found[place] for place, key in keys.items()})
+    return found
+
+
+def _counted(
+    engine: Engine, tables: Tables, places: list[int], domains: Sequence[Domain]
+) -> dict[int, Tally]:
+    engine.run(
+        """CREATE TEMP TABLE tallied (
+            place SMALLINT, domain UTINYINT, person BIGINT, records INTEGER, dates INTEGER, undated INTEGER,
+            resultless INTEGER
+        )"""
+    )
+    counts = f"person, count(*), count(day), count(*) FILTER ({cdm.IS_UNDATED})"
+    if DEATHS in places:
+        deaths = tables.read(cdm.DEATH)
+        engine.run(f"INSERT INTO tallied SELECT {DEATHS}, NULL, {counts}, 0 FROM {deaths} GROUP BY person")
+    members = f"FROM members WHERE place IN ({', '.join(map(str, places))})"
+    for domain in domains:
+        table = cdm.EVENTS[domain]
+        is_resultless = "coalesce(result, 0) = 0" if "result" in table.fields else "false"
+        engine.run(
+            f"""INSERT INTO tallied SELECT place, $domain, {counts}, count(*) FILTER ({is_resultless})
+            FROM {tables.scan(table, Among("concept", f"SELECT concept {members}"))}
+                JOIN ({members}) USING (concept) GROUP BY place, person""",
+            domain=DOMAINS.index(domain),
+        )
+    held: dict[int, list[Domain]] = {place: [] for place in places}
+    for place, at in engine.rows(
+        """SELECT place, domain FROM tallied WHERE domain IS NOT NULL GROUP BY place, domain
+        ORDER BY count(*) FILTER (dates > 0), domain"""
+    ):
+        held[place].append(DOMAINS[at])
+    tallies = engine.rows(
+        f"""SELECT place, count(known), count(known) FILTER (dates > 0),
+            sum(undated) FILTER (known) // 1000, sum(resultless) FILTER (known) // 1000,
+            count(person) - count(known), sum(records) FILTER (person IS NULL)
+        FROM (
+            SELECT place, person, sum(records) AS records, sum(dates) AS dates,
+                1000 * sum(undated) // sum(records) AS undated,
+                1000 * sum(resultless) // sum(records) AS resultless
+            FROM tallied GROUP BY place, person
+        ) LEFT JOIN (SELECT DISTINCT person, true AS known FROM {tables.read(cdm.PERSON)}) USING (person)
+        GROUP BY place"""
+    )
+    engine.run("DROP TABLE tallied")
+    return {place: Tally(tuple(held[place]), *(each or 0 for each in rest)) for place, *rest in tallies}

@@ -1,0 +1,62 @@
+"""Works out when patients were observed.
+
+It leaves the table `periods (person, first_day, last_day)`, and `observed`, which has the sound ones merged.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.outages import LEAST_DAYS
+from fedeffect.data.omop.tables import Among, Tables
+
+_IS_OPEN = f"(last_day IS NULL OR last_day >= {cdm.NEVER})"
+_STRAY = 0.01  # of the records may be dated after the data end; a judgement
+_THIN = 0.1  # of the usual rate; a judgement
+
+
+def observe(engine: Engine, tables: Tables, among: Among, dated: Iterable[cdm.CdmTable]) -> int:
+    """A period with no end lasts as long as the `dated` tables go on. Gives the number of such periods."""
+    engine.run(f"CREATE TEMP TABLE periods AS FROM {tables.read(cdm.PERIOD, among)}")
+    [(unended,)] = engine.rows(f"SELECT count(*) FROM periods WHERE {_IS_OPEN}")
+    if unended:
+        end = _end_of_data(engine, tables, among, dated)
+        engine.run(f"UPDATE periods SET last_day = greatest(first_day, $last) WHERE {_IS_OPEN}", last=end)
+    engine.run(f"CREATE TEMP TABLE observed AS {merged('FROM periods', '0')}")
+    return int(unended)
+
+
+def _end_of_data(engine: Engine, tables: Tables, among: Among, dated: Iterable[cdm.CdmTable]) -> int:
+    """The last date, but for a few that lie apart or come thinly, as mistakes and appointments do."""
+    engine.run("CREATE TEMP TABLE dates (day INTEGER, records BIGINT)")
+    for table in (each for each in dated if each != cdm.DEATH):  # a registry of deaths may run further
+        engine.run(f"INSERT INTO dates SELECT day, count(*) FROM {tables.read(table, among)} GROUP BY day")
+    days, records = engine.arrays(
+        f"SELECT day, sum(records)::BIGINT FROM dates WHERE day < {cdm.NEVER} GROUP BY day ORDER BY day"
+    ).values()
+    engine.run("DROP TABLE dates")
+    if not len(days):
+        return 0
+    sums = np.concatenate([[0], records.cumsum()])
+    recent = sums[1:] - sums[np.searchsorted(days, days - LEAST_DAYS)]
+    sure = int(np.searchsorted(sums[1:], (1 - _STRAY) * sums[-1]))
+    is_stray = (np.diff(days[sure:]) > LEAST_DAYS) | (recent[sure + 1 :] < _THIN * recent[sure])
+    last = sure + int(np.append(is_stray, True).argmax())
+    excess = sums[sure + 1 : last + 2] - _THIN * recent[sure] / LEAST_DAYS * days[sure : last + 1]
+    return int(days[sure + excess.argmax()])
+
+
+def merged(spans: str, gap: str) -> str:
+    """A query that joins each person's spans which leave at most `gap` days uncovered between them."""
+    return f"""SELECT person, min(first_day) AS first_day, max(last_day) AS last_day FROM (
+        SELECT *, count(*) FILTER (is_apart) OVER (PARTITION BY person ORDER BY first_day, last_day) AS run
+        FROM (
+            SELECT *, first_day - 1 - {gap} > max(last_day) OVER (
+                PARTITION BY person ORDER BY first_day, last_day
+                ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+            ) AS is_apart
+            FROM (SELECT DISTINCT person, first_day, last_day FROM ({spans}) WHERE first_day <= last_day)
+        )
+    ) GROUP BY person, run"""

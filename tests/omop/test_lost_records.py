@@ -1,0 +1,233 @@
+"""Records that a study needs are used, or else a loss that could move the answer leaves the site out."""
+
+import random
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.data.omop.manifest import Access, Unusable
+from fedeffect.data.sources.source import Source
+from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.planning.planner import first_step
+from fedeffect.site import answers
+from fedeffect.site.access.policy import OmopRules, Policy, PolicyError, open_policy
+from fedeffect.site.omop.check import check_omop
+from fedeffect.site.omop.cohorts import Cohorts
+from fedeffect.site.omop.offer import Offer
+from fedeffect.site.omop.permitted import check_usable
+from fedeffect.study.parse import parse_study
+from tests.omop import records as cdm
+
+LAST_DAY, DAY_ZERO = 1500, -10_957  # of the data; 1970-01-01
+DEATH = cdm.study(outcome="dead", concepts={"dead": {"death": True}})
+CONDITIONS, PERIODS = "condition_occurrence", "observation_period"
+
+
+def hospital():
+    """A registry gives the deaths of those who have left too, and for a month after the data end."""
+    draw, database = random.Random(0), cdm.Database()
+    for person in range(1500):
+        day0 = draw.randrange(LAST_DAY - 30)
+        death, left, bleed = (day0 + 1 + int(draw.expovariate(rate / 365)) for rate in (0.3, 0.2, 0.4))
+        end = min(death, left, LAST_DAY)
+        found = [(cdm.GUT_BLEED, bleed), (cdm.NAIL, draw.randint(day0 - 400, end)), (cdm.ULCER, LAST_DAY)]
+        database.patient(
+            person,
+            (cdm.TARGET if person % 2 else cdm.COMPARATOR, day0),
+            *(each for each in found if each[1] <= end and (each[0] != cdm.ULCER or person < 9)),
+            periods=[(day0 - 400, end)],
+            deaths=[death] * (death <= LAST_DAY + 30),
+        )
+    return database
+
+
+def spoilt(table, change, every=1):
+    database = hospital()
+    rows = database.rows[table]
+    rows[::every] = [change(*row) for row in rows[::every]]
+    return database
+
+
+def vetted(database, tmp_path, document=cdm.STUDY, access=None):
+    table = cdm.compiled(database, tmp_path, document, access)
+    question = parse_study(document).question()
+    check_usable(table, question)
+    return answers.vetted(first_step(question).request, "site", table, Limits(), Workspace(Path()))
+
+
+def with_periods_that_end_before_death(days):
+    database = hospital()
+    deaths = {*database.rows["death"]}
+    database.rows[PERIODS] = [
+        (person, first, last - person % days * ((person, last) in deaths))
+        for person, first, last in database.rows[PERIODS]
+    ]
+    return database
+
+
+@pytest.mark.parametrize("document", [cdm.STUDY, DEATH])
+def test_sound_tables_lose_nothing(tmp_path, document):
+    stated = cdm.compiled(hospital(), tmp_path, document).provenance
+    assert (stated.losses, stated.has_outage) == ((), False)
+
+
+@pytest.mark.parametrize(
+    ("kind", "document", "make"),
+    [
+        ("undated records", cdm.STUDY, lambda: spoilt(CONDITIONS, lambda who, what, _: (who, what, None), 5)),
+        ("undated records", cdm.STUDY, lambda: spoilt("drug_exposure", lambda *row: (*row[:2], DAY_ZERO), 5)),
+        ("records of nobody", cdm.STUDY, lambda: spoilt(CONDITIONS, lambda who, *rest: (-who, *rest), 5)),
+        ("records of nobody", cdm.STUDY, lambda: spoilt(CONDITIONS, lambda _, *rest: (None, *rest), 5)),
+        ("undated deaths", DEATH, lambda: spoilt("death", lambda who, _: (who, None), 5)),
+        ("deaths of nobody", DEATH, lambda: spoilt("death", lambda who, day: (-who, day), 5)),
+        ("early deaths", cdm.STUDY, lambda: spoilt("death", lambda who, day: (who, day - 5000), 5)),
+        ("late deaths", DEATH, lambda: with_periods_that_end_before_death(15)),
+        ("late deaths", DEATH, lambda: with_periods_that_end_before_death(120)),
+        ("faulty periods", cdm.STUDY, lambda: spoilt(PERIODS, lambda *row: (*row[:2], DAY_ZERO), 5)),
+        ("absent periods", cdm.STUDY, lambda: spoilt(PERIODS, lambda who, *rest: (-who, *rest), 5)),
+        (
+            "shared ids",
+            cdm.STUDY,
+            lambda: spoilt("person", lambda who, sex, _: (who // 2, sex, 1940 + who % 2)),
+        ),
+    ],
+)
+def test_a_loss_leaves_the_site_out_until_the_hospital_accepts_it(tmp_path, kind, document, make):
+    with pytest.raises(NotEstimable, match=rf'accept = \["{kind}"\]') as raised:
+        vetted(make(), tmp_path, document)
+    assert not any(map(str.isdigit, str(raised.value)))  # or the gate would withhold it
+    vetted(Source(path=str(tmp_path / "cdm"), accept=(kind,)), tmp_path, document)
+
+
+def test_a_trivial_loss_is_only_counted(tmp_path):
+    database = spoilt("death", lambda who, _: (who, None), 100)
+    vetted(database, tmp_path, DEATH)
+    found = check_omop(Source(path=str(tmp_path / "cdm")), open_policy(), tmp_path)
+    undated = f"Records with no date, which are left out: {len(database.rows['death'][::100])}."
+    assert ("death", undated) in [(each.column, each.message) for each in found]
+
+
+@pytest.mark.parametrize("document", [cdm.STUDY, DEATH])
+def test_people_who_are_withheld_whole_are_no_loss(tmp_path, document):
+    database = hospital()
+    del database.rows["person"][::3]
+    assert vetted(database, tmp_path, document).rows == 1000
+
+
+def test_a_loss_in_another_outcome_costs_only_that(tmp_path):
+    database = spoilt(CONDITIONS, lambda who, what, day: (who, what, None if what == cdm.NAIL else day), 3)
+    read = vetted(database, tmp_path, cdm.study(secondary_outcomes=["nail"], concepts={"nail": [cdm.NAIL]}))
+    assert (read.kinds["bleed"], read.kinds["nail"]) == ("number", "blank")
+
+
+@pytest.mark.parametrize("end", [None, 36_524, 2_921_939], ids=["blank", "2099-12-31", "9999-12-31"])
+def test_a_period_with_no_end_lasts_as_long_as_the_data(tmp_path, end):
+    database = spoilt(PERIODS, lambda who, first, last: (who, first, end if last == LAST_DAY else last))
+    database.rows[CONDITIONS] += [(1, cdm.NAIL, LAST_DAY + days) for days in (40, 90, 5000)]
+    assert (
+        cdm.compiled(database, tmp_path, DEATH).version == cdm.compiled(hospital(), tmp_path, DEATH).version
+    )
+
+
+@pytest.mark.parametrize("born", [0, 1800, 1900, 9999])
+def test_a_year_of_birth_that_stands_for_unknown_gives_no_age(tmp_path, born):
+    database = (
+        cdm.Database().patient(1, (cdm.TARGET, 400), born=born).patient(2, (cdm.TARGET, 400), born=1898)
+    )
+    table = cdm.compiled(database, tmp_path)
+    assert [cdm.values(table, person, "age") for person in (1, 2)] == [(None,), (103,)]
+
+
+def test_records_count_in_a_concept_s_former_table(tmp_path):
+    database = cdm.Database().patient(1, (cdm.GUT_BLEED, 50), (cdm.ASPIRIN, 0))
+    database.rows["observation"] += [(1, cdm.GUT_BLEED, 9), (1, cdm.TARGET, 0)]
+    assert cdm.values(cdm.compiled(database, tmp_path), 1, "days_to_bleed") == (9,)
+
+
+@pytest.mark.parametrize("table", ["empty", "absent", "not allowed"])
+def test_a_descendant_in_a_table_that_cannot_be_seen_is_no_no(tmp_path, table):
+    database = hospital()
+    database.rows["concept_ancestor"].append((cdm.BLEED, cdm.SMOKER))
+    database.rows["observation"] += [(1, cdm.SMOKER, 9)] * (table != "empty")
+    folder = database.write(tmp_path / "cdm")
+    if table == "absent":
+        (folder / "observation.parquet").unlink()
+    access = Access(domains=("condition", "drug")) if table == "not allowed" else None
+    with pytest.raises((NotEstimable, Unusable), match=r"'bleed'.* observation"):
+        vetted(folder, tmp_path, access=access)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"cohort": "NOT smoker", "concepts": {"smoker": [cdm.SMOKER]}}, "table for 'smoker' is empty"),
+        ({"concepts": {"bleed": {"include": [cdm.BLEED], "exclude": [220]}}}, "no concept 220"),
+        ({"concepts": {"bleed": {"include": [cdm.BLEED], "exclude_only": [220]}}}, "no concept 220"),
+    ],
+)
+def test_an_empty_table_or_an_unknown_exclusion_is_refused(tmp_path, changes, cause):
+    with pytest.raises(Unusable, match=cause):
+        vetted(hospital(), tmp_path, cdm.study(**changes))
+
+
+def test_descendants_need_an_ancestry(tmp_path):
+    database = hospital()
+    database.rows["concept_ancestor"].clear()
+    with pytest.raises(Unusable, match="concept_ancestor is absent or empty"):
+        vetted(database, tmp_path)
+    alone = {name: {"include_only": ids} for name, ids in cdm.STUDY["concepts"].items()}
+    vetted(database, tmp_path, cdm.study(concepts=alone))
+
+
+def test_results_that_are_blank_or_in_only_some_parts_are_not_negative(tmp_path):
+    database = hospital()
+    database.rows["concept"].append((cdm.POSITIVE, "Positive", "Meas Value", "S"))
+    database.rows["measurement"] += [(who, cdm.CREATININE, who) for who in range(1500)]
+    document = cdm.study(concepts={"bleed": {"include": [cdm.CREATININE], "results": [cdm.POSITIVE]}})
+    with pytest.raises(NotEstimable, match="no value_as_concept_id"):
+        vetted(database, tmp_path, document)
+    part = database.table("measurement").drop_columns("value_as_concept_id")
+    pq.write_table(part, tmp_path / "cdm" / "measurement.2.parquet")
+    with pytest.raises(Unusable, match="a part of the site's table measurement"):
+        vetted(tmp_path / "cdm", tmp_path, document)
+
+
+def test_an_entry_event_s_kind_and_earlier_episodes_are_history(tmp_path):
+    records = (cdm.HIV, -200), (cdm.AIDS, 0), (cdm.TARGET, 0)
+    entry = {"event": "hiv", "treatment": "target", "landmark_days": 2, "washout_days": 30}
+    entry |= {"study_period": [cdm.date(0), cdm.date(9)], "covariate_days": [[-365, -1], [0, 0]]}
+    document = cdm.study(entry=entry, concepts={"hiv": [cdm.HIV]})
+    history = cdm.history_of(cdm.compiled(cdm.Database().patient(1, *records), tmp_path, document), 1)
+    assert history == {(cdm.HIV, 0), (cdm.DISEASE, 0), (cdm.AIDS, 1), (cdm.HIV, 1), (cdm.DISEASE, 1)}
+
+
+def test_a_set_with_a_barred_concept_is_still_left_out_of_the_history(tmp_path):
+    database = cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.SCAN, -1))
+    document = cdm.study(
+        concepts={"work_up": [cdm.SCAN, cdm.AIDS]}, new_users={"excluded_covariates": ["work_up"]}
+    )
+    assert not cdm.history_of(cdm.compiled(database, tmp_path, document, Access(barred=(cdm.HIV,))), 1)
+
+
+@pytest.mark.parametrize("fault", ["retired", "unplaced", "no ancestry", "mistyped"])
+def test_a_bar_that_cannot_be_applied_closes_the_site(tmp_path, fault):
+    database = cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.AIDS, 5))
+    rows = database.rows
+    if fault == "retired":
+        rows["concept"] = [(*row[:3], None if row[0] == cdm.HIV else "S") for row in rows["concept"]]
+    elif fault != "mistyped":
+        rows["concept_ancestor"] = [
+            row for row in rows["concept_ancestor"] if fault == "unplaced" and row[0] != cdm.HIV
+        ]
+    barred = 250 if fault == "mistyped" else cdm.HIV
+    policy = Policy(omop=OmopRules(domains=("condition", "drug"), barred_concepts=(barred,)))
+    source = Source(path=str(database.write(tmp_path / "cdm")))
+    with pytest.raises(Unusable, match="cannot apply its policy") as raised:
+        cdm.compiled(source, tmp_path, access=policy.omop_access())
+    assert raised.value.is_denied and str(barred) not in str(raised.value)
+    with pytest.raises(PolicyError, match=f"bars {barred}"):
+        Offer(Cohorts(tmp_path / "cohorts", lambda: source)).registration(policy, bytes(32))
+    errors = [each.message for each in check_omop(source, policy, tmp_path) if each.severity == "error"]
+    assert len(errors) == 1 and f"bars {barred}" in errors[0]
