@@ -220,3 +220,11 @@ def test_an_exposure_that_ends_at_infinity_goes_on(tmp_path, suffix, kind):
     duckdb.connect().execute(f"COPY ({rows}) TO '{folder}/drug_exposure.{suffix}'")
     table = cdm.compiled(folder, tmp_path, cdm.study(new_users={"on_treatment": {}}))
     assert cdm.values(table, 1, "days_at_risk") == (365,)
+
+
+def test_a_damaged_page_is_no_passing_fault(tmp_path, folder, database):
+    pq.write_table(database.table(CONDITIONS), file := folder / f"{CONDITIONS}.parquet")
+    content = file.read_bytes()
+    file.write_bytes(content[:4] + b"\xff" * 200 + content[204:])
+    with pytest.raises(Unreadable):
+        cdm.compiled(folder, tmp_path)

@@ -16,7 +16,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.data.omop.manifest import Allowance
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.support import checkpoints
 
 T = TypeVar("T")
@@ -164,4 +164,7 @@ def _explained(error: Exception) -> Exception:
         return checkpoints.OverLimit()
     if isinstance(error, OSError) and error.errno:
         return error
-    return TableError(f"Cannot read the OMOP tables: {type(error).__name__}.", words)
+    is_in_bytes = isinstance(error, duckdb.ProgrammingError | duckdb.DataError) or type(error) is duckdb.Error
+    return (Unreadable if is_in_bytes else TableError)(
+        f"Cannot read the OMOP tables: {type(error).__name__}.", words
+    )

@@ -20,7 +20,7 @@ from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among, Store
 from fedeffect.data.sources import cells, datetimes, delimited, folders
 from fedeffect.data.sources.files import Stamp, stamp
-from fedeffect.data.sources.readers import open_parquet
+from fedeffect.data.sources.readers import open_parquet, parquet_batches
 from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
 from fedeffect.study.table import USUAL_BLANKS, fold
 from fedeffect.support import checkpoints
@@ -136,7 +136,7 @@ class Part:
                 if fold(field.name) in self._wanted
             )
             yield pa.RecordBatch.from_pylist([], schema)
-            for batch in file.iter_batches(_BATCH_ROWS, columns=schema.names, use_threads=False):
+            for batch in parquet_batches(file, self.path, _BATCH_ROWS, schema.names):
                 yield batch.cast(schema) if in_utc else batch
 
 

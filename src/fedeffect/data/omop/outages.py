@@ -110,7 +110,7 @@ def _count(engine: Engine, records: str, witnesses: Witnesses, studied: str) -> 
     engine.put("witnesses", witnesses._asdict())
     engine.run(
         f"""CREATE TEMP TABLE witnessed AS SELECT person, day, day - day0 AS stage,
-            bool_or(stage <> 0 AND day BETWEEN first_day AND witnesses.last_day) AS is_read,
+            bool_or(day <> day0 AND day BETWEEN first_day AND witnesses.last_day) AS is_read,
             bool_or(NOT coalesce({studied}, false)) AS is_other
         FROM {records} JOIN witnesses USING (person) WHERE day IS NOT NULL GROUP BY person, day, day0"""
     )

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.sources.source import TableError, Unreadable
+from fedeffect.data.sources.source import TableError
 from fedeffect.support.checkpoints import OverLimit
 
 T = TypeVar("T")
@@ -54,8 +54,6 @@ class Shelf:
         """A fault may be an extract's, so the work is then done again without them."""
         try:
             return work(self)
-        except Unreadable:
-            raise
         except (TableError, OSError):
             self._keep_only([])
         except OverLimit:

@@ -22,6 +22,7 @@ from fedeffect.data.sources.source import (
     STATISTICAL_SUFFIXES,
     Source,
     TableError,
+    Unreadable,
     is_text,
 )
 from fedeffect.data.sources.texts import as_text
@@ -145,6 +146,7 @@ class _ParquetFile:
 
     def __init__(self, path: Path, partition: Mapping[str, str | None]) -> None:
         self._file, self._threads = pa.OSFile(str(path)), threading.local()
+        self._path = path
         self._metadata = pq.read_metadata(self._file)
         schema, texts = self._metadata.schema.to_arrow_schema(), (pa.string(), pa.large_string())
         labels = {
@@ -176,7 +178,7 @@ class _ParquetFile:
             length = _PIECE_ROWS if name in self._numbers else _PIECE_ROWS_OF_TEXT
             row_bytes = max(_row_bytes(self._decoded_chunks.get(name, ())), self._longest_entry(name), 1)
             length = min(length, _PIECE_BYTES // row_bytes + 1)
-            batches = self._reader().iter_batches(length, columns=[name], use_threads=False)
+            batches = parquet_batches(self._reader(), self._path, length, [name])
             yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
 
     def _longest_entry(self, name: str) -> int:
@@ -218,6 +220,14 @@ def open_parquet(file: Any, **options: Any) -> Any:
         coerce_int96_timestamp_unit="us",  # in nanoseconds, 9999-12-31 would wrap round to 1816
         **options,
     )
+
+
+def parquet_batches(file: Any, path: Path, rows: int, columns: list[str]) -> Iterator[Any]:
+    """A file that opens has been written to its end, so a fault within it is not one of a copy under way."""
+    try:
+        yield from file.iter_batches(rows, columns=columns, use_threads=False)
+    except OSError as error:
+        raise error if error.errno else Unreadable(f"Cannot read {path}: {error}") from None
 
 
 def _joined(pieces: Iterable[Any]) -> Iterator[Any]:
