@@ -4,24 +4,30 @@ A screen has all of those for each pair of its arms.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import msgspec
-from msgspec import UNSET, Struct, UnsetType, structs
+from msgspec import UNSET, UnsetType, structs
 
+from fedeffect.study.changes import Edits, changed, with_outcome
+from fedeffect.study.differences import differences
 from fedeffect.study.grammar import as_term
+from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import Study, StudyError, Terms
 from fedeffect.study.omop.checks import without_others_sets
-from fedeffect.study.omop.lowering import with_implied_keys
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.sections import set_in_words
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.pair import Pair
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
 from fedeffect.study.roles import reads, uses
 from fedeffect.study.screens import Comparison, Document, check_keeps_arms, comparisons, is_screen
-from fedeffect.study.spelling import some_of, unknown
+from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
+from fedeffect.study.terms import TIME_UNITS, terms_of
+from fedeffect.study.writing import as_written
 
 MAIN = "main"
 MAX_MEMBERS = 100  # a judgement, which bounds the work that one file can ask for
@@ -39,18 +45,10 @@ _OUTCOME_KEYS = (
     "negative_controls",
     "labels",
 )
-_MERGED = ("follow_up", "coverage", "derived", "concepts", "lookbacks", "new_users", "entry", "labels")
-_MOST_NAMED = 8
+_TIMED = {"horizon", "landmark", "treatment_time", "times", "on_treatment"}
+"""The keys of [follow_up] that are in the unit of its `time`."""
 _VARIANTS_PER_NOISE = 8
 """Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
-
-
-class Edits(Struct, frozen=True):
-    """The keys of a variant that build on the main study's values, where its others replace them."""
-
-    restrict: str | None = None
-    add_covariates: tuple[str, ...] = ()
-    drop_covariates: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -110,17 +108,25 @@ def _members(
         for variant, of_variant in {"": {}, **variants}.items():
             name = ", ".join(filter(None, (pair.name if pair else "", outcome, variant))) or MAIN
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
-            if is_followed and not has_follow_up and of_variant.keys() - {"title"} == {"follow_up"}:
+            if is_followed and not has_follow_up and of_variant.keys() - {"title", "labels"} == {"follow_up"}:
                 continue
             if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
+            timed = _TIMED & table_in(of_variant, "follow_up").keys()
+            if timed and _in_other_units(main, firsts[outcome]):  # its times are in the main study's unit
+                continue
             try:
-                study = _parsed(_changed(_changed(base, of_outcome), of_variant), comparison.in_an_arm)
+                written = changed(with_outcome(base, of_outcome), of_variant)
+                study = _parsed(written, comparison.in_an_arm)
+                first = firsts.setdefault(outcome, study)
+                if not _defining(first, of_outcome) <= _defining(study, of_outcome):  # it is another outcome
+                    continue
+                origin = first if variant else main
+                _check_units(origin, study, of_variant or of_outcome)
             except StudyError as error:
                 raise StudyError(f"In {name!r}: {error}") from None
-            first = firsts.setdefault(outcome, study)
-            if not _defining(first, of_outcome) <= _defining(study, of_outcome):  # nor would this
-                continue
+            said = tuple(differences(origin, study))
+            study = _marking_redefined(study, base, written)
             for entry in (("outcomes", outcome), ("variants", variant)):
                 read[entry] |= {*(study.derived or ())}
             if variant and "noise" not in base.keys() | of_variant.keys():
@@ -130,17 +136,20 @@ def _members(
             if pair:
                 arms = structs.replace(study.labels or Terms(), treated=pair.target, control=pair.comparator)
                 study = structs.replace(study, labels=arms)
-            differences = tuple(_differences(first if variant else main, study))
-            members.append(SeriesMember(name, study, differences, measure_of(study), pair))
+            members.append(SeriesMember(name, study, said, measure_of(study), pair))
     check_placed(base, set().union(*read.values()))
+    _check_derived_are_read(document, read)
+    return members
+
+
+def _check_derived_are_read(document: Document, read: Mapping[tuple[str, str], set[str]]) -> None:
     for (section, name), used in read.items():
-        defined = document[section][name].get("derived", {}) if name else {}
+        defined = table_in(document[section][name], "derived") if name else {}
         for unused in sorted({*map(fold, defined)} - used):
             raise StudyError(
                 f"[{section}.{name}] defines a column that none of its studies reads. "
                 + unknown("derived column", unused, used)
             )
-    return members
 
 
 def _parsed(document: Document, in_an_arm: str | None) -> Study:
@@ -152,14 +161,54 @@ def _parsed(document: Document, in_an_arm: str | None) -> Study:
     return parse_member({**document, "cohort": cohort})
 
 
-def _defining(study: Study, outcome: Document) -> set[tuple[str, str]]:
+def _defining(study: Study, outcome: Document) -> set[tuple[str, object]]:
     """What an [outcomes] section sets, of all that the study's outcome is worked out from."""
     behind = {name for role, name in reads(study.question()) if role in ("outcome", "follow_up")}
-    own = behind.intersection(map(fold, outcome.get("derived") or ()))
-    found = {(name, text) for name, text in (study.derived or {}).items() if name in own}
-    if study.follow_up and "time" in (outcome.get("follow_up") or ()):
+    own = behind.intersection(map(fold, table_in(outcome, "derived")))
+    found: set[tuple[str, object]] = {each for each in (study.derived or {}).items() if each[0] in own}
+    if study.follow_up and "time" in table_in(outcome, "follow_up"):
         found.add(("follow_up.time", study.follow_up.time))
+    if study.is_omop:
+        design = design_of(study)
+        own = {*map(fold, table_in(outcome, "concepts"))}
+        for name in own & design.with_settings(design.outcomes):
+            concepts = design.concepts[name]
+            keys = msgspec.to_builtins(concepts) | {"include": concepts.included}
+            found |= {(f"concepts.{name}.{key}", value) for key, value in keys.items()}
     return found
+
+
+def _in_other_units(origin: Study, study: Study) -> bool:
+    units = {terms_of(each).time_unit.lower() for each in (origin, study)}
+    return len(units.intersection(TIME_UNITS)) > 1
+
+
+def _check_units(origin: Study, study: Study, changes: Document) -> None:
+    """A time that is inherited would be read in the new unit."""
+    if not _in_other_units(origin, study):
+        return
+    given = table_in(changes, "follow_up")
+    for key, value in as_written(study)["follow_up"].items():
+        restated = {*map(fold, table_in(given, key))}
+        is_given = restated.issuperset(map(fold, value)) if isinstance(value, dict) else key in given
+        if key in _TIMED and not is_given:
+            old, new = (terms_of(each).time_unit for each in (origin, study))
+            raise StudyError(
+                f"Its time is in {new}, but `follow_up.{key}` would stay in {old}. Give all of that in {new} "
+                "too" + (", or set `secondary_outcomes = []`." if key == "times" else ".")
+            )
+
+
+def _marking_redefined(study: Study, base: Document, written: Document) -> Study:
+    """A result does not go by a name that means something else in the main study, unless it says so."""
+    before, now, given = subjects(base), subjects(written), study.labels or Terms()
+    named = {"treated", "control", "outcome"} if study.is_omop else {"outcome"}
+    marked = {
+        label: f"{getattr(terms_of(study), label)[: MAX_NAME_LENGTH // 2]} as redefined"
+        for label in named & outdated(meanings(base), written)
+        if fold(before[label]) == fold(now[label]) and not getattr(given, label)
+    }
+    return structs.replace(study, labels=structs.replace(given, **marked)) if marked else study
 
 
 def _section(document: Document, section: str, keys: tuple[str, ...]) -> dict[str, Document]:
@@ -177,54 +226,20 @@ def _section(document: Document, section: str, keys: tuple[str, ...]) -> dict[st
     return entries
 
 
-def _outdated_labels(base: Document, changes: Document) -> Iterator[str]:
-    """A label does not outlive what it names."""
-    if changes.get("outcome", base.get("outcome")) != base.get("outcome"):
-        yield from ("outcome", "outcome_unit")
-    for section in (changes, changes.get("new_users"), changes.get("entry")):
-        if isinstance(section, dict) and section.keys() & {"treatment", "target", "comparator"}:
-            yield from ("treated", "control")
-
-
-def _changed(base: Document, changes: Document) -> Document:
-    edits = convert(
-        {key: changes[key] for key in changes if key in Edits.__struct_fields__}, Edits, StudyError
-    )
-    study = dict(base)
-    if changes.get("outcome_type", "survival") != "survival":
-        study.pop("follow_up", None)
-    if changes.get("outcome", base.get("outcome")) != base.get("outcome"):
-        study.pop("outcome_bounds", None)
-    if "labels" in base:
-        outdated = [*_outdated_labels(base, changes)]
-        study["labels"] = {key: text for key, text in base["labels"].items() if key not in outdated}
-    for key, value in changes.items():
-        if key in _MERGED and isinstance(value, dict):
-            study[key] = {**(study.get(key) or {}), **value}
-        elif key == "cohort" and value == "":
-            study.pop(key, None)
-        elif key not in Edits.__struct_fields__:
-            study[key] = value
-    whole = convert(with_implied_keys(study), Study, StudyError)
-    if edits.restrict is not None:
-        parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
-        study["cohort"] = " AND ".join(map(as_term, parts))
-    dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
-    if unknown_names := dropped - known:
-        raise StudyError(unknown("covariate to drop", min(unknown_names), known))
-    study["covariates"] = [name for name in whole.covariates if fold(name) not in dropped]
-    study["covariates"] += edits.add_covariates
-    if "modifiers" not in changes:  # one that is no longer a covariate goes too
-        kept = set(map(fold, study["covariates"]))
-        if whole.is_omop:  # its modifiers are covariates without being listed
-            kept |= set(map(fold, whole.modifiers)) - dropped
-        study["modifiers"] = [name for name in whole.modifiers if fold(name) in kept]
-    return study
-
-
 def measure_of(study: Study) -> str:
     """The label of its forest plot."""
     return f"{'Mean' if study.outcome_type == 'continuous' else 'Risk'} difference in {study.outcome}"
+
+
+def outcome_definition(study: Study) -> str:
+    """What tells its outcome from another of the same name."""
+    if study.is_omop:
+        return f"concepts {set_in_words(design_of(study).concepts[study.outcome], str)}"
+    main = structs.replace(study.question(), secondary_outcomes=UNSET)
+    behind = {name for role, name in reads(main) if role == "outcome"}
+    return "; ".join(
+        f"{name} is {text}" for name, text in sorted((study.derived or {}).items()) if name in behind
+    )
 
 
 def _noise(study: Study, variants: int) -> int | UnsetType:
@@ -240,30 +255,3 @@ def _noise(study: Study, variants: int) -> int | UnsetType:
     charges += not outcomes.isdisjoint(picking)
     factor = int(min(1 + charges * variants / _VARIANTS_PER_NOISE, charges * MAX_NOISE / 2, MAX_NOISE))
     return factor if factor > 1 else UNSET
-
-
-def _differences(main: Study, study: Study) -> Iterator[str]:
-    before, after = msgspec.to_builtins(main), msgspec.to_builtins(study)
-    for key in Study.__struct_fields__:
-        old, new = before.get(key), after.get(key)
-        if old == new or key in ("title", "noise", "labels"):
-            continue
-        if key == "cohort" and old and (new or "").startswith(f"{old} AND "):
-            yield f"restricted to {str(new).removeprefix(f'{old} AND ')}"
-        elif key == "outcome_bounds":
-            yield f"{key}: {' to '.join(map(_in_words, new)) if new else 'the default'}"
-        elif isinstance(new, tuple | list):
-            for word, these, those in (("with", new, old), ("without", old, new)):
-                if only := [name for name in these if name not in those]:
-                    yield f"{key} {word} {some_of(only, _MOST_NAMED)}"
-        elif isinstance(new, dict) and key != "subgroups":
-            changed = {name: value for name, value in new.items() if value != (old or {}).get(name, ())}
-            yield from (f"{key}.{name}: {_in_words(value)}" for name, value in changed.items())
-        elif key != "derived":
-            yield f"{key}: {_in_words(new)}"
-
-
-def _in_words(value: object) -> str:
-    if isinstance(value, tuple | list | dict):
-        return some_of(value, _MOST_NAMED) or "none"
-    return "none" if value is None else f"{value:g}" if isinstance(value, float) else str(value)

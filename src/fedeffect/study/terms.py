@@ -6,8 +6,10 @@ from msgspec import structs
 
 from fedeffect.study.model import Study, Terms
 
+TIME_UNITS = ("hours", "days", "weeks", "months", "years")
+
 # After a number, as in `time_to_death_5_years`, the word is a horizon's and may not be the column's.
-_UNIT = re.compile(r"(?<!\d_)(?<![^\W_])(hours|days|weeks|months|years)(?![^\W_])")
+_UNIT = re.compile(rf"(?<!\d_)(?<![^\W_])({'|'.join(TIME_UNITS)})(?![^\W_])")
 
 
 def terms_of(study: Study) -> Terms:

@@ -17,14 +17,14 @@ def as_written(study: Study) -> dict[str, Any]:
     """The keys of a study file. Parsing them gives the same question, title and coverage rule."""
     if not study.is_omop:
         return _without_defaults(folded(study))
-    document = _without_defaults(_unlowered(study))
+    document = _without_defaults(unlowered(study))
     del document["treatment"], document["outcome_type"]
     if not document["covariates"]:
         del document["covariates"]
     return document | {"follow_up": {"horizon": design_of(study).horizon}}
 
 
-def _unlowered(study: Study) -> Study:
+def unlowered(study: Study) -> Study:
     outcomes = design_of(study).outcomes
     names = {columns.prior(name): name for name in outcomes}
     implied = {*columns.DEMOGRAPHICS}

@@ -6,8 +6,8 @@ from typing import NamedTuple
 from msgspec import inspect
 
 from fedeffect.console.form.fields import Among, Field, typed, with_type
+from fedeffect.study.changes import Edits
 from fedeffect.study.model import Study
-from fedeffect.study.series import Edits
 
 DESIGNS = {
     "new_users": (

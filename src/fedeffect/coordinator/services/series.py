@@ -23,8 +23,7 @@ from fedeffect.ledger.tasks import pages
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.pair import Pair
 from fedeffect.study.parse import folded
-from fedeffect.study.roles import reads
-from fedeffect.study.series import SeriesMember, measure_of, parse_series
+from fedeffect.study.series import SeriesMember, measure_of, outcome_definition, parse_series
 from fedeffect.wire import api, study_api
 
 SERIES = "series/"
@@ -122,7 +121,7 @@ class SeriesService:
                 found = self._studies.found(view, study)
                 asked = msgspec.json.decode(found.submitted.study, type=Study)
                 member = msgspec.structs.replace(member, measure=measure_of(asked))
-                definitions[-1] = _outcome_formulas(asked)
+                definitions[-1] = outcome_definition(asked)
                 stage = found.latest
                 figures = (
                     await self._read(stage.result, asked.outcome, listed.dry_run) if stage.result else None
@@ -182,13 +181,6 @@ def _parsed(submission: study_api.Submission) -> tuple[list[SeriesMember], str]:
 
 def _digest(studies: dict[str, Study]) -> str:
     return sha256(canonical_json({name: folded(study) for name, study in studies.items()}))
-
-
-def _outcome_formulas(study: Study) -> str:
-    behind = {name for role, name in reads(study.question()) if role == "outcome"}
-    return "; ".join(
-        f"{name} is {text}" for name, text in sorted((study.derived or {}).items()) if name in behind
-    )
 
 
 def _told_apart(members: list[study_api.Member], definitions: list[str]) -> Iterator[study_api.Member]:

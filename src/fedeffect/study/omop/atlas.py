@@ -1,11 +1,14 @@
 """Reads concept sets that ATLAS has exported, where the analyst's own files are."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
+from fedeffect.study.changes import REMOVED, whole_set
+from fedeffect.study.meanings import table_in
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.sections import ConceptSet
 
@@ -28,11 +31,27 @@ class _Expression(Struct):
 
 def with_exported_sets(document: dict[str, Any], folder: Path) -> dict[str, Any]:
     """The document, with each concept set that is a file's name replaced by that file's concepts."""
-    concepts = document.get("concepts")
-    if not isinstance(concepts, dict):
-        return document
-    read = {name: _read(folder / each) for name, each in concepts.items() if isinstance(each, str)}
-    return document | {"concepts": concepts | msgspec.to_builtins(read)}
+    document = _with_sets(document, folder, dict)
+    for section in ("outcomes", "variants"):
+        if entries := table_in(document, section):
+            document = document | {
+                section: {
+                    name: _with_sets(each, folder, whole_set) if isinstance(each, dict) else each
+                    for name, each in entries.items()
+                }
+            }
+    return document
+
+
+def _with_sets(
+    keys: dict[str, Any], folder: Path, written: Callable[[dict[str, Any]], dict[str, Any]]
+) -> dict[str, Any]:
+    read = {
+        name: written(msgspec.to_builtins(_read(folder / each)))
+        for name, each in table_in(keys, "concepts").items()
+        if isinstance(each, str) and each != REMOVED
+    }
+    return keys | {"concepts": keys["concepts"] | read} if read else keys
 
 
 def _read(path: Path) -> ConceptSet:

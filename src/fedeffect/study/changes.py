@@ -1,0 +1,150 @@
+"""This study, with that changed. A change touches only the keys that it names, at any depth.
+
+What was said only of a thing that it replaces goes with that thing: a label, an outcome's bounds, a time.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import Struct, inspect
+
+from fedeffect.study.grammar import as_term, folded_condition
+from fedeffect.study.meanings import meanings, outdated, subjects, table_in
+from fedeffect.study.model import SiteChoice, Study, StudyError
+from fedeffect.study.omop.lowering import with_implied_keys
+from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.screens import Document
+from fedeffect.study.spelling import unknown
+from fedeffect.study.strict import convert
+from fedeffect.study.table import fold
+
+REMOVED = ""
+"""The value by which a change takes a key away, since TOML has no null."""
+
+_STUDY = inspect.type_info(Study)
+
+
+class Edits(Struct, frozen=True):
+    """The keys of a variant that build on the main study's values, where its others replace them."""
+
+    restrict: str | None = None
+    add_covariates: tuple[str, ...] = ()
+    drop_covariates: tuple[str, ...] = ()
+
+
+def changed(base: Document, changes: Document) -> Document:
+    """`base` is a sound study."""
+    edits = {key: value for key, value in changes.items() if key in Edits.__struct_fields__}
+    study = _merged(base, {key: value for key, value in changes.items() if key not in edits}, _STUDY)
+    if changes.get("outcome_type", "survival") != "survival" and "follow_up" not in changes:
+        study.pop("follow_up", None)
+    whole = convert(with_implied_keys(study), Study, StudyError)
+    if whole.sites and "sites" in changes:
+        _choose_sites(study, whole.sites, changes["sites"])
+    _edit(study, whole, convert(edits, Edits, StudyError), keeps_modifiers="modifiers" in changes)
+    stale = outdated(meanings(base), study)
+    if "labels" in study:
+        gone = stale - table_in(changes, "labels").keys()
+        study["labels"] = {key: text for key, text in study["labels"].items() if key not in gone}
+    if "outcome" in changes and "outcome" in stale:
+        _part_from_outcome(base, study, changes)
+    if times := table_in(table_in(study, "follow_up"), "times"):
+        given = table_in(table_in(changes, "follow_up"), "times")
+        kept = {*map(folded_condition, (*(whole.secondary_outcomes or ()), *whole.negative_controls, *given))}
+        times = {text: time for text, time in times.items() if folded_condition(text) in kept}
+        study["follow_up"] = study["follow_up"] | {"times": times}
+    return study
+
+
+def with_outcome(base: Document, outcome: Document) -> Document:
+    """The study of another outcome, which takes no part of its definition from the main one's."""
+    sets = {name: _defined_anew(base, name, given) for name, given in table_in(outcome, "concepts").items()}
+    changes = {"outcome": base["outcome"], **outcome}
+    return changed(base, changes | {"concepts": sets} if sets else changes)
+
+
+def whole_set(keys: Document) -> dict[str, Any]:
+    """The change that leaves a concept set with just these keys."""
+    return {**dict.fromkeys(ConceptSet.__struct_fields__, REMOVED), **keys}
+
+
+def _defined_anew(base: Document, name: str, given: object) -> object:
+    if not isinstance(given, dict):
+        return given
+    if given.keys() & {"include", "include_only"}:
+        return whole_set(given)
+    if given.get("death") and fold(name) in map(fold, table_in(base, "concepts")):
+        raise StudyError(
+            f"`concepts.{name}` could mean death alone, or the main study's set or death. Give it `include` "
+            "too: that set's ids, or [] for death alone."
+        )
+    return given
+
+
+def _merged(base: Document, changes: Document, kind: inspect.Type) -> dict[str, Any]:
+    """A key that `kind` lacks is kept, so that the study's check names it."""
+    merged = dict(base)
+    for written, value in changes.items():
+        key, options = _entry(base, written, kind)
+        table = next(
+            (each for each in options if isinstance(each, inspect.StructType | inspect.DictType)), None
+        )
+        is_known = bool(options) if isinstance(kind, inspect.StructType) else key in base
+        if is_known and (value in (REMOVED, None) or (value == {} and isinstance(table, inspect.DictType))):
+            merged.pop(key, None)
+        elif table and isinstance(value, dict):
+            old = base.get(key) or {}
+            merged[key] = _merged(old if isinstance(old, dict) else {"include": old}, value, table)
+        else:
+            merged[key] = value
+    return merged
+
+
+def _entry(base: Document, key: str, kind: inspect.Type) -> tuple[str, Sequence[inspect.Type]]:
+    """The key as `base` spells it, and the types that its value may have."""
+    if isinstance(kind, inspect.DictType):
+        if key not in base:
+            key = next((name for name in base if fold(name) == fold(key)), key)
+        types = [kind.value_type]
+    else:
+        assert isinstance(kind, inspect.StructType)
+        types = [field.type for field in kind.fields if field.name == key]
+    return key, [option for each in types for option in getattr(each, "types", [each])]
+
+
+def _choose_sites(study: dict[str, Any], choice: SiteChoice, given: Document) -> None:
+    """A study has `only` or `exclude`. To exclude some of the main study's `only` leaves the rest."""
+    rest = [site for site in choice.only if site not in choice.exclude]
+    if not choice.only and not choice.exclude:
+        del study["sites"]
+    elif choice.only and choice.exclude:
+        is_narrowed = "only" not in given and 0 < len(rest) < len(choice.only)
+        study["sites"] = {"only": rest} if is_narrowed else given
+
+
+def _edit(study: dict[str, Any], whole: Study, edits: Edits, *, keeps_modifiers: bool) -> None:
+    if edits.restrict is not None:
+        parts = (text for text in (whole.cohort, edits.restrict) if text is not None)
+        study["cohort"] = " AND ".join(map(as_term, parts))
+    dropped, known = set(map(fold, edits.drop_covariates)), set(map(fold, whole.covariates))
+    if unknown_names := dropped - known:
+        raise StudyError(unknown("covariate to drop", min(unknown_names), known))
+    study["covariates"] = [name for name in whole.covariates if fold(name) not in dropped]
+    study["covariates"] += edits.add_covariates
+    if not keeps_modifiers:  # one that is no longer a covariate goes too
+        kept = set(map(fold, study["covariates"]))
+        if whole.is_omop:  # its modifiers are covariates without being listed
+            kept |= set(map(fold, whole.modifiers)) - dropped
+        study["modifiers"] = [name for name in whole.modifiers if fold(name) in kept]
+
+
+def _part_from_outcome(base: Document, study: dict[str, Any], changes: Document) -> None:
+    """The former outcome's bounds go with it. Secondary outcomes that shared its time keep that time."""
+    if "outcome_bounds" not in changes:
+        study.pop("outcome_bounds", None)
+    before, after = (subjects(each)["time_unit"] for each in (base, study))
+    if before and after and fold(before) != fold(after):
+        own = table_in(study["follow_up"], "times")
+        times = dict.fromkeys(map(folded_condition, base.get("secondary_outcomes", ())), before)
+        times |= {folded_condition(text): time for text, time in own.items()}
+        study["follow_up"] = study["follow_up"] | {"times": times}
