@@ -192,6 +192,19 @@ def test_a_flat_study_is_defined_corrected_run_and_taken_further(network):
         assert "older" in download(page, "Download the report").read_text()
 
 
+def test_a_kind_of_patient_is_asked_for_the_columns_behind_a_subgroups_arithmetic(network):
+    subgroups = {"frail": "(age > 60 AND NOT age > 95) + (age > 65) >= 2"}
+    result = network.finish(network.client.submit(STUDY | {"subgroups": subgroups, "modifiers": []}))
+    with browser() as page:
+        page.goto(f"{network.console}predict?id={result.id}")
+        (box,) = page.locator("[name^='patient.']").all()
+        assert box.get_attribute("name") == "patient.age"
+        box.fill("80")
+        press(page, "Show the effect")
+        expected = network.client.predict(result, pd.DataFrame({"age": [80]})).iloc[0]
+        assert page.inner_text(".answer") == wording.RISK_DIFFERENCE.text(Span(*expected.iloc[1:4]))
+
+
 def test_a_file_opens_in_the_form_and_is_saved_as_it_was(network):
     wide = STUDY | {"covariates": ["age", *(f"flag_{number}" for number in range(1999))], "seed": 3}
     exported = b'{"items": [{"concept": {"CONCEPT_ID": 7}, "includeDescendants": true}]}'

@@ -42,8 +42,19 @@ def test_a_dry_runs_reasons_are_on_a_phones_screen(tmp_path):
     status = Status(study="0123abcd", state="published", dry_run=True, closed=True, counts=counts)
     with browser(width=360) as page:
         opened(page, pages.render("study", status=status, totals=totals("binary", 400), study=None), tmp_path)
-        box = page.get_by_text(reason).bounding_box()
+        box = page.get_by_role("cell", name=reason).bounding_box()
         assert box["x"] + box["width"] <= page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def test_a_count_says_on_its_first_screen_which_hospital_it_lacks(tmp_path):
+    counts = [SiteCount(site=f"site_{number}", status="included", rows=800) for number in range(5)]
+    counts.append(SiteCount(site="teaching", status="absent"))
+    status = Status(study="abcd", state="published", dry_run=True, closed=True, counts=tuple(counts))
+    with browser() as page:
+        opened(page, pages.render("study", status=status, totals=totals("binary", 400), study=None), tmp_path)
+        assert "4,000 rows in the cohort, at 5 of 6 hospitals" in page.inner_text("#cohort h2")
+        alert = page.get_by_role("alert")
+        assert "Absent: teaching" in alert.inner_text() and alert.bounding_box()["y"] < 400
 
 
 def test_a_dry_run_does_not_take_censored_patients_out_of_the_cohort(capsys):

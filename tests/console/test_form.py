@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedeffect.console.form import concepts, layout
 from fedeffect.console.form.faults import field_at_fault
+from fedeffect.console.form.fields import without_entry
 from fedeffect.console.form.page import Draft, form_page
 from fedeffect.console.form.values import OTHER_KEYS, design_in, to_document, to_texts
 from fedeffect.coordinator.services.concepts import search
@@ -138,6 +139,7 @@ def test_a_studys_error_is_put_beside_its_field(document, control):
 
 def test_chosen_concepts_make_sets_and_a_replaced_one_goes():
     texts = {"follow_up.horizon": "30", "cohort": "age < 9 OR age > 70"}
+    once_used = set()
     for choice in [
         ("new_users.target", "set", 1, "5-Fluorouracil"),
         ("new_users.comparator", "set", 2, "Wrong drug"),
@@ -149,17 +151,45 @@ def test_chosen_concepts_make_sets_and_a_replaced_one_goes():
         ("cohort", "exclude", 6, "Age"),
         ("modifiers", "add", 6, "Age"),
     ]:
-        texts = concepts.without_dropped_sets(texts, concepts.with_concept(texts, *choice))
-    document, faults = to_document(texts, "new_users")
+        texts = concepts.with_concept(texts, *choice)
+        once_used |= concepts.in_use(texts)
+    document, faults = to_document(concepts.without_retired(once_used, texts), "new_users")
     assert not faults and parse_study(document)
     assert document["cohort"] == "(age < 9 OR age > 70) AND NOT age_2"
     assert document["concepts"] == {
         "concept_5_fluorouracil": [1],
         "capecitabine": [3],
-        "meniere_s_disease": [4, 5],
+        "meniere_s_disease_or_vertigo": [4, 5],
         "death": {"death": True},
         "age_2": [6],
     }
+
+
+@pytest.mark.parametrize("fields", [("entry.event", "outcome"), ("outcome", "entry.event")])
+def test_one_concept_can_be_both_the_entry_event_and_the_outcome(fields):
+    texts = {"follow_up.horizon": "30", "entry.landmark_days": "2"}
+    texts = concepts.with_concept(texts, "entry.treatment", "set", 1, "Heparin")
+    for field in (*fields, *fields):
+        texts = concepts.with_concept(texts, field, "set", 2, "Stroke")
+    study = parse_study(to_document(texts, "entry")[0])
+    assert study.concepts[study.outcome] == study.concepts[study.entry.event] == (2,)
+    assert len(study.concepts) == 3
+
+
+def test_a_class_of_many_drugs_has_a_name_that_is_allowed_and_claims_no_less():
+    texts = to_texts(OMOP, "new_users")
+    for id in range(1, 30):
+        texts = concepts.with_concept(texts, "new_users.target", "widen", id, f"Hydrochlorothiazide {id}")
+    study = parse_study(to_document(texts, "new_users")[0])
+    assert "_or_others" in study.new_users.target and len(study.concepts[study.new_users.target]) == 30
+
+
+def test_a_variants_other_keys_stay_with_it_and_in_its_place():
+    variants = {"old": {"restrict": "age > 70"}, "cut": {"trim": [0.1, 0.9], "seed": 1}, "last": {"seed": 2}}
+    texts = to_texts(STUDY | {"variants": variants}, "flat")
+    edited = without_entry("variants.2.", texts) | {"variants.1.name": "trimmed"}
+    found = to_document(edited, "flat")[0]["variants"]
+    assert [*found.items()] == [("old", variants["old"]), ("trimmed", variants["cut"])]
 
 
 def test_a_search_for_a_drug_lists_only_drugs_however_many_procedures_are_commoner():

@@ -9,6 +9,7 @@ Interval(estimate=-0.009, low=-0.014, high=-0.004)
 from fedeffect.client.client import Client, StudyFailed
 from fedeffect.client.result import Result, as_frame
 from fedeffect.client.series import SeriesResult
+from fedeffect.study.model import StudyError
 from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.shown import NotPublished
@@ -19,6 +20,7 @@ __all__ = [
     "Rejected",
     "Result",
     "SeriesResult",
+    "StudyError",
     "StudyFailed",
     "Unreachable",
     "as_frame",

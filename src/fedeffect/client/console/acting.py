@@ -15,8 +15,9 @@ from fedeffect.combining.estimate.types import Interval
 from fedeffect.console import pages
 from fedeffect.console.downloads import files
 from fedeffect.console.paper.answer import Paper
+from fedeffect.study.derived import behind
 from fedeffect.study.omop.columns import SEX, SEXES
-from fedeffect.study.roles import named
+from fedeffect.study.roles import formulas, named
 from fedeffect.study.writing import as_written
 from fedeffect.wire import routes
 from fedeffect.wire.endpoint import Rejected
@@ -92,7 +93,9 @@ class Acting:
     def _predict(self, visit: Visit) -> web.Response:
         shown = self._client.show(visit.id, version=visit.version)
         study = self._client.definition(visit.id)
-        asked = (column for role, column in named(study) if role in ("modifier", "subgroup"))
+        read = [column for role, column in named(study) if role in ("modifier", "subgroup")]
+        in_place = {name: each for name, each in formulas(study).items() if name not in (study.derived or ())}
+        asked = (name for column in read for name in behind(column, in_place) if name not in in_place)
         patient = {column: visit.posted.get(f"patient.{column}", "") for column in asked}
         html = pages.render(
             "predict",

@@ -18,10 +18,11 @@ from fedeffect.console import pages
 from fedeffect.console.form import concepts, layout, values
 from fedeffect.console.form.faults import field_at_fault
 from fedeffect.console.form.fields import Texts, without_entry
+from fedeffect.console.form.naming import Naming
 from fedeffect.console.form.page import Draft, form_page
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import read_document
-from fedeffect.study.series import is_series
+from fedeffect.study.series import is_series, parse_series
 from fedeffect.study.writing import as_written
 from fedeffect.wire.dial import Rejected, Unreachable
 
@@ -82,28 +83,39 @@ class Defining:
         columns = self._client.columns()
         sites = [site.site for site in self._client.sites() if site.state not in ("withdrawn", "revoked")]
         draft = Draft(design, values.to_texts(document, design), columns, sites, is_variant)
+        draft.once_used = concepts.in_use(draft.texts)
+        draft.naming = Naming(document, str(document.get("title", "")))
+        draft.titles = self._titles(draft.texts)
         id = secrets.token_hex(16)
         self._keep(id, draft)
         return go_to("form", draft=id)
+
+    def _titles(self, texts: Texts) -> dict[str, str]:
+        """The names of the concepts in the question's own sets. Each takes a search."""
+        sets = concepts.defined("concepts", texts)
+        held = (sets[texts[key]] for key in concepts.QUESTION_FIELDS if texts.get(key) in sets)
+        ids = {id for prefix in held for id in concepts.included(prefix, texts)[: concepts.MOST_NAMED]}
+        return {str(each.id): each.name for id in ids for each in self._client.concepts(id) if each.name}
 
     def _press(self, visit: Visit) -> web.Response:
         """Any button of the form. Whatever comes of it, what was typed is kept."""
         id, before = self._draft(visit)
         texts = dict(visit.posted)
         button, _, subject = texts.pop("do", "").partition(" ")
-        texts = concepts.without_dropped_sets(before.texts, _edited(texts, button, subject, before))
+        texts = _edited(texts, button, subject, before)
         draft = replace(before, texts=texts, faults={}, found={}, is_unsubmitted=True)
         if visit.query.get("design") in (*layout.DESIGNS, layout.AS_TEXT):  # that of the page which was sent
             draft.design = visit.query["design"]
+        draft.once_used = before.once_used | concepts.in_use(texts)
+        _review(draft, button)
         try:
-            response = self._act(id, draft, button)
-            if response is not None:
+            if not draft.faults and (response := self._act(id, draft, button)) is not None:
                 return response
             self._search(draft)
         except (StudyError, Rejected) as error:
-            draft.faults = {field_at_fault(str(error), texts, draft.design): str(error)}
+            draft.faults |= {field_at_fault(str(error), texts, draft.design): str(error)}
         except Unreachable:
-            draft.faults = {"": "The network is out of reach. Try again: no study is ever queued twice."}
+            draft.faults |= {"": "The network is out of reach. Try again: no study is ever queued twice."}
         finally:
             self._keep(id, draft)
         if button == "enter" and not draft.faults:
@@ -121,6 +133,8 @@ class Defining:
         document, draft.faults = values.to_document(draft.texts, draft.design, is_whole=is_whole)
         if draft.faults:
             return None
+        if button in ("count", "submit", "save"):
+            document = _without_retired(document, draft)
         if button == "save":
             return attachment("study.toml", tomli_w.dumps(document).encode())
         if button == "submit":
@@ -134,11 +148,9 @@ class Defining:
         return None
 
     def _search(self, draft: Draft) -> None:
-        for box, words in draft.texts.items():
-            if box.startswith(concepts.SEARCH) and words.strip():
-                key = box.removeprefix(concepts.SEARCH)
-                draft.found[key] = concepts.offered(key, words.strip(), self._client.concepts)
-                draft.titles.update({str(each.id): each.name for each in draft.found[key]})
+        for key, words in concepts.sought(draft.texts).items():
+            draft.found[key] = concepts.offered(key, words, self._client.concepts)
+            draft.titles.update({str(each.id): each.name for each in draft.found[key]})
 
     def _counted(self, visit: Visit) -> web.Response:
         id, _ = self._draft(visit)
@@ -178,6 +190,30 @@ class Defining:
     def _keep(self, id: str, draft: Draft) -> None:
         with self._lock:
             self._drafts[id] = draft
+
+
+def _review(draft: Draft, button: str) -> None:
+    """Stops at whatever would make the study other than it reads: an outdated name, or a search left open."""
+    document, faults = values.to_document(draft.texts, draft.design, is_whole=False)
+    if not faults:
+        draft.texts, draft.faults = draft.naming.without_outdated(draft.texts, document)
+        document, _ = values.to_document(draft.texts, draft.design, is_whole=False)
+        draft.naming = replace(draft.naming, document=document)
+    if button in ("count", "submit", "save", "text"):
+        for key, words in concepts.sought(draft.texts).items():
+            draft.faults[key] = f"You typed “{words}”, but chose nothing. Choose a match, or empty the box."
+
+
+def _without_retired(document: values.Document, draft: Draft) -> values.Document:
+    """A set may seem retired only because its name is mistyped, so a faulty study keeps it."""
+    texts = concepts.without_retired(draft.once_used, draft.texts)
+    if texts == draft.texts:
+        return document
+    try:
+        parse_series(document)
+    except StudyError:
+        return document
+    return values.to_document(texts, draft.design)[0]
 
 
 def _edited(texts: Texts, button: str, subject: str, draft: Draft) -> Texts:

@@ -21,8 +21,13 @@ DEATH = Concept(id=0, name="Death from any cause", domain="", patients=0, sites=
 """Deaths have a table of their own and no concept, but people search for them as for any outcome."""
 
 DRUG_FIELDS = ("new_users.target", "new_users.comparator")
+QUESTION_FIELDS = (*DRUG_FIELDS, "entry.event", "entry.treatment", "outcome")
+MOST_NAMED = 3  # of a set's concepts, beside its name
 
-_LONGEST_NAME = 48
+_ENTRY_EVENT = "entry.event"
+_LATER_EVENTS = ("outcome", "secondary_outcomes", "negative_controls", "entry.censor_at")
+_LONGEST_NAME, _LONGEST_COMPOSITE = 48, 90
+_OTHERS = "_or_others"
 _RESERVED = (*columns.DEMOGRAPHICS, *columns.AFTER_DAY_0, *columns.RULES)
 
 
@@ -51,6 +56,12 @@ def offered(key: str, words: str, search: Callable[[str], Sequence[Concept]]) ->
     return [DEATH, *found] if seeks_death else found
 
 
+def sought(texts: Texts) -> dict[str, str]:
+    """By field, the words in its search box."""
+    boxes = (box for box, words in texts.items() if box.startswith(SEARCH) and words.strip())
+    return {box.removeprefix(SEARCH): texts[box].strip() for box in boxes}
+
+
 def naming(name: str, texts: Texts) -> list[str]:
     """The controls that hold this name as a whole word."""
     word = re.compile(rf"(?<!\w){re.escape(name)}(?!\w)", re.IGNORECASE)
@@ -66,26 +77,55 @@ def unused(texts: Texts) -> list[str]:
 
 
 def with_concept(texts: Texts, key: str, use: str, concept: int, title: str) -> Texts:
-    """The form once a concept is put to this `use` in a field. To "widen" adds it to the field's set."""
+    """The form once a concept is put to this `use` in a field. To "widen" adds it to the field's set.
+
+    No set is ever edited or deleted, since other fields may use it, and its name says what it holds.
+    """
     sets, held = defined("concepts", texts), texts.get(key, "").strip()
     if use == "widen" and held in sets:
-        return _including(concept, sets[held], texts)
-    name = _of_one_concept(texts).get(str(concept))
+        return _widened(texts, key, sets[held], concept, title)
+    alike = [name for name, id in _of_one_concept(texts).items() if id == str(concept)]
+    alike = [name for name in alike if _stem(title) in name or name in in_use(texts)]
+    name = next((name for name in alike if name not in _held_by_rivals(key, texts)), None)
     if name is None:
-        name, prefix = _free_name(title, texts), new_entry("concepts", texts)
+        if alike:
+            title = f"{'index' if key == _ENTRY_EVENT else 'recurrent'} {title}"
+        name, prefix = _free_name(_stem(title), texts), new_entry("concepts", texts)
         texts = _including(concept, prefix, texts | {f"{prefix}name": name})
     if use in ("require", "exclude"):
         return texts | {key: _joined(held, name if use == "require" else f"NOT {name}")}
     return texts | {key: "\n".join(dict.fromkeys([*lines(held), name])) if use == "add" else name}
 
 
-def without_dropped_sets(before: Texts, texts: Texts) -> Texts:
-    """A set that has just lost its last role goes too, unless it is more than one search can bring back."""
+def in_use(texts: Texts) -> set[str]:
+    return defined("concepts", texts).keys() - unused(texts)
+
+
+def without_retired(once_used: set[str], texts: Texts) -> Texts:
+    """The form without the sets that have lost their last role, of which a result would warn."""
     sets = defined("concepts", texts)
-    used_before = defined("concepts", before).keys() - unused(before)
-    for name in used_before.intersection(unused(texts), _of_one_concept(texts).values()):
-        texts = without_entry(sets[name], texts)
+    while retired := once_used.intersection(unused(texts)):
+        for name in retired:
+            texts = without_entry(sets[name], texts)
     return texts
+
+
+def _widened(texts: Texts, key: str, old: str, concept: int, title: str) -> Texts:
+    if _including(concept, old, texts) == texts:
+        return texts
+    held, prefix = texts[f"{old}name"].lower(), new_entry("concepts", texts)
+    stem = f"{held}_or_{_stem(title)}"
+    if len(stem) > _LONGEST_COMPOSITE or _OTHERS in held:
+        stem = held.partition(_OTHERS)[0][: _LONGEST_COMPOSITE - len(_OTHERS)] + _OTHERS
+    name = _free_name(stem, texts)
+    copy = {prefix + each.removeprefix(old): text for each, text in texts.items() if each.startswith(old)}
+    return _including(concept, prefix, texts | copy | {f"{prefix}name": name, key: name})
+
+
+def _held_by_rivals(key: str, texts: Texts) -> list[str]:
+    """One set cannot both begin follow-up and end it, though one concept can, as in readmission."""
+    rivals = _LATER_EVENTS if key == _ENTRY_EVENT else (_ENTRY_EVENT,) if key in _LATER_EVENTS else ()
+    return [name for rival in rivals for name in lines(texts.get(rival, ""))]
 
 
 def _including(concept: int, prefix: str, texts: Texts) -> Texts:
@@ -95,11 +135,11 @@ def _including(concept: int, prefix: str, texts: Texts) -> Texts:
 
 
 def _defining(texts: Texts) -> Texts:
-    return {name: text for name, text in texts.items() if name != "title" and not name.startswith(SEARCH)}
+    return {name: text for name, text in texts.items() if not name.startswith(("title", "labels.", SEARCH))}
 
 
 def _of_one_concept(texts: Texts) -> dict[str, str]:
-    """By id, the name of each set that is just one concept with its descendants."""
+    """By name, the id of each set that is just one concept with its descendants."""
     contents = defaultdict(list)
     for control, text in texts.items():
         entry, _, key = control.rpartition(".")
@@ -109,14 +149,17 @@ def _of_one_concept(texts: Texts) -> dict[str, str]:
     for name, prefix in defined("concepts", texts).items():
         match contents[prefix]:
             case [("include", id)] if id.isdecimal():
-                found[id] = name
+                found[name] = id
             case [("death", "true")]:
-                found[str(DEATH.id)] = name
+                found[name] = str(DEATH.id)
     return found
 
 
-def _free_name(title: str, texts: Texts) -> str:
-    stem = "_".join(re.findall("[a-z0-9]+", anyascii(title).lower()))[:_LONGEST_NAME].rstrip("_")
+def _stem(title: str) -> str:
+    return "_".join(re.findall("[a-z0-9]+", anyascii(title).lower()))[:_LONGEST_NAME].rstrip("_")
+
+
+def _free_name(stem: str, texts: Texts) -> str:
     if not stem[:1].isalpha():
         stem = f"concept_{stem}"
     named = (name.lower() for table in ("concepts", "lookbacks", "derived") for name in defined(table, texts))

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fedeffect.console import pages
 from fedeffect.console.form import concepts, fields, layout, values
 from fedeffect.console.form.fields import Among, Field, Texts
+from fedeffect.console.form.naming import Naming
 from fedeffect.study.omop.columns import DEMOGRAPHICS
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.network_api import Concept, OfferedColumn
@@ -26,6 +27,9 @@ class Draft:
     """By id, the name of each concept that a search has found."""
     counted: dict[str, values.Document] = field(default_factory=dict)
     """By the id of a dry run, the study as it was then."""
+    once_used: set[str] = field(default_factory=set)
+    """The concept sets that have had a role."""
+    naming: Naming = field(default_factory=lambda: Naming({}, ""))
 
     def offers(self) -> dict[Among, list[str]]:
         own = [name for table in ("lookbacks", "derived") for name in concepts.defined(table, self.texts)]
@@ -48,7 +52,7 @@ class Draft:
     def in_words(self, prefix: str) -> str:
         """The concepts that a set includes."""
         ids = concepts.included(prefix, self.texts)
-        return some_of((self.titles.get(id, f"Concept {id}") for id in ids), 3)
+        return some_of((self.titles.get(id, f"Concept {id}") for id in ids), concepts.MOST_NAMED)
 
     def touches(self, within: Sequence[Field]) -> bool:
         """Whether a folded section has something to show. Concept sets are shown where they are used."""

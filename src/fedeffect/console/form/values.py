@@ -1,7 +1,7 @@
 """Turns a study file's keys into the form's texts, and back.
 
-A value goes into its field only if reading that field gives it back. Any other stays as TOML in the box of
-other keys, so nothing is lost.
+A value goes into its field only if reading that field gives it back. Any other stays as TOML in a box of
+other keys, so nothing is lost. An entry, such as a variant, has its own box, which goes where it does.
 """
 
 import copy
@@ -29,7 +29,7 @@ Faults = dict[str, str]
 
 _READERS: dict[type, tuple[Callable[[str], Any], str]] = {
     inspect.IntType: (int, "a whole number"),
-    inspect.FloatType: (float, "a number, such as 0.5 or 30"),
+    inspect.FloatType: (float, "a number. Write it in digits, with no unit or commas"),
     inspect.DateType: (datetime.date.fromisoformat, "a date, such as 2023-12-31"),
 }
 
@@ -48,9 +48,9 @@ def to_texts(document: Document, design: str) -> Texts:
 def to_document(texts: Texts, design: str, *, is_whole: bool = True) -> tuple[Document, Faults]:
     """Unless the study `is_whole`, a required field may still be blank."""
     try:
-        document = tomllib.loads(texts.get(OTHER_KEYS, ""))
-    except (ValueError, RecursionError) as error:
-        return {}, {OTHER_KEYS: f"This is not valid TOML: {error}."}
+        document = _other_keys(texts, "")
+    except ValueError as error:
+        return {}, {OTHER_KEYS: str(error)}
     reader = _Reader(texts, is_whole and not is_screen(document))  # a screen's arms stand in for some fields
     reader.read(fields_of(design), document, "")
     return document, reader.faults
@@ -72,6 +72,13 @@ def as_text(value: Any, kind: inspect.Type) -> str:
         case _, float():
             return str(value).removesuffix(".0")
     return "" if value is None else str(value)
+
+
+def _other_keys(texts: Texts, prefix: str) -> Document:
+    try:
+        return tomllib.loads(texts.get(prefix + OTHER_KEYS, ""))
+    except (ValueError, RecursionError) as error:
+        raise ValueError(f"This is not valid TOML: {error}.") from None
 
 
 def _as_value(text: str, kind: inspect.Type) -> Any:
@@ -132,8 +139,9 @@ def _fill_table(field: Field, table: Document, texts: Texts) -> None:
         else:
             entry = {first.key: entry}
         _fill(field.within, entry, texts, prefix)
-        if not entry:
-            del table[name]
+        if entry:
+            texts[prefix + OTHER_KEYS] = tomli_w.dumps(entry)
+        del table[name]
 
 
 def _survives(value: Any, field: Field) -> bool:
@@ -187,6 +195,10 @@ class _Reader:
             names.add(name)
             table = _table_at(document, field.key.split("."))
             entry = _table_at(table, [name])
+            try:
+                entry |= _other_keys(self._texts, prefix)
+            except ValueError as error:
+                self.faults[prefix + OTHER_KEYS] = str(error)
             self.read(field.within, entry, prefix)
             if field.takes_bare_values and entry.keys() == {first} and f"{prefix}is_table" not in self._texts:
                 table[name] = entry[first]
