@@ -3,24 +3,71 @@
 import random
 import re
 from collections.abc import Iterable, Sequence
+from enum import Enum, auto
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar, get_origin
 
 import msgspec
 
-from fedeffect.combining.estimate.types import Estimate, Omission
+from fedeffect.combining.estimate import types as t
+from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
-from fedeffect.study.model import Study
-from fedeffect.wire.study_api import Series
+from fedeffect.study.model import Coverage, SiteChoice, Study
+from fedeffect.wire.shown import Publication
+from fedeffect.wire.study_api import Figures, Member, Progress, Series, SiteCount, Status
 
 T = TypeVar("T")
 
-_NAME_SETS = {"omitted", "required", "waiting_for", "missed_planning", "unsealed", "only", "exclude"}
-_NAME_FIELDS = {"site", "sites", "extract_dates", "omop", *_NAME_SETS}
-_SENTENCE_FIELDS = {"warnings", "sentence", "reason", "whole_network_assumes"}
-_CODE_FIELDS = {"status", "state", "verdict", "events", "outcome_type", "study", "digest", "round", "summary"}
-_CODE_FIELDS |= {"series", "role"}
-_NUMBER_FIELDS = {"in_full", "factors"}
+
+class _Holds(Enum):
+    """What the texts of a field are. For a mapping, this is said of its keys."""
+
+    WORDS = auto()  # the analyst's, or any others
+    SITES = auto()
+    SORTED_SITES = auto()  # whose order would hint at the real names
+    SENTENCES = auto()
+    REASON = auto()  # a sentence that may list sites without quoting them
+    CHANGES = auto()
+    CODE = auto()  # or numbers
+
+
+_FIELDS: dict[_Holds, dict[type, tuple[str, ...]]] = {
+    _Holds.SITES: {
+        t.Estimate: ("omop",),
+        t.Site: ("site",),
+        t.Transfer: ("sites",),
+        Publication: ("extract_dates",),
+        SiteCount: ("site",),
+        Progress: ("delays",),
+    },
+    _Holds.SORTED_SITES: {
+        t.Subgroup: ("omitted",),
+        t.Contrast: ("omitted",),
+        t.Omission: ("sites",),
+        Coverage: ("required",),
+        SiteChoice: ("only", "exclude"),
+        Status: ("waiting_for", "missed_planning", "unsealed"),
+    },
+    _Holds.SENTENCES: {
+        t.Estimate: ("warnings", "whole_network_assumes"),
+        t.Diagnostic: ("sentence",),
+        t.TableOne: ("sentence",),
+        t.Trimmed: ("sentence",),
+        Figures: ("warnings",),
+    },
+    _Holds.REASON: dict.fromkeys((t.Site, Member, Status, SiteCount), ("reason",)),
+    _Holds.CHANGES: {Member: ("changes",)},
+    _Holds.CODE: {
+        t.Estimate: ("round", "outcome_type"),
+        t.Site: ("summary",),
+        t.Transfer: ("in_full", "factors"),
+        Publication: ("digest",),
+        Figures: ("digest", "outcome_type"),
+        Member: ("study",),
+        Series: ("series",),
+        Status: ("study", "series"),
+    },
+}
 _SITE_LISTS = ("sites", "coverage.required")  # how a series' changes begin if they list sites
 _LONG_NUMBER = 5  # digits; by judgement, a name with so many is no count, year or threshold
 _IN_A_LABEL, _IN_ANY_WORD = 3, 5
@@ -29,6 +76,15 @@ theirs. By judgement, shorter ones turn up by chance, as "east" does in "breast_
 _WORD = re.compile(r"\w+")
 _QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
 _ALIASES = re.compile(r"(Site|other site) \d+(, (Site|other site) \d+)+")
+
+
+@cache
+def _fields_of(struct: type[msgspec.Struct]) -> dict[str, _Holds]:
+    found = {
+        field.name: _Holds.CODE if get_origin(field.type) is Literal else _Holds.WORDS
+        for field in msgspec.structs.fields(struct)
+    }
+    return found | {name: holds for holds, fields in _FIELDS.items() for name in fields.get(struct, ())}
 
 
 def _in_order(aliases: Iterable[str]) -> list[str]:
@@ -99,37 +155,37 @@ class Pseudonyms:
         self._hidden_words: dict[str, str] = {}
         self._text = cache(self._text)  # type: ignore[method-assign]
 
-    def apply(self, value: T, field: str = "") -> T:
+    def apply(self, value: T, holds: _Holds = _Holds.WORDS) -> T:
         """A copy of `value` in which no site is named."""
         hidden: Any = value
-        if field in _CODE_FIELDS or field in _NUMBER_FIELDS:
+        if holds is _Holds.CODE:
             return value
         if isinstance(value, str):
-            hidden = self._text(value, field)
+            hidden = self._text(value, holds)
         elif isinstance(value, tuple):
-            hidden = tuple(self.apply(item, field) for item in value)
-            if field in _NAME_SETS:  # which are stored in the order of the real names
+            hidden = tuple(self.apply(item, holds) for item in value)
+            if holds is _Holds.SORTED_SITES:
                 hidden = tuple(_in_order(hidden))
         elif isinstance(value, dict):
-            hidden = {self.apply(key, field): self.apply(item) for key, item in value.items()}
+            hidden = {self.apply(key, holds): self.apply(item) for key, item in value.items()}
         elif isinstance(value, msgspec.Struct):
-            parts = {name: self.apply(getattr(value, name), name) for name in value.__struct_fields__}
-            if isinstance(value, Omission):
-                parts["sites"] = tuple(_in_order(parts["sites"]))
+            fields = _fields_of(type(value)).items()
+            parts = {name: self.apply(getattr(value, name), each) for name, each in fields}
             hidden = msgspec.structs.replace(value, **parts)
         return hidden
 
-    def _text(self, text: str, field: str) -> str:
-        if field in _NAME_FIELDS:
+    def _text(self, text: str, holds: _Holds) -> str:
+        if holds in (_Holds.SITES, _Holds.SORTED_SITES):
             return self._aliases.get(text, "another site")
-        lists_sites = field == "reason" or (field == "changes" and text.startswith(_SITE_LISTS))
+        is_sentence = holds in (_Holds.SENTENCES, _Holds.REASON)
+        lists_sites = holds is _Holds.REASON or (holds is _Holds.CHANGES and text.startswith(_SITE_LISTS))
         parts = self._quoted.split(self._listed.sub(r"'\1'", text) if lists_sites else text)
         parts[1::2] = [self._aliases[name] for name in parts[1::2]]
-        parts[::2] = [self._bare(part, field in _SENTENCE_FIELDS) for part in parts[::2]]
+        parts[::2] = [self._bare(part, is_sentence) for part in parts[::2]]
         hidden = "".join(parts)
-        if hidden != text and (lists_sites or field in _SENTENCE_FIELDS):
+        if hidden != text and (lists_sites or is_sentence):
             hidden = _ALIASES.sub(lambda found: ", ".join(_in_order(found[0].split(", "))), hidden)
-        if hidden == text or field in _SENTENCE_FIELDS:
+        if hidden == text or is_sentence:
             return hidden
         # Two labels that differ only in how they spell a name must stay two.
         if text not in (originals := self._originals.setdefault(hidden, [])):
