@@ -4,6 +4,7 @@ import asyncio
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from fedeffect.coordinator.cluster import presence
 from fedeffect.coordinator.scheduling import admission
@@ -11,9 +12,17 @@ from fedeffect.coordinator.scheduling.admission import admit
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.wire import api, study_api
-from tests.coordinator.toy import STUDY, Analyst
+from tests.coordinator.toy import STUDY, Analyst, ToySite
 
 TWO = {name: {"rows": 1000} for name in ("s1", "s2")}
+
+
+class EarlyRoundsFirst(ToySite):
+    """As a real site does, it puts planning before Score."""
+
+    async def work(self, poll=None):
+        work = await super().work(poll)
+        return replace(work, tasks=tuple(sorted(work.tasks, key=lambda task: task.final)))
 
 
 async def listed(analyst, limit=50, before=None, owner=None, state=None):
@@ -85,6 +94,25 @@ def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated)
         await asyncio.sleep(2)
         study = await (bob := Analyst(net.world, "bob")).submit("k")
         await bob.until(study, lambda status: status.progress.step != "queued", within_s=1)
+
+
+@pytest.mark.parametrize("rows", [5000, 1500], ids=["waiting to plan", "to be planned again"])
+def test_after_an_outage_the_backlog_keeps_to_its_places(simulated, rows):
+    @simulated
+    async def _(net):
+        await net.start(TWO | {"s3": {"rows": rows}}, EarlyRoundsFirst, running_studies=2)
+        net.sites["s3"].stop()
+        studies = [await net.analyst.submit(f"k{seed}", seed=seed) for seed in range(8)]
+        await asyncio.sleep(15)
+        net.sites["s3"].start()
+        cache, most = net.driver_of(studies[0]).run.coordinator.components.ledger_cache, 0
+        began = {study: cache.active[study].number for study in studies}
+        async with asyncio.timeout(30):
+            while cache.active:
+                most = max(most, sum(each.number > began[each.id] for each in cache.active.values()))
+                await asyncio.sleep(0.02)
+        assert most == 2
+        assert len((await listed(net.analyst, state="published")).studies) == 8
 
 
 def test_studies_that_are_held_for_approval_keep_no_other_queued(simulated, monkeypatch):

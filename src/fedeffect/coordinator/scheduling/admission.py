@@ -1,8 +1,8 @@
 """Which queued studies may start.
 
 Running everything at once would make every study as slow as the last, and fill the sites' disks with
-working files. A study gives its place up for good once it only waits (for an offline site, a straggler or
-`wait_s`), so the backlog of a site that returns keeps no new study out.
+working files. A study gives its place up once it only waits (for an offline site, a straggler or `wait_s`),
+so it keeps no other out. It can end without a place, but queues for one again before it opens another round.
 """
 
 from collections import Counter, deque

@@ -66,6 +66,11 @@ def _worth_a_plan(active: ActiveStudy, time: float) -> Collection[str]:
     return {*missed} - active.stragglers.left_behind
 
 
+def _given_a_place(active: ActiveStudy, opens_a_round: Action) -> Action | None:
+    active.wants_place = not active.has_place
+    return None if active.wants_place else opens_a_round
+
+
 class Driver:
     def __init__(self, components: Components, tell_sites: Callable[[ActiveStudy], None]) -> None:
         """`tell_sites` is called when a study's tasks have changed within a round."""
@@ -157,7 +162,9 @@ class Driver:
         """Runs only when a study has joined or left the queue, or given up its place."""
         queued, running = [], []
         for active in self._ledger_cache.active.values():
-            if not (active.is_queued and self._ledger_cache.is_current(active)):
+            if active.wants_place:
+                queued.append(active)
+            elif not (active.is_queued and self._ledger_cache.is_current(active)):
                 running += [active.submitted.owner] * active.has_place
             elif self._can_begin(active):
                 queued.append(active)
@@ -169,6 +176,9 @@ class Driver:
         self._must_admit = False
         self._unprofiled = len(self._ledger_cache.roster.unprofiled)
         for study in self._admitted:
+            active = self._ledger_cache.active[study]
+            active.has_requeued |= active.wants_place
+            active.has_place, active.wants_place = True, False
             self._agenda.add(study, time)
 
     def _look_at(self, active: ActiveStudy, time: float) -> Action | None:
@@ -185,15 +195,17 @@ class Driver:
         elif active.published:
             action = partial(stages.end, active)  # by an earlier release, whose requests no site answers
         else:
+            wanted_place, active.wants_place = active.wants_place, False
             if not self._expects_more(active, time) and self._bounder.is_bounded(active):
                 action = self._at_end_of_round(active, time)
-                active.is_blocked = action is None
+                active.is_blocked = action is None and not active.wants_place
             if active.is_blocked and active.has_place:
                 active.has_place = False
                 self._must_admit = True
             if not active.has_place:
                 self._weigh_need(active, time)
-        if active.is_blocked:
+            self._must_admit |= active.wants_place and not wanted_place
+        if active.is_blocked or active.wants_place:
             self._look_in_turn(active.id, time)
             self._agenda.add(active.id, active.deadline if time < active.deadline else math.inf)
         else:
@@ -237,12 +249,13 @@ class Driver:
     def _may_answer(self, active: ActiveStudy, site: str) -> bool:
         """A second plan waits behind a backlog, since it is for the very sites that have one.
 
-        So does a dry run, which no site can add to later.
+        So does a dry run, which no site can add to later. And so does a study that has got a place back,
+        or the whole backlog would pass through that place one round at a time.
         """
         if site in self._ledger_cache.roster.withdrawn:
             return False
         is_behind = self._backlogs[site] >= BACKLOG and not (
-            active.stage.replanned or active.submitted.dry_run
+            active.stage.replanned or active.submitted.dry_run or (active.has_requeued and active.has_place)
         )
         return not (is_behind or self._components.presence.outdated([site], active.stage.format))
 
@@ -296,10 +309,14 @@ class Driver:
                 s for s, answer in answers.items() if answer.summary and not presence.is_online(s, time)
             ]
             if not unseen:
-                return partial(self._components.stages.replan, active, answers, verdict)
+                return _given_a_place(
+                    active, partial(self._components.stages.replan, active, answers, verdict)
+                )
             if all(time - presence.last_moved(site) < SIGHTING_S for site in unseen):
                 return None
-        return self._advance(active, verdict.reason)
+        advance = self._advance(active, verdict.reason)
+        is_last = verdict.reason or active.submitted.dry_run or (stage.round and stage.round.final)
+        return advance if is_last else _given_a_place(active, advance)
 
     def _advance(self, active: ActiveStudy, failure: str | None = None) -> Action:
         """The answers are fixed here, so they are exactly those that the rule was checked against."""

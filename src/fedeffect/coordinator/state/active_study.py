@@ -73,6 +73,9 @@ class ActiveStudy:
         self.is_blocked = False
         """It waits for no site that is working on it at a fair pace."""
         self.has_place = not self.published
+        self.wants_place = False
+        """It gave its place up, and could now open another round."""
+        self.has_requeued = False
         self.need: Need = "spare" if self.published else "usual"
         self.able: frozenset[str] = frozenset()
         """The silent sites that could answer, as of `weighed_at`."""
@@ -96,7 +99,8 @@ class ActiveStudy:
     def follow(self, before: "ActiveStudy") -> None:
         """Keep what this coordinator timed of the stage before."""
         self.born = min(self.born, before.born)
-        self.has_place &= before.has_place
+        self.has_place &= before.has_place or self.key != before.key  # only with a place is a round opened
+        self.has_requeued = before.has_requeued or not before.has_place
         if self.stage.replanned != before.stage.replanned:  # a second plan is for the very sites that lagged
             return
         if self.key != before.key:
