@@ -174,3 +174,20 @@ def test_a_first_plan_that_has_published_can_be_totalled_again(simulated):
         net.sites["late"].start()
         await net.analyst.until(study, lambda status: status.closed)
         assert await batches(net, study) == [("late s1 s2 s3", 2)]
+
+
+def test_a_version_waits_for_a_coordinator_that_is_down_with_a_key_that_it_needs(simulated):
+    @simulated
+    async def _(net):
+        await start(net)
+        net.sites["s4"].stop()
+        study = await net.analyst.submit("key", coverage=SOME)
+        await version(net, study, 1)
+        await lose_keys(net, "a")
+        await net.analyst.call(lambda c: c.sites.decisions.remove("s3"), 5)
+        net.world.machines["b"].crash()
+        net.sites["s4"].start()
+        await asyncio.sleep(15)
+        net.world.machines["b"].boot()
+        await net.analyst.until(study, lambda status: status.closed)
+        assert await batches(net, study) == [("s1 s2 s4", 2)]

@@ -307,7 +307,7 @@ class Opener:
         is_current = await self._seats.latest() == committee
         if is_current and opening.state == "short" and len(opening.answered) >= self._ledger.mesh.majority:
             sites = [site for batch in batches for site in batch.sites]
-            self._mend(active, sites, opening.broken, parcels, committee)
+            self._mend(active, sites, opening, parcels, committee)
         raise Unavailable("too few coordinators gave their shares of the sealed sums")
 
     async def _ask(self, opening: Opening) -> None:
@@ -344,19 +344,24 @@ class Opener:
         self,
         active: ActiveStudy,
         sites: Collection[str],
-        broken: Collection[str],
+        opening: Opening,
         parcels: Parcels,
         committee: Committee,
     ) -> None:
         """A majority could not open these sites' sums. Asks again those that sealed to other keys, which send
-        the same summary in new envelopes, and sets aside any whose envelopes are bad."""
+        the same summary in new envelopes, and sets aside any whose envelopes are bad.
+
+        A version's answers cannot be asked for again, so those wait for any coordinator that has their key.
+        """
         assert active.key is not None
         stale = {site for site in sites if site not in parcels or parcels[site].committee != committee.digest}
-        faulty = sorted({*stale, *broken})
-        if any(site in active.counted for site in faulty):
+        faulty = stale | opening.broken
+        unheard = {each.key for each in committee.seats.values() if each.name not in opening.answered}
+        usable = unheard.intersection(*(parcels[site].envelopes if site in parcels else () for site in sites))
+        if faulty and faulty <= active.counted and not usable:
             _give_up(active)
         entries = self._answer_store.entries(active.key)
-        for site in faulty:
+        for site in sorted(faulty - active.counted):
             revision = entries[site].revision + 1 if site in entries else 1
             answer = active.answers.get(site)
             if answer is None:
