@@ -28,6 +28,10 @@ class Limits(Struct, frozen=True, kw_only=True):
     """Names the coordinators in their seats, at a site with a secret of its own. Others get other seeds."""
 
 
+UNFORESEEN = "Submit the study again"
+"""It is in the reason of every refusal that a plan which had heard from the site would have avoided."""
+
+
 class NotEstimable(Exception):
     """This site cannot contribute to the study. The message is a sentence that is safe to release."""
 

@@ -7,6 +7,7 @@ import pytest
 from fedeffect.coordinator.compute.interface import ComputeError
 from fedeffect.coordinator.state.answer_store import AnswerEntry
 from fedeffect.ledger import Unavailable
+from fedeffect.messages.protocol import UNFORESEEN
 from fedeffect.wire import site_api
 from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score
 from tests.coordinator.scheduling.test_coverage import FIVE, ONE_ARM
@@ -39,6 +40,19 @@ def test_a_second_plan_does_not_wait_for_a_site_that_had_refused(simulated, refu
         status = await net.analyst.until(study)
         assert (status.state, status.closed, status.missed_planning) == ("published", True, ("s5",))
         assert statuses(await net.analyst.result(study)) == {"s5": refusal.status}
+
+
+def test_a_small_late_site_whose_values_the_plan_lacks_gets_a_second_plan(simulated):
+    @simulated
+    async def _(net):
+        unforeseen = site_api.Refusal(status="not_estimable", reason=f"It has other wards. {UNFORESEEN}.")
+        study = await waiting_for_s3(net, SITES | {"s3": {"rows": 100, "refusal": unforeseen}})
+        net.sites["s3"].start()
+        while not net.sites["s3"].answered:
+            await asyncio.sleep(0.001)
+        net.sites["s3"].refusal = None
+        await net.analyst.until(study)
+        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
 
 
 @pytest.mark.parametrize("step", ["profile", "fit"])

@@ -20,7 +20,7 @@ from fedeffect.exact import lines
 from fedeffect.exact.message import sha256
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.messages.learner.problem import BLANK, CODE_UNIT
-from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.protocol import UNFORESEEN, Limits, NotEstimable
 from fedeffect.study.model import Question
 from fedeffect.study.roles import reads
 from fedeffect.study.seasons import season_term
@@ -33,7 +33,7 @@ _ODD_SHARE = 0.05  # of patients, who may have levels that the network does not 
 _NUMBERS_ELSEWHERE = (
     "numbers at other sites. Recode it here; or if they are codes, say so with `type` in dictionary.toml"
 )
-_UNSEEN = "no site that answered in time had any. Submit the study again"
+_UNSEEN = f"no site that answered in time had any. {UNFORESEEN}"
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 from fedeffect.cohort.flat.selection import Census
 from fedeffect.disclosure.decisions import counted_by, is_enough
 from fedeffect.messages.cohort.encoding import MOST_MERGED, Category, Encoding, Number
-from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.protocol import UNFORESEEN, Limits, NotEstimable
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Values, is_blank
 
@@ -32,7 +32,7 @@ def check_outcomes(question: Question, encoding: Encoding, census: Census, limit
     if is_enough(census.lost_patients[-1], limits, *about, least=SURE_CELLS * limits.min_cell):
         raise NotEstimable(
             f"The outcome {question.outcome!r} is missing for some patients here, and the study was planned "
-            "on tables in which it was not. Submit the study again."
+            f"on tables in which it was not. {UNFORESEEN}."
         )
 
 
@@ -60,7 +60,7 @@ def check_values(column: Number | Category, values: Values, limits: Limits, abou
         ):
             raise NotEstimable(
                 f"The covariate {column.name!r} cannot be adjusted for here: it has blanks or values that "
-                "were in none of the tables on which the study was planned. Submit the study again, or "
+                f"were in none of the tables on which the study was planned. {UNFORESEEN}, or "
                 "recode it in the site's mapping."
             )
 

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round, Stage
-from fedeffect.messages.protocol import NonContributor
+from fedeffect.messages.protocol import UNFORESEEN, NonContributor
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.site_api import Need, Refusal
@@ -161,7 +161,10 @@ def standing_answers(stage: Stage, participants: Participants) -> dict[str, Answ
 def is_worth_replanning(
     participants: Participants, answers: Mapping[str, Answer], missed: Collection[str]
 ) -> bool:
-    """Whether much of what Score has heard is from sites that the models and the checks knew nothing of."""
+    """Whether much of what Score has heard is from sites that the models and the checks knew nothing of, or
+    the plan has no place for the values of one."""
+    if any(a.refusal and UNFORESEEN in a.refusal.reason for site, a in answers.items() if site in missed):
+        return True
     willing = (site for site, a in answers.items() if not a.refusal or a.refusal.status != "declined")
     rows = {
         site: _cohort_rows(participants[site], answers[site])

@@ -4,12 +4,13 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from fedeffect.dictionary.model import Dictionary
+from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.dictionary.studies import entries_for
 from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
+from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
 
 
@@ -31,7 +32,9 @@ def as_read(registered: RegisteredSites, dictionary: Dictionary) -> RegisteredSi
     changed = {name: _changed(name, site, dictionary) for name, site in registered.sites.items()}
     if not any(changed.values()):
         return registered
-    return RegisteredSites({name: _without(site, changed[name]) for name, site in registered.sites.items()})
+    return RegisteredSites(
+        {name: _without(name, site, changed[name], dictionary) for name, site in registered.sites.items()}
+    )
 
 
 def _changed(name: str, site: RegisteredSite, dictionary: Dictionary) -> set[str]:
@@ -44,11 +47,29 @@ def _changed(name: str, site: RegisteredSite, dictionary: Dictionary) -> set[str
     return found
 
 
-def _without(site: RegisteredSite, columns: Collection[str]) -> RegisteredSite:
+def _without(
+    name: str, site: RegisteredSite, columns: Collection[str], dictionary: Dictionary
+) -> RegisteredSite:
     def description(column: str) -> Description | None:
         return None if column in columns else site.description(column)
 
     def profile(column: str) -> ColumnProfile | None:
         return None if column in columns else site.profile(column)
 
-    return RegisteredSite(site.rows, site.columns, description, profile)
+    declared = {
+        column: _as_names(stored, entry)
+        for column in columns
+        if (entry := dictionary.entry(column)).is_coded
+        and not entry.is_lacking_at(name)
+        and (stored := site.description(column))
+        and stored.levels
+    }
+    return RegisteredSite(site.rows, site.columns, description, profile, declared=declared)
+
+
+def _as_names(stored: Description, entry: Entry) -> Description:
+    missing = entry.missing or ()
+    levels = {level: count for level, count in stored.levels.items() if as_number(level) not in missing}
+    if entry.blank == "zero" and stored.blanks:
+        levels["0"] = levels.get("0", 0) + stored.blanks
+    return Description(Kind.TEXT, stored.patients, max(stored.blanks, 1), levels)

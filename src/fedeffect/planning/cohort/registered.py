@@ -45,6 +45,8 @@ class RegisteredSite:
     description: Callable[[str], Description | None]
     profile: Callable[[str], ColumnProfile | None]
     concepts: Callable[[], ConceptCounts | None] | None = None
+    declared: Mapping[str, Description] = field(default_factory=dict)
+    """As much as is known of the numbers that the dictionary turns into names. They have no `description`."""
 
     def profiles(self, columns: Collection[str]) -> dict[str, ColumnProfile]:
         return {name: found for name in columns if (found := self.profile(name))}

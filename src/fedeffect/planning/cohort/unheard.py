@@ -80,7 +80,8 @@ def _described(question: Question, site: RegisteredSite, column: str) -> Descrip
         number = as_number(column, derived, parts, site.rows, blanks)
         return number or Description(Kind.BLANK, site.rows, blanks)
     is_lacking = site.columns is not None and column not in site.columns
-    return site.description(column) or Description(Kind.BLANK, site.rows, site.rows if is_lacking else 1)
+    known = site.description(column) or site.declared.get(column)
+    return known or Description(Kind.BLANK, site.rows, site.rows if is_lacking else 1)
 
 
 def _makes_blanks(column: str, derived: Formulas) -> bool:
