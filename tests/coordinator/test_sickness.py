@@ -3,7 +3,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from fedeffect.coordinator.state.records import turn_key
 from fedeffect.identity.pki import Credential, Identity
 from fedeffect.ledger import Unavailable
 from fedeffect.wire import network_api
@@ -81,6 +83,40 @@ def test_a_site_shows_as_revoked_until_it_registers_with_another_certificate(sim
         assert await states() == ["revoked", "online"]
         await net.analyst.call(lambda c: c.network.note_certificate(certificate("b2")))
         assert await states() == ["online", "online"]
+
+
+def test_a_site_has_expired_if_the_certificate_that_it_took_up_last_has(simulated):
+    @simulated
+    async def _(net):
+        async def state():
+            return (await net.analyst.call(lambda c: c.network.sites())).sites[0].state
+
+        await net.start(SITES)
+        for held in (replace(certificate("b2"), expires=2e9), replace(certificate("a1"), expires=5e8)):
+            await net.analyst.call(lambda c, held=held: c.network.note_certificate(held))
+        assert await state() == "online"
+        net.sites["s1"].stop()
+        await asyncio.sleep(6)
+        assert await state() == "expired"
+
+
+def test_a_coordinator_that_restarts_gives_a_dead_machines_lease_no_time_to_settle(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        def is_vacant(coordinator):
+            return coordinator.sites.decisions.is_vacant("s1", "standby")
+
+        await net.start(SITES)
+        await net.analyst.call(lambda c: c.components.ledger.create(turn_key("s1", 1), b"main"))
+        net.sites["s1"].stop()
+        (machine,) = net.world.machines.values()
+        machine.crash()
+        machine.boot()
+        await net.world.all_serving(10)
+        await asyncio.sleep(3)
+        assert not is_vacant(machine.run.coordinator)
+        await asyncio.sleep(2)
+        assert is_vacant(machine.run.coordinator)
 
 
 def test_a_coordinator_whose_disk_hangs_sends_its_callers_on_unless_all_are_as_slow(simulated):

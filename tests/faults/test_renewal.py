@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedeffect.client import Client
 from fedeffect.identity import pki
 from fedeffect.identity.authority import Authority
-from fedeffect.identity.home import Home, read_certificate, read_key
+from fedeffect.identity.home import Home, read_certificate, read_key, write_file
 from fedeffect.site.decisions.keys import Signer
 from fedeffect.wire import routes
 from fedeffect.wire.decisions import Decision
@@ -73,6 +73,17 @@ def test_a_final_certificate_is_not_renewed(network, tmp_path):
     home.accept(network.authority.sign(home.request_enrolment(guest), guest, 30, is_final=True))
     assert network.ask(ONE, routes.SITES.path, home=home.path)[0] == 200
     assert renew(network, home.path) == 403
+
+
+def test_a_coordinator_whose_new_key_is_half_installed_spoils_no_certificate(network, tmp_path):
+    member, before = network.member("analyst", "di"), network.one.renewals_file.read_bytes()
+    rekeyed = network.authority.enrol(tmp_path, pki.Identity("coordinator", ONE))
+    write_file(network.one.renewals_file, rekeyed.renewals_file.read_bytes())
+    try:
+        assert renew(network, member) == 503
+    finally:
+        write_file(network.one.renewals_file, before)
+    assert renew(network, member) == 200
 
 
 def signer_of(home):

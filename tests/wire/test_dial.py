@@ -10,6 +10,7 @@ from aiohttp import web
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
+from fedeffect.identity.tls import holder_of
 from fedeffect.wire import api, routes
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
@@ -79,6 +80,19 @@ async def test_a_call_fails_over_and_the_next_call_goes_straight_there(dial, fir
     assert (tmp_path / "out").read_bytes() == b"whole"
     assert dialler._preferred == 1
     assert [path.name for path in tmp_path.glob("*out*")] == ["out"]
+
+
+async def test_a_certificate_that_another_process_installs_is_shown_though_a_connection_is_open(
+    dial, tmp_path
+):
+    async def serial(request):
+        return web.Response(text=holder_of(request.transport.get_extra_info("ssl_object")).serial)
+
+    dialler = await dial(serial)
+    first = await dialler.fetch(routes.BUNDLE, study="s")
+    home = Authority(tmp_path / "authority").enrol(tmp_path / "ann", Identity("analyst", "ann"))
+    await asyncio.sleep(1.1)
+    assert await dialler.fetch(routes.BUNDLE, study="s") == home.credential().serial.encode() != first
 
 
 @pytest.mark.parametrize("is_dated", [False, True], ids=["a list of 0.3.0", "a dated list"])

@@ -196,7 +196,7 @@ class Home:
         except (FileNotFoundError, HomeError):
             return None
 
-    def client_context(self) -> ssl.SSLContext:
+    def client_context(self) -> tls.Following:
         """For dialling a coordinator."""
         return self._context(ssl.PROTOCOL_TLS_CLIENT, "coordinators.pem")
 
@@ -206,7 +206,7 @@ class Home:
         context.num_tickets = 0  # so every connection shows its certificate afresh
         return context
 
-    def _context(self, protocol: int, *roots: str) -> ssl.SSLContext:
+    def _context(self, protocol: int, *roots: str) -> tls.Following:
         self._require_enrolment()
         try:
             return tls.Following.of(

@@ -33,8 +33,11 @@ class Following(Context):
         super().load(certificate, key)
         self._certificate, self._key, self._loaded = certificate, key, loaded
 
-    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
-        """It passes over a pair of files that is half replaced, or is another authority's."""
+    def follow(self) -> bytes:
+        """The certificate that a new connection would show.
+
+        It passes over a pair of files that is half replaced, or is another authority's.
+        """
         with suppress(OSError, ValueError):
             latest, before = self._certificate.read_bytes().decode(), self._loaded.decode()
             if (
@@ -43,6 +46,10 @@ class Following(Context):
                 and pki.credential(latest).issuer == pki.credential(before).issuer
             ):
                 self.load(self._certificate, self._key)
+        return self._loaded
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        self.follow()
         return super().wrap_bio(*arguments, **options)
 
 

@@ -1,10 +1,12 @@
 """Calls between two replicas, many at once over one WebSocket.
 
 An HTTP request for each call made a large network slow to join (journal/coordinator-speed.md).
+A connection ends with either end's certificate, or a replica that can copy no file would go on voting.
 The limits and times here are judgements.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
@@ -35,6 +37,7 @@ RECONNECT_S = 0.05
 """A refused connection is not tried again for this long. Otherwise every read would dial a coordinator that
 is down (journal/reads-and-stalls.md)."""
 
+BINARY = aiohttp.WSMsgType.BINARY
 Outcome = Literal["done", "full", "unavailable"]
 _decode_call = msgpack.Decoder(tuple[int, str, Raw]).decode
 _decode_reply = msgpack.Decoder(tuple[int, Outcome, Raw]).decode
@@ -112,7 +115,9 @@ class Channel:
 
     async def _read(self, connection: _Connection) -> None:
         try:
-            while (message := await connection.socket.receive()).type == aiohttp.WSMsgType.BINARY:
+            session = connection.socket.get_extra_info("ssl_object")
+            expires = holder_of(session).expires if session else 0.0
+            while (message := await connection.socket.receive()).type == BINARY and time.time() < expires:
                 connection.heard_at = self._loop.time()
                 number, outcome, body = _decode_reply(message.data)
                 if (reply := connection.waiting.get(number)) and not reply.done():
@@ -147,7 +152,9 @@ async def answer_calls(
         with suppress(OSError, RuntimeError):
             await socket.send_bytes(msgpack.encode((number, *reply)))
 
-    while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY and admits(caller):
+    while (
+        (message := await socket.receive()).type == BINARY and admits(caller) and time.time() < caller.expires
+    ):
         number, name, body = _decode_call(message.data)
         if mesh.is_instant(name):
             await answer(number, name, body)

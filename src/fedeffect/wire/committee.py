@@ -49,7 +49,9 @@ class Committee(Wire, frozen=True):
 
     @property
     def digest(self) -> str:
-        return sha256(msgspec.json.encode([sorted(self.keys.items()), self.era])).hexdigest()[:16]
+        """Of all that a site judges it by, so that a site's copy with this digest is never out of date."""
+        seats = sorted((seat, each.key, each.certificate) for seat, each in self.seats.items())
+        return sha256(msgspec.json.encode([seats, self.era])).hexdigest()[:16]
 
 
 def circumstances(committee: str | None, decisions: str) -> str:

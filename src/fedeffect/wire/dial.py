@@ -26,6 +26,7 @@ import msgspec
 
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home
+from fedeffect.identity.pki import credential
 from fedeffect.identity.tls import trust_only
 from fedeffect.support.disk import replacing
 from fedeffect.support.http import client_session
@@ -67,6 +68,7 @@ connection, and in a busy spell every read would then cost a handshake (journal/
 HOMING_S = 10.0
 """A site that has left its own coordinator asks this often whether it is back. Otherwise the sites would all
 stay with whichever was first to start, or last to be restarted."""
+LOOK_S = 1.0  # between looks at the certificate's file
 RENEWAL_S, TRIES_A_LIFETIME = 5.0, 400
 """How long a renewal may hold up the call that found it due, and how often it is tried: about once a day."""
 
@@ -91,6 +93,7 @@ class Dialler:
         self._proxy = Proxy.of(home)
         self._opened: dict[str, Endpoint] = {}
         self._load_certificate()
+        self._looked_at = -math.inf
         self._mark, self._marked_at = KeptMark(home), -math.inf
         self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s
@@ -124,13 +127,21 @@ class Dialler:
 
     def _load_certificate(self) -> None:
         """A new context gets new connections. The old ones would go on showing the old certificate."""
-        self._held = self._home.credential()
-        self._context = trust_only(
-            self._home.client_context(), lambda held: self._network.admits(held, self._listed_at)
-        )
+        held, context = self._home.credential(), self._home.client_context()
+        trust_only(context, lambda other: self._network.admits(other, self._listed_at))
+        self._held, self._context = held, context
         self._renew_at = self._held.renews_at
         for endpoint in self._opened.values():
             endpoint.way["ssl"] = self._context
+
+    def _follow_certificate(self) -> None:
+        """Takes up one that another process has put in the home, by a renewal or with a new key."""
+        if (now := asyncio.get_running_loop().time()) < self._looked_at + LOOK_S:
+            return
+        self._looked_at = now
+        with suppress(OSError, ValueError):
+            if credential(self._context.follow().decode()) != self._held:
+                self._load_certificate()
 
     async def _renew(self, endpoint: Endpoint) -> None:
         self._renew_at = retry_at = time() + self._held.lifetime_s / TRIES_A_LIFETIME
@@ -239,6 +250,7 @@ class Dialler:
     async def _race(
         self, method: str, path: str, body: Body, query: Query, read: Reader[T], due_at: Due = None
     ) -> T:
+        self._follow_certificate()
         is_message = isinstance(body, msgspec.Struct)
         options: dict[str, Any] = {
             "data": msgspec.json.encode(body) if is_message else body,

@@ -86,6 +86,23 @@ def test_a_removed_coordinators_key_does_not_pass_for_its_namesakes(deployed):
     assert "not certified the key of c" in deployed.objection(deployed.committee("abc"))
 
 
+def test_a_new_certificate_changes_the_digest_by_which_sites_fetch_the_list(deployed):
+    before = deployed.committee("abc")
+    Authority(deployed.folder / "authority").enrol(deployed.folder / "c", Identity("coordinator", "c"))
+    after = deployed.committee("abc")
+    assert after.keys == before.keys and after.digest != before.digest
+
+
+def test_a_coordinator_keeps_its_envelope_key_over_an_upgrade_but_not_once_it_is_added_again(deployed):
+    key, file = deployed.key("c").key, deployed.folder / "c/keys/envelope-key"
+    file.write_bytes(file.read_bytes()[:32])
+    assert deployed.key("c").key == key
+    authority = Authority(deployed.folder / "authority")
+    authority.keep_network(replace(authority.network(), revision=2, since={"c/joined": 2}))
+    authority.enrol(deployed.folder / "c", Identity("coordinator", "c"))
+    assert deployed.key("c").key != key
+
+
 def test_a_coordinator_may_renew_a_lost_or_damaged_key(deployed):
     before = deployed.committee("abc")
     assert deployed.objection(before) is None and deployed.committee("abc").digest == before.digest

@@ -23,14 +23,22 @@ def key_pair_of(home: Home) -> KeyPair:
 
 
 def _stored_or_new(home: Home) -> bytes:
-    """Losing the key only makes sites send the envelopes of open rounds again."""
-    path = home.keys / "envelope-key"
+    """Losing the key only makes sites send the envelopes of open rounds again.
+
+    The file ends with the certificate's generation. So a coordinator that is removed and added again, as
+    after a theft, makes a new key. Release 0.5.0 wrote the key alone.
+    """
+    path, generation = home.keys / "envelope-key", b"%d" % home.credential().generation
+    stored = b""
     with suppress(FileNotFoundError):
-        if len(private := path.read_bytes()) == KEY_BYTES and any(private):
-            return private
-    private = new_key()
+        stored = path.read_bytes()
+    private, made_in = stored[:KEY_BYTES], stored[KEY_BYTES:]
+    if len(private) < KEY_BYTES or not any(private) or made_in not in (b"", generation):
+        private = new_key()
+    elif made_in:
+        return private
     try:
-        write_file(path, private)
+        write_file(path, private + generation)
     except OSError as error:
-        log.error("cannot store a new envelope key, so it lasts until a restart", extra={"cause": str(error)})
+        log.error("cannot store its envelope key, so a restart may change it", extra={"cause": str(error)})
     return private

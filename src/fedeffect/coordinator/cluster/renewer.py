@@ -37,6 +37,8 @@ class Renewer:
         if (renewals := self._home.renewals()) is None:
             raise Denied(409, f"Coordinator {self.held.identity.name} {CANNOT_RENEW}.")
         key = read_key(self._home.keys / "key.pem")
+        if not pki.certifies(renewals.issuer, key):
+            raise Unavailable(f"{self.held.identity.name} is changing its key; `enrol accept` must end there")
         renewed = pki.renewed(certificate, renewals.issuer, key, self._health.calendar())
         held = pki.credential(renewed)
         await self._record(held.serial, held)

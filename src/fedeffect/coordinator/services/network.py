@@ -26,7 +26,8 @@ from fedeffect.wire import api, network_api
 log = logging.getLogger(__name__)
 
 CERTIFICATES = "certificate/"
-"""`certificate/SITE/SERIAL[/GENERATION/ISSUER[/OVERDUE/EXPIRES]]` is empty: the site has used it."""
+"""`certificate/SITE/SERIAL[/GENERATION/ISSUER[/OVERDUE/EXPIRES]]` says that the site has used it.
+Its value is how many others the site had used before, or is empty if 0.5.0 or an earlier release wrote it."""
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
@@ -63,9 +64,11 @@ class NetworkService:
                 return health
             if not dates[site]:
                 return replace(health, state="revoked")
-            latest = max(dates[site])
+            _, *latest = max(dates[site])
             if not latest or today < latest[0]:
                 return health
+            if latest[1] < today < max(each[-1] for each in dates[site]) and health.state != "offline":
+                return health  # another of its machines has one that lasts longer
             return replace(health, state="expired" if latest[1] < today else health.state, expires=latest[1])
 
         return network_api.Sites(sites=tuple(map(described, sorted(self._ledger_cache.roster.sites))))
@@ -123,11 +126,12 @@ class NetworkService:
         key = f"{CERTIFICATES}{held.identity.name}/{held.serial}/{held.generation}/{held.issuer}"
         key += f"/{held.overdue_at:.0f}/{held.expires:.0f}"
         if self._ledger_cache.view.get(key) is None:
-            await self._components.ledger.create(key, b"")
+            prefix, ledger = f"{CERTIFICATES}{held.identity.name}/", self._components.ledger
+            await ledger.create(key, b"%d" % (await ledger.view_of(prefix)).count(prefix))
         self._noted.add(held)
 
     def _certificate_dates(self, view: View) -> dict[str, list[list[int]]]:
-        """OVERDUE and EXPIRES, where noted, for each of a site's certificates that is not revoked."""
+        """The value, then OVERDUE and EXPIRES if noted, for each certificate that is not revoked."""
         dates: dict[str, list[list[int]]] = {}
         for key in view.keys(CERTIFICATES):
             _, site, serial, *rest = key.split("/")
@@ -136,7 +140,7 @@ class NetworkService:
                 marks.append(generation_mark(Identity("site", site), int(rest[0]), rest[1]))
             dates.setdefault(site, [])
             if self._ledger_cache.roster.revoked.isdisjoint(marks):
-                dates[site].append([int(each) for each in rest[2:]])
+                dates[site].append([int(view.get(key) or 0), *map(int, rest[2:])])
         return dates
 
     def sites_online(self) -> int:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 import msgspec
 
 from fedeffect.coordinator.async_cache import AsyncCache
+from fedeffect.coordinator.cluster.presence import SETTLING_S
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
@@ -178,6 +179,8 @@ class LedgerCache:
                     self.roster.apply(key, value)
                 after = page[-1][0]
                 await asyncio.sleep(0)
+        # A lease that was taken before this start has had its time to settle.
+        self.roster.turn_seen_at = dict.fromkeys(self.roster.turn_seen_at, now() - SETTLING_S)
         self.archive = Archive()
         archived = set(self.archive.read(earlier))
         studies = (key.removeprefix(records.STUDIES) for key in view.keys(records.STUDIES))
