@@ -63,6 +63,20 @@ def check_columns(question: Question, catalog: Catalog) -> None:
         _check_test(test, catalog[test.column])
     if question.follow_up:
         _check_baseline(question, question.follow_up)
+    _check_subgroups(question)
+
+
+def _check_subgroups(question: Question) -> None:
+    """The treatment may decide who has a secondary outcome, so the arms of such patients are not alike."""
+    for text in question.secondary_outcomes or ():
+        columns = (text,) if question.outcome_type == "continuous" else condition_of(question, text).columns()
+        for name, subgroup in question.subgroups.items():
+            tests = condition_of(question, subgroup).tests()
+            if {*columns} <= {test.column for test in tests if test.operator != "blank"}:
+                raise StudyError(
+                    f"The subgroup {name!r} depends on the secondary outcome {text!r}, so it chooses "
+                    "patients by what happened to them later. Define it by what was known before treatment."
+                )
 
 
 def _check_baseline(question: Question, plan: FollowUp) -> None:
