@@ -17,10 +17,12 @@ from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.conditions import Mask
 from fedeffect.study.derived import sources
 from fedeffect.study.model import FollowUp
+from fedeffect.study.other_outcomes import Other, other_outcomes
 from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.table import is_blank
 
 _SOME_WOULD_STOP = 100  # patients
+_FAR_FEWER = 10  # times as few competing events after the main outcome as its other patients imply
 _UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
 
 
@@ -43,6 +45,35 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
         _check_outcome(replace(inquiry, question=alone), own)
     for column in plan.on_treatment.columns if plan.on_treatment else ():
         _check_stops(inquiry, column)
+    for other in other_outcomes(question) if plan.competing else ():
+        if other.time not in (None, plan.time):
+            _check_later_deaths(inquiry, plan, other)
+
+
+def _check_later_deaths(inquiry: Inquiry, plan: FollowUp, other: Other) -> None:
+    """If `competing` marks only the main outcome's ending, a death after it passes for a loss."""
+    assert plan.competing and other.time
+    question = inquiry.question
+    events = [condition_of(question, text) for text in (question.outcome, other.text, plan.competing)]
+    column = events[-1].columns()[0]
+    if _is_checked(inquiry, column):
+        return
+    counts = np.zeros((2, 2), int)
+    for batch in inquiry.batches(
+        {plan.time, other.time, *(name for each in events for name in each.columns())}
+    ):
+        main, own, died = (each.evaluate(batch.columns).holds for each in events)
+        time = np.asarray(batch.columns[other.time])
+        ended = ~own & (time < plan.horizon)
+        groups = ended & ~main, ended & main & (time > np.asarray(batch.columns[plan.time]))
+        counts += [[batch.patients(each), batch.patients(each & died)] for each in groups]
+    (before, died_before), (after, died_after) = counts.tolist()
+    about = "later deaths", question.outcome, other.text, plan.competing, plan.time, other.time, plan.horizon
+    expected = after * lowered(died_before, before, inquiry.limits, *about) // max(before, 1)
+    if inquiry.is_enough(int(expected) - _FAR_FEWER * died_after, *about):
+        finding = f"hardly ever marks a patient who had the main outcome first, though {other.text!r} goes on"
+        remedy = "It must mark the competing event whenever that ended any outcome's follow-up."
+        raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
 
 
 def _check_stops(inquiry: Inquiry, column: str) -> None:
