@@ -80,12 +80,8 @@ class Controls:
             sentence = "Too few patients had any of the negative controls for them to show a bias."
             return Diagnostic("negative_controls", None, "not_evaluated", sentence)
         quantile = 1 - FALSE_ALARM / (2 * len(self.contrasts))
-        moved = []
-        for name, contrast in self.contrasts.items():
-            found = contrast.difference(quantile)
-            is_material = abs(found.estimate) > MOST_CONTROL_RATIO * contrast.arms.values[0]
-            if is_material and not found.low <= 0 <= found.high:
-                moved.append(f"{name} ({found.estimate:+.2g})")
+        effects = {name: self._plain_effect(name, quantile) for name in self.contrasts}
+        moved = [f"{name} ({effect})" for name, effect in effects.items() if effect]
         return verdict(
             "negative_controls",
             len(moved),
@@ -93,6 +89,22 @@ class Controls:
             f"The treatment seems to affect {len(moved)} of {len(self.contrasts)} negative controls.",
             f"It cannot affect {some_of(moved, _MOST_NAMED)}, so some confounding probably remains.",
         )
+
+    def _plain_effect(self, name: str, quantile: float) -> str | None:
+        """In words, if it is sure and material."""
+        if self._competes(name):
+            ratio = outcomes.hazard_ratio_in(self.network.readings[0], self.measures[name], quantile)
+            if ratio is None or ratio.low <= 1 <= ratio.high or abs(ratio.estimate - 1) <= MOST_CONTROL_RATIO:
+                return None
+            return f"hazard ratio {ratio.estimate:.2f}"
+        contrast = self.contrasts[name]
+        found = contrast.difference(quantile)
+        is_material = abs(found.estimate) > MOST_CONTROL_RATIO * contrast.arms.values[0]
+        return f"{found.estimate:+.2g}" if is_material and not found.low <= 0 <= found.high else None
+
+    def _competes(self, name: str) -> bool:
+        """If so, only its hazard shows bias: a drug that saves lives raises the risk of everything else."""
+        return self.measures[name].has_hazards and self.network.plan.has_competing
 
     def calibrated_ratio(self, ratio: Interval | None, *, of_hazards: bool) -> Interval | None:
         """A ratio, if its bias is one more draw from the distribution of the controls' own."""
@@ -157,7 +169,7 @@ class Controls:
         ratios: list[LogRatio | None] = []
         reading = self.network.soundest  # the headline allows for lacking covariates already
         for name in self._representative():
-            course = reading.course(self.measures[name]) if of_hazards else None
+            course = reading.course(self.measures[name]) if of_hazards or self._competes(name) else None
             if contrast := reading.contrast(self.measures[name]):
                 ratios.append(course.hazard_ratio() if course else contrast.log_risk_ratio())
         known = [(ratio.estimate, ratio.standard_error) for ratio in ratios if ratio is not None]
