@@ -68,8 +68,8 @@ class WithOtherOutcomes:
         ]
 
         def listed(place: int, other: Other) -> OtherOutcome:
-            missing, rows, values, *timed = _joined(piece.listed(place, other) for piece in pieces)
-            return OtherOutcome(rows, values, FollowUp(*timed) if timed else None, missing, _NOBODY)
+            excluded, missing, rows, values, *timed = _joined(piece.listed(place, other) for piece in pieces)
+            return OtherOutcome(rows, values, FollowUp(*timed) if timed else None, missing, excluded)
 
         at_risk = None
         if self.question.follow_up:
@@ -95,19 +95,23 @@ class _Piece:
         self._in_block = first + np.arange(len(rows))
 
     def listed(self, place: int, other: Other) -> Arrays:
-        """An `OtherOutcome`'s missing rows, its listed ones, their values, and any times and endings."""
+        """An `OtherOutcome`'s excluded, missing and listed rows, its values, and any times and endings."""
         if other.kind == "continuous":
-            return self._measured(other.text, self._cohort.encoding.others[place])
+            return _NOBODY, *self._measured(other.text, self._cohort.encoding.others[place])
         event = truth(other.text, self._table, *self._span)
         differs = event.holds | ~event.known
         if other.time is None:
             rows = np.flatnonzero(differs & self._is_member)
-            return _unless(~event.known[rows], self._places[rows], np.ones(len(rows)))
+            return _NOBODY, *_unless(~event.known[rows], self._places[rows], np.ones(len(rows)))
         time = numbers(self._table, other.time, *self._span)
         rows = np.flatnonzero((differs | (time != self._usual_time) | self._never_at_risk) & self._is_member)
         lived, ending = self._exits.follow_up(event.holds, time, rows)
-        is_out = ~event.known[rows] | self._is_out(lived)
-        return _unless(is_out, self._places[rows], floats(ending == Ending.EVENT), lived, ending)
+        is_missing = ~event.known[rows] | self._is_out(lived)
+        had_it_before = is_missing & (ending == Ending.EVENT)
+        excluded, places, is_missing, *timed = _unless(
+            had_it_before, self._places[rows], is_missing, floats(ending == Ending.EVENT), lived, ending
+        )
+        return excluded, *_unless(is_missing, places, *timed)
 
     @cached_property
     def at_risk(self) -> Arrays:
@@ -123,7 +127,7 @@ class _Piece:
         return _unless(np.isnan(values), self._in_block, values)
 
     def _is_out(self, lived: Floats) -> Mask:
-        """With a landmark, whoever had an outcome by then is not at risk of it."""
+        """Whether follow-up has no time, or ended by the landmark."""
         return ~(lived > 0) if self._exits.plan.landmark else np.isnan(lived)
 
     @cached_property
