@@ -47,8 +47,15 @@ These are the errors of a curve that is level from its third point, in patients,
 ## Wrong guesses
 
 - **Cuts that follow censoring too.** Where two sites stopped short, the cuts gathered there, and a secondary outcome's intervals were 12% wider. The weights deal with censoring, so cuts now move only for events that a constant hazard would not give.
+- **The Census's course of the hazard in all 20 intervals.** The narrow ones' noise passed for early events. Where a site saw only a quarter of a rising hazard, a risk was 0.008 low over four draws, and 0.006 with the old 12. The finer counts now only shape those.
 - **One time scale for every subgroup.** A subgroup whose events alone came early then had a standard error of 0.125, where 0.046 is possible. It now takes a scale from its own cuts.
 - **Shrinking the noise as a binomial's variance shrinks.** That was in 0.5.0. Once nearly certain outcomes got estimates at all, their risks covered 80%, and 97% without it.
+
+## Changed tests
+
+`told` in `test_noise.py` estimated a variance from 300 draws, which is good to 8%. A new part in the layout moved it to 1.38, for a limit of 1.35. It now works that variance out exactly, and gives 1.22.
+
+`test_a_curve_does_not_jump_to_its_last_point` had 8 draws, whose mean came to 1.2 patients for a limit of 1. Over 160 curves it is 0.5, and was 1.85 in 0.5.0. It now has 40 draws, and the same limit.
 
 ## What it costs
 

@@ -69,11 +69,11 @@ def test_a_subgroup_whose_events_alone_come_early_has_its_own_intervals():
 
 @pytest.fixture(scope="module")
 def level_after_day_90():
-    """Eight draws of the noise, with a competing event that nobody has."""
+    """Many draws of the noise, with a competing event that nobody has."""
     rng, rows = np.random.default_rng(3), 2600
     site = by_lot(rng, rows) | {"died": np.zeros(rows, bool)}
     site |= timed("stroke", np.where(rng.random(rows) < 0.15, rng.uniform(5, 89, rows), np.inf), 400)
-    return [run(site, 365, {"competing": "died"}, seed=seed).estimate for seed in range(8)]
+    return [run(site, 365, {"competing": "died"}, seed=seed).estimate for seed in range(40)]
 
 
 def test_a_curve_does_not_jump_to_its_last_point(level_after_day_90):
@@ -91,7 +91,7 @@ def test_a_curve_does_not_jump_to_its_last_point(level_after_day_90):
 
 def test_noise_is_no_competing_event(level_after_day_90):
     """As it was in the case eunomia_time_free_and_time_lost."""
-    for estimate in level_after_day_90:
+    for estimate in level_after_day_90[:8]:
         survival = estimate.survival
         assert survival.restricted_mean.estimate == pytest.approx(-survival.time_lost.estimate)
 

@@ -147,7 +147,7 @@ def test_an_outcome_summed_from_its_own_rows_equals_one_summed_from_all(world):
     )
     terms = [sums for _, sums in other_outcomes.other_sums([measure], weighted, block.others, at_risk)]
     for kind, sums in everyone.items():
-        assert (sum(term[kind] for term in terms) == sums).all(), kind
+        assert (sum(term.get(kind, 0) for term in terms) == sums).all(), kind
 
 
 def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():

@@ -56,7 +56,7 @@ class OtherOutcome:
     follow_up: FollowUp | None  # of those rows, in a survival study
     missing: Places  # the outcome was not recorded
     excluded: Places  # not at risk of this outcome, as after an earlier one
-    weights: Floats | None = None  # of every row, if many are missing: the inverse of its chance of a record
+    chances: Floats | None = None  # (2, every row), if many are missing: of a record, in either arm
 
     def of_everyone(self, at_risk: FollowUp) -> FollowUp:
         assert self.follow_up is not None

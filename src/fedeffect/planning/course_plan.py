@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.exact.maths import Floats, exp, floats, total
-from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.plan import COURSE_EDGES, FINE_EDGES, by_course_interval
 
 _WIDTHS = np.diff(floats(FINE_EDGES))
+_FINE_IN_EACH = np.diff(np.searchsorted(FINE_EDGES, COURSE_EDGES))
 _LEAST_AT_RISK = 11.0
 _LEAST_RELATIVE = 0.01
 _MOST_CENSORING = 10.0  # cumulative hazard
@@ -24,18 +25,26 @@ class CoursePlan(NamedTuple):
     uncensored: Floats
 
 
-def course_plan(course: Floats, censoring: Floats, noise: float) -> CoursePlan:
-    """From the parts of those names. `noise` is the variance of that on a count."""
+def course_plan(course: Floats, censoring: Floats, noise: float, onsets: Floats | None = None) -> CoursePlan:
+    """From the parts of those names. `noise` is the variance of that on a count.
+
+    `onsets` has the events in each fine interval. Their sums would be too noisy, so they give only shapes.
+    """
     events, expected = course
     censored, at_risk = censoring
     by_arm = _exposure(at_risk)
     exposure = total(by_arm, 0)
 
-    case_mix = _hazards(expected, exposure, noise, _CASE_MIX_DOUBT)
-    of_a_patient = _hazards(events, exposure * case_mix, 2 * noise)
+    shape = np.ones(len(_WIDTHS)) if onsets is None else _hazards(onsets, exposure, noise)
+    merged = by_course_interval(exposure)
+    shape *= (merged / by_course_interval(shape * exposure)).repeat(_FINE_IN_EACH)
+
+    case_mix = _hazards(expected, merged, noise, _CASE_MIX_DOUBT)
+    of_everyone = _hazards(events, merged, noise).repeat(_FINE_IN_EACH) * shape
+    of_a_patient = _hazards(events, merged * case_mix, 2 * noise).repeat(_FINE_IN_EACH) * shape
     steps = _hazards(censored, by_arm, noise) * _WIDTHS
     by_middles = np.minimum(np.add.accumulate(steps, axis=1) - steps / 2, _MOST_CENSORING)
-    return CoursePlan(_scale(_hazards(events, exposure, noise)), _scale(of_a_patient), exp(-by_middles))
+    return CoursePlan(_scale(of_everyone), _scale(of_a_patient), exp(-by_middles))
 
 
 def other_endings(competing: Floats, censoring: Floats, noise: float) -> Floats:

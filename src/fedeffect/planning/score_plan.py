@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, bisect, exp, floats, total
@@ -22,11 +23,13 @@ from fedeffect.messages.score.plan import (
     Measure,
     OutcomePlan,
     PopulationPlan,
+    Repeats,
     ScorePlan,
 )
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan, other_endings
+from fedeffect.planning.frequent_patients import row_counts
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
@@ -51,8 +54,11 @@ def score_plan(
     question = header.question
     counted = Counted(layout, [each for each in totals if each.sums])
     patients = np.maximum(counted.patients, _LEAST_ROWS)
-    rows_each = 1 + float(counted.surely("further rows")[0] / total(patients))
-    rows = patients * rows_each
+    counted_each = 1 + float(counted.surely("further rows")[0] / total(patients))
+    rows_each, unevenness, most_rows = _tidy(
+        row_counts(counted.surely("doublings"), float(total(patients)), counted_each)
+    )
+    rows = patients * counted_each
     everyone = float(total(rows))
     noise = float(counted.variances("beyond").max(initial=0.0))
     encoding, spreads = with_wider_bounds(header, counted.sums("beyond"), noise, everyone)
@@ -61,7 +67,7 @@ def score_plan(
     def population(
         arms: Floats, subgroup: int | None = None, estimand: Estimand = question.whom
     ) -> PopulationPlan:
-        control, treated = _tidy(np.maximum(arms, _LEAST_ROWS) * growth)
+        control, treated = _tidy(np.maximum(arms, _LEAST_ROWS) * growth * rows_each / counted_each)
         return PopulationPlan((control, treated), estimand, subgroup)
 
     populations = [population(rows)]
@@ -78,11 +84,12 @@ def score_plan(
     outcomes = [_outcome(*each, everyone) for each in zip(kinds, spreads, reaches, sums, strict=True)]
 
     in_cluster = everyone / max(float(counted.sums("clusters")[0]), 2.0) if question.cluster else 0.0
-    rows_each, in_cluster = _tidy([rows_each, in_cluster])
+    (in_cluster,) = _tidy([in_cluster * rows_each / counted_each])
     plan = ScorePlan(
         tuple(populations),
         tuple(outcomes),
         rows_each=rows_each,
+        repeats=Repeats(unevenness, most_rows) if rows_each > 1 else UNSET,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
         unexplained=_unexplained(question, models, counted, spreads[0]),
@@ -142,7 +149,8 @@ def _unexplained(question: Question, models: SharedModels, counted: Counted, spr
 
 def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
     noise = float(counted.variances("course").max())
-    course = course_plan(counted.sums("course"), counted.sums("censoring"), noise)
+    onsets, _ = counted.row("outcomes' events", 0)
+    course = course_plan(counted.sums("course"), counted.sums("censoring"), noise, onsets)
     further = _further_losses(plan.outcomes)
     plan = replace(
         plan,
@@ -164,7 +172,7 @@ def _cuts(measure: Measure, counted: Counted, others: Floats) -> Cuts:
         return USUAL_CUTS
     if measure.whom.subgroup is None:
         part, place = "outcomes' events", measure.outcome
-        rows = total(counted.patients) * measure.plan.rows_each * measure.what.recorded
+        rows = (total(counted.patients) + counted.surely("further rows")[0]) * measure.what.recorded
     else:
         part, place = "subgroups' events", measure.whom.subgroup
         rows = total(counted.sums("subgroups")[place])

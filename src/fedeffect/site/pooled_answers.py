@@ -14,6 +14,7 @@ from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.own_part import stated_rows
@@ -158,6 +159,9 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
+    for place, in_arm in recorded.unrecorded.items():
+        about = "unrecorded arm", census.about, other_outcomes(question)[place].text
+        arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)
     vectors = score_vectors(
         plans, asked.encoding, recorded, models, losses, for_study(limits, question), asked.features, bridges
     )

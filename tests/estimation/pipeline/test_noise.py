@@ -148,8 +148,8 @@ def told(kind, columns, only=None):
             if name in ("propensities", "equipoise", "tails") or (only and name not in only):
                 moved[place] = 0
         steps = moved / layout.noise_steps
-        normal = np.random.default_rng(0).standard_normal
-        spread = np.var([steps @ layout.draws(normal, layout.size) for _ in range(300)])
+        loadings, sources = layout._common
+        spread = steps**2 @ (1 - loadings**2) + np.sum(np.bincount(sources, steps * loadings) ** 2)
         squares += (steps @ steps) ** 2 / spread if spread else 0.0
     return squares
 

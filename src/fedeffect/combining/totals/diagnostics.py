@@ -136,10 +136,12 @@ def _effective_size(reading: Reading) -> Diagnostic:
     control, treated = (round(each) for each in reading.rows.tolist())
     if reading.totals.plan.rows_in_cluster:
         return _effective_clusters(reading, effective)
+    # A few patients with many rows lower it too, which no choice of weights could mend.
+    if_unweighted = reading.rows / reading.totals.plan.rows_hidden
     return verdict(
         "effective_sample_size",
         round(effective.min()),
-        bool((effective / reading.rows >= LEAST_EFFECTIVE_SHARE).all()),
+        bool((effective / if_unweighted >= LEAST_EFFECTIVE_SHARE).all()),
         f"After weighting, {treated:,} rows in the treated arm count for about {round(effective[1]):,}, and "
         f"{control:,} in the control arm for about {round(effective[0]):,}.",
         f"A few heavily weighted patients carry the estimate. {_remedy(reading)}",

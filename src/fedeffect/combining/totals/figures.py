@@ -9,6 +9,7 @@ import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.hazards import Course, with_counted_competing
+from fedeffect.combining.totals.left_out import LeftOut
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
 from fedeffect.combining.totals.short_sites import risks_of_everyone
 from fedeffect.exact.maths import floats, total
@@ -50,7 +51,28 @@ class Pooled:
     def course(self) -> Callable[[Measure], Course | None]:
         return once_for_measure(self._course)
 
+    @cached_property
+    def left_out(self) -> Callable[[Measure], LeftOut | None]:
+        return once_for_measure(self._left_out)
+
+    @cached_property
+    def _weighted_means(self) -> Callable[[Measure], TwoArms | None]:
+        return once_for_measure(self._means_as_weighted)
+
+    def _left_out(self, measure: Measure) -> LeftOut | None:
+        part = self.part(f"left out {measure.name}")
+        if part is None or (arms := self._weighted_means(measure)) is None:
+            return None
+        if course := self.course(measure):
+            kept = course.exposed[:, 0] / course.mean_of(floats(self.plan.uncensored), 0)
+            return LeftOut(measure, part, kept, total(course.events) / kept)
+        return LeftOut(measure, part, arms.denominators, arms.values)
+
     def _means(self, measure: Measure) -> TwoArms | None:
+        arms, left_out = self._weighted_means(measure), self.left_out(measure)
+        return left_out.restored(arms) if arms and left_out else arms
+
+    def _means_as_weighted(self, measure: Measure) -> TwoArms | None:
         if not measure.has_means:
             course = self.course(measure)
             if course and (short := self.part(f"short {measure.name}")):

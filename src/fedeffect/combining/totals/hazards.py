@@ -72,16 +72,18 @@ class Course:
 
     def with_late_weights(self, rates: Noisy, late: Noisy, uncensored: Floats) -> "Course":
         """Weights for censoring spread out as time passes, which adds to the variance of late events."""
-        at = self.edges.searchsorted(LATE) - 1
-        lengths = np.diff(np.clip(FINE_EDGES, self.edges[at], self.edges[at + 1]))
-        by_then = (
-            uncensored[:, np.searchsorted(FINE_EDGES, LATE) - 1] * total(lengths) / dot(uncensored, lengths)
-        )
+        at = int(self.edges.searchsorted(LATE)) - 1
+        by_then = uncensored[:, np.searchsorted(FINE_EDGES, LATE) - 1] / self.mean_of(uncensored, at)
         left = by_then * self.exposed[:, at] / self.exposed[:, 0]
         if_steady = np.maximum(rates.values[sealed.SQUARED_WEIGHTS] * left, np.sqrt(late.variances) + 1e-9)
         growth = np.maximum((late.values - _SURE * np.sqrt(late.variances)) / if_steady - 1, 0.0)
         times = (self.edges[:-1] + self.edges[1:]) / 2
         return replace(self, heaviness=1 + growth[:, None] * np.square(times / LATE))
+
+    def mean_of(self, by_fine_interval: Floats, at: int) -> Floats:
+        """Over the interval at this place."""
+        lengths = np.diff(np.clip(FINE_EDGES, self.edges[at], self.edges[at + 1]))
+        return dot(by_fine_interval, lengths) / total(lengths)
 
     @cached_property
     def time_at_risk(self) -> Floats:
@@ -147,14 +149,17 @@ class Course:
 
         The count of those who leave cannot show how soon they all did, so they keep their earlier hazard.
         """
+        before, after = self._event_free()
         lengths = np.tile(np.diff(self.edges), (2, 1))
         accrued = -log(1 - self._leaving)
         noise = np.sqrt(self.exposed_noise + self.event_doubt + self.competing_noise)
         is_emptied = self.exposed * (_MOST_LEAVING - self._leaving) <= _BEYOND_NOISE * noise + 1e-6
+        # Chance must not give only one of two such arms the rest of a long interval.
+        is_emptied |= (is_emptied | (after < _NONE_LEFT)).any(axis=0) & (self._leaving > 0.5)
         for at in range(1, len(self.edges) - 1):
             as_before = lengths[:, at - 1] * np.maximum(accrued[:, at], 1.0) / accrued[:, at - 1]
             lengths[:, at] = np.minimum(lengths[:, at], np.where(is_emptied[:, at], as_before, 1.0))
-        return lengths * ~(is_emptied & (self._event_free()[0] < _NONE_LEFT))
+        return lengths * ~(is_emptied & (before < _NONE_LEFT))
 
     def trend(self, log_ratio: float) -> tuple[float, float]:
         """The z score of a log hazard ratio that changes steadily from the first events to the last, and

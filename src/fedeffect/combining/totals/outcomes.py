@@ -51,13 +51,16 @@ def _rows(network: Network, measure: Measure) -> list[int] | None:
     if measure.outcome == 0:
         counted = network.everyone.totals.part(f"rows {measure.name}")
         return None if counted is None else [max(round(each), 0) for each in counted.values.tolist()]
+    if parts := added(network.batches, "rows 0.0", f"absent {measure.name}"):
+        everyone, absent = parts
+        return [max(round(each), 0) for each in (everyone.values - absent.values).tolist()]
     batches = [batch for batch in network.batches if _first_part(measure) in batch.sums]
     if not batches:
         return None
     patients = total(
         [batch.patients[list(outcome_counts(network.plan, measure.outcome))] for batch in batches], 0
     )
-    return [max(round(each * network.plan.rows_each), 0) for each in patients.tolist()]
+    return [max(round(each), 0) for each in patients.tolist()]
 
 
 def _first_part(measure: Measure) -> str:

@@ -65,8 +65,6 @@ class Reading:
         either_way = cut.allowance(self.rows) if cut else 0.0
         either_way += self.extrapolated(measure)
         if measure.outcome:
-            # Among those whom the weights leave out, the effect may be from none to twice the others'.
-            either_way += self.trimmed * abs(float(arms.values[1] - arms.values[0]))
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
             bias = self._unlearned_bias(measure)
         else:

@@ -12,10 +12,10 @@ from fedeffect.messages.cohort.distances import DOUBLINGS
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import OUTCOME
-from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.plan import COURSE_EDGES, FINE_EDGES
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.score.table_terms import term_count
-from fedeffect.messages.sums import Layout
+from fedeffect.messages.sums import Layout, Part
 from fedeffect.study.model import Question
 
 NOISE = 8.0  # patients
@@ -23,11 +23,14 @@ _BEYOND_NOISE = 2.5
 """Few patients are beyond an outcome's bounds, and a few dozen of them can be the whole effect."""
 MOST_ROWS = 20
 """Of one patient's, that count."""
+ROW_DOUBLINGS = np.ldexp(1.0, np.arange(12))
+"""The part "doublings" adds up what share of the way from each of these to its double a patient's rows go."""
 TABLE_ROWS = 4096
 """The leading rows of each site, by which the terms of Table 1 are counted."""
 WELL_EXPLAINED = 0.6
 """With a larger share of an outcome's spread unexplained, the usual noise widens an interval by under 6%."""
-_UNUSED_INTERVALS = 12  # a study with no times sends zeros for them, and its noise is keyed on its layout
+_UNUSED = part("unused", np.repeat([NOISE, NOISE * math.sqrt(len(COURSE_EDGES) - 1)], [36, 24]))
+"""Zeros, in a study with no times. Noise is keyed on the layout, so removing them would redraw all of it."""
 
 ABSENT, EVENTS, LIVED = range(3)
 """An outcome's sums: the rows that lack it, its events, and the horizons for which rows were at risk."""
@@ -39,14 +42,25 @@ def is_well_predicted(question: Question, models: SharedModels) -> bool:
     return math.sqrt(models.dispersions[OUTCOME]) < WELL_EXPLAINED
 
 
+def _timed_parts(outcomes: int, subgroups: int, in_subgroup: float) -> list[Part]:
+    fine = len(FINE_EDGES) - 1
+    by_arm = np.full((2, fine), NOISE)
+    return [
+        part(
+            "course", np.full((2, len(COURSE_EDGES) - 1), NOISE)
+        ),  # main events, and those the models expect
+        part("censoring", [by_arm, by_arm * math.sqrt(fine)]),  # each arm's censored, and at risk
+        part("competing", np.full(fine, NOISE)),
+        part("outcomes' events", np.full((outcomes, fine), NOISE)),
+        part("subgroups' events", np.full((subgroups, fine), in_subgroup)),
+    ]
+
+
 @lru_cache(maxsize=4)
 def census_layout(
     encoding: Encoding, subgroups: int, outcomes: int, continuous: int, is_timed: bool
 ) -> Layout:
-    timed = (len(FINE_EDGES) - 1) * is_timed
-    intervals = timed or _UNUSED_INTERVALS
     reach = encoding.outcome.reach
-    course = np.full((2, intervals), NOISE)
     in_subgroup = NOISE * math.sqrt(max(subgroups, 1))
     return Layout(
         (
@@ -54,11 +68,8 @@ def census_layout(
             part("clusters", [NOISE]),
             part("subgroups", np.full((subgroups, 2), in_subgroup)),
             part("outcomes", np.full((outcomes, 3), NOISE)),
-            part("course", course),  # the main outcome's events, and those that the models expect
-            part("competing", np.full(timed, NOISE)),
-            part("subgroups' events", np.full((subgroups, timed), in_subgroup)),
-            part("outcomes' events", np.full((outcomes, timed), NOISE)),
-            part("censoring", [course, course * math.sqrt(intervals)]),  # each arm's censored, and at risk
+            part("doublings", np.full(len(ROW_DOUBLINGS), NOISE / 2)),
+            *(_timed_parts(outcomes, subgroups, in_subgroup) if is_timed else [_UNUSED]),
             part(
                 "short", [NOISE]
             ),  # patients whom sites lose, beyond four for each who is followed to the end

@@ -8,13 +8,13 @@ journal/summary-format.md has the reasons for the constants.
 import math
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.study.model import Estimand, OutcomeType
 from fedeffect.support.caching import cached_property
@@ -42,8 +42,24 @@ FINE_EDGES = tuple(
 Cuts = tuple[float, ...]
 """The fine edges that lie between one measure's intervals."""
 USUAL_CUTS: Cuts = (0.05, 0.2, 0.4, 0.7)
-_HEADLINE_EDGES = (0.02, 0.05, *CURVE_EDGES)
+COURSE_EDGES = (0.0, 0.02, 0.05, *CURVE_EDGES)
+"""Those that the main outcome always has."""
 LATE = 0.85  # the middle of the last usual interval
+
+
+def by_course_interval(by_fine_interval: Floats) -> Floats:
+    """Added up along the last axis."""
+    pieces = np.split(by_fine_interval, np.searchsorted(FINE_EDGES, COURSE_EDGES[1:-1]), axis=-1)
+    return np.stack([total(each) for each in pieces], axis=-1)
+
+
+class Repeats(Struct, frozen=True):
+    """How patients differ in their number of rows."""
+
+    unevenness: Annotated[float, Meta(ge=1)] = 1.0
+    """If a few patients have many of the rows: the variance of that number, over its squared mean."""
+    most_rows: Annotated[float, Meta(ge=1)] = 1.0
+    """Next to no patient has more."""
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -77,6 +93,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     outcomes: tuple[OutcomePlan, ...]
     rows_each: Annotated[float, Meta(ge=1)] = 1.0
     """The mean number of a patient's rows."""
+    repeats: Repeats | UnsetType = UNSET
     rows_in_cluster: float = 0.0
     """The mean number of a cluster's rows, if the study names a column of clusters."""
     time_scale: tuple[float, ...] = ()
@@ -133,6 +150,19 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         return self.measures()[0]
 
     @property
+    def unevenness(self) -> float:
+        return (self.repeats or Repeats()).unevenness
+
+    @property
+    def most_rows(self) -> float:
+        return (self.repeats or Repeats()).most_rows
+
+    @property
+    def rows_hidden(self) -> float:
+        """Those of the patient whom the least noise hides. Its limits then have room for `most_rows`."""
+        return max(self.rows_each, self.most_rows / (FURTHEST * COUNT_NOISE))
+
+    @property
     def is_survival(self) -> bool:
         return bool(self.time_scale)
 
@@ -150,6 +180,13 @@ def _measures(plan: ScorePlan) -> tuple["Measure", ...]:
     places += [(0, outcome) for outcome in range(1, len(plan.outcomes))]
     cuts = plan.cuts or (USUAL_CUTS,) * len(places)
     return tuple(Measure(plan, *place, its) for place, its in zip(places, cuts, strict=True))
+
+
+class Heaviest(NamedTuple):
+    """The most weight in each arm, where no outcome model makes up for a lower one."""
+
+    row: tuple[float, ...]
+    patient: tuple[float, ...]
 
 
 @dataclass(frozen=True, eq=False)
@@ -215,7 +252,7 @@ class Measure:
         if not self.is_headline:
             return (0.0, *self.cuts, 1.0)
         of_subgroups = (cut for each in self.plan.subgroups() for cut in each.cuts)
-        return tuple(sorted({0.0, *_HEADLINE_EDGES, *self.cuts, *of_subgroups}))
+        return tuple(sorted({*COURSE_EDGES, *self.cuts, *of_subgroups}))
 
     @cached_property
     def scale(self) -> Floats:
@@ -257,7 +294,8 @@ class Measure:
     def _noise_for(self, reach: float, unexplained: float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * unexplained * self.what.spread * np.sqrt(self.patients)
-        return self.usual_weight * np.maximum(least, sampling)
+        least *= self.plan.rows_hidden / self.plan.rows_each
+        return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 
     @property
     def counts_events(self) -> bool:
@@ -266,7 +304,7 @@ class Measure:
     @property
     def event_noise(self) -> Floats:
         """That on each arm's unweighted counts."""
-        return np.full(2, COUNT_NOISE * self.plan.rows_each * math.sqrt(self._alike))
+        return np.full(2, COUNT_NOISE * self.plan.rows_hidden * math.sqrt(self._alike))
 
     @cached_property
     def furthest(self) -> Floats:
@@ -279,24 +317,26 @@ class Measure:
 
     @cached_property
     def most_rows(self) -> float:
-        """A patient with more rows than this counts for only so many."""
+        """The rows of usual weight for which a patient has room in a sum of outcomes."""
         noise = self._noise_for(min(self.what.reach, _USUAL_REACH), self.unexplained)
         return float((FURTHEST * noise / self.usual_weight).min()) * self.plan.rows_each
 
-    @cached_property
-    def heaviest(self) -> tuple[float, float]:
-        """The most weight that a row may have where no outcome model makes up for a lower one.
+    @property
+    def most_members(self) -> float:
+        """A patient with more rows than this counts for only so many in the population."""
+        return max(self.most_rows, self.plan.most_rows)
 
-        It leaves room under `furthest` for balancing.
-        """
-        usual = self.plan.headline.usual_weight * self.plan.headline.what.recorded / self.plan.rows_each
-        relative = np.minimum(
-            self.most_weight / self.plan.rows_each / usual / _HEADROOM, _MOST_RELATIVE_WEIGHT
-        )
+    @cached_property
+    def heaviest(self) -> Heaviest:
+        """It leaves room under `furthest` for balancing."""
+        rows_each = self.plan.rows_each
+        usual = self.plan.headline.usual_weight * self.plan.headline.what.recorded / rows_each
+        of_patient = self.most_weight / usual / _HEADROOM
+        of_row = np.minimum(of_patient / rows_each, _MOST_RELATIVE_WEIGHT)
+        relative = floats([of_row, of_patient])
         if self.outcome:  # few distinct limits let the other outcomes share their sums
             relative = np.sqrt(np.ldexp(0.5, np.frexp(relative * relative)[1]))
-        control, treated = (usual * relative).tolist()
-        return control, treated
+        return Heaviest(*map(tuple, (usual * relative).tolist()))
 
     @cached_property
     def _alike(self) -> int:

@@ -158,7 +158,7 @@ def _count_noise(plan: ScorePlan) -> tuple[Floats, Floats]:
 
 def _with_arms_noise(plain: Part, plan: ScorePlan) -> Part:
     """Several sums count an arm's patients again, and their mean must not count them more exactly."""
-    common = _COMMON * COUNT_NOISE * plan.rows_each
+    common = _COMMON * COUNT_NOISE * plan.rows_hidden
     if plain.name in (f"rows {plan.headline.name}", "time at risk"):
         return replace(plain, common=common, arms=ARMS)
     if plain.name != "table":
@@ -179,6 +179,10 @@ def _with_common_noise(plain: Part, measure: Measure) -> Part:
         shares[[COMPETING, EXPOSED]] = least
     elif kind == "short":
         shares[:, 1:] = least
+    elif kind == "left":
+        shares[:2] = least
+    elif kind == "absent":
+        shares[:] = 1.0
     elif kind == "late":
         shares[:] = least * least
     else:
@@ -202,6 +206,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.has_hazards:
         yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
+    if measure.outcome:  # what each arm's weights lack of the population, and the centred outcomes in that
+        yield part(f"left out {measure.name}", floats([DETAIL, DETAIL, 1.0]) * measure.noise.min(), needs)
     if measure.has_late_weights:  # the squared weights of those who are at risk at `LATE`
         yield part(f"late {measure.name}", measure.furthest * measure.noise, needs)
     if measure.is_headline and plan.is_survival and not plan.is_own:
@@ -215,6 +221,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"tails {measure.name}", np.tile(2 * count, (len(TAILS) - 1, 1)), needs)
     if measure.outcome == 0:
         yield part(f"rows {measure.name}", count, needs)
+    elif plan.rows_each > 1:  # the rows that lack it, which its count of patients cannot give
+        yield part(f"absent {measure.name}", count, needs)
     if plan.is_own:
         return
     if measure.counts_events:
@@ -232,15 +240,15 @@ def tail_chances(plan: ScorePlan) -> Floats:
 
 
 def _checks(plan: ScorePlan) -> Iterator[Part]:
-    count = _CHECK_NOISE * plan.rows_each
-    left_out = count if plan.is_own else COUNT_NOISE * plan.rows_each
+    count = _CHECK_NOISE * plan.rows_hidden
+    left_out = count if plan.is_own else COUNT_NOISE * plan.rows_hidden
     yield part("lost", np.full(len(STEPS) - 1, left_out))
     if not plan.is_own:
         yield part("excluded", np.full((plan.criteria, 2), left_out))
     yield part("followed", np.full((2, 2), count))
     yield part("equipoise", [count])
-    yield part("tails", np.full((2, len(TAILS), 2), _TAIL_NOISE * plan.rows_each))
-    yield part("unrecorded", np.full((2, 2), _TAIL_NOISE * plan.rows_each))
+    yield part("tails", np.full((2, len(TAILS), 2), _TAIL_NOISE * plan.rows_hidden))
+    yield part("unrecorded", np.full((2, 2), _TAIL_NOISE * plan.rows_hidden))
     yield part("trimmed", [count])
     yield part("errors", [count, error_noise(plan)])
     if plan.is_own:
@@ -254,7 +262,7 @@ def _checks(plan: ScorePlan) -> Iterator[Part]:
 def _tails(plan: ScorePlan) -> Iterator[Part]:
     """Of those who are trimmed or, with no trimming, are unlikely to be in an arm: the terms of Table 1."""
     if plan.trim:
-        yield part("trimmed rows", np.full((2, 2), _TAIL_NOISE * plan.rows_each))
+        yield part("trimmed rows", np.full((2, 2), _TAIL_NOISE * plan.rows_hidden))
     if plan.shares:
         *tails, neither = tail_counts(plan)
         for arm, tail in enumerate(tails):
@@ -278,17 +286,17 @@ def _profiles(plan: ScorePlan) -> Iterator[Part]:
     plain, every, bins = plan.features
     if not every:
         return
-    count = COUNT_NOISE * plan.rows_each
+    count = COUNT_NOISE * plan.rows_hidden
     if plan.is_own:
         yield part("mix", np.full(every, count))
         yield part("gram", np.full(math.comb(plain + 1, 2), count / 2))
         yield part("pull", np.full(plain, profile_noise(plan)))  # less what the shared models expect
         return
     noise = profile_noise(plan)
-    yield part("gram", np.full(math.comb(every + 1, 2), _GRAM_NOISE * plan.rows_each))
+    yield part("gram", np.full(math.comb(every + 1, 2), _GRAM_NOISE * plan.rows_hidden))
     yield part("pull", np.full(every, noise))
     yield part("meat", np.full(math.comb(plain + 1, 2), FURTHEST * noise * noise))
-    yield part("bins", np.full(bins, _CHECK_NOISE * plan.rows_each))
+    yield part("bins", np.full(bins, _CHECK_NOISE * plan.rows_hidden))
     yield part("unlikely", np.full((len(TAILS), 2, every), count))
 
 
@@ -300,6 +308,7 @@ def profile_noise(plan: ScorePlan) -> float:
     """
     headline = plan.headline
     least = headline.usual_weight * max(LEAST_NOISE, headline.what.reach / FURTHEST)
+    least *= plan.rows_hidden / plan.rows_each
     followed = min((arm[-1] for arm in plan.uncensored), default=1.0)
     share = min(_PROFILE_SHARE * (1 + _FOR_CENSORING * (1 - min(followed, 1.0))), 1 / DETAIL)
     return DETAIL * float(np.maximum(least, share * headline.noise).max())
@@ -308,7 +317,7 @@ def profile_noise(plan: ScorePlan) -> float:
 def error_noise(plan: ScorePlan) -> float:
     """On the sum of the main outcome's squared residuals."""
     reach = plan.outcomes[0].reach
-    return max(_CHECK_NOISE, reach * reach / FURTHEST) * plan.rows_each
+    return max(_CHECK_NOISE, reach * reach / FURTHEST) * plan.rows_hidden
 
 
 def table_noise(plan: ScorePlan) -> Floats:
@@ -321,7 +330,8 @@ def table_noise(plan: ScorePlan) -> Floats:
     patients = np.maximum(floats(plan.populations[0].rows) / plan.rows_each, 1.0)[:, None]
     fraction = np.sqrt(np.maximum(len(shares) / patients, _TABLE_SHARE * _TABLE_SHARE))
     spread = np.sqrt(np.where(shares < 1, shares * (1 - shares), 1.0) * patients)
-    noise = np.maximum(np.minimum(fraction, _MOST_TABLE_SHARE) * spread, COUNT_NOISE) * plan.rows_each
+    sampling = np.minimum(fraction, _MOST_TABLE_SHARE) * spread * plan.rows_each
+    noise = np.maximum(sampling, COUNT_NOISE * plan.rows_hidden)
     weighted = noise.copy()
     weighted[:, -1:] = weights_noise(plan)[:, None]
     return np.stack([noise, weighted])
@@ -329,7 +339,8 @@ def table_noise(plan: ScorePlan) -> Floats:
 
 def weights_noise(plan: ScorePlan) -> Floats:
     """On what weighting adds to each arm in Table 1, which has every heavy patient."""
-    return np.maximum(plan.headline.rows_noise / plan.headline.usual_weight, COUNT_NOISE) * plan.rows_each
+    in_rows = plan.headline.rows_noise / plan.headline.usual_weight * plan.rows_each
+    return np.maximum(in_rows, COUNT_NOISE * plan.rows_hidden)
 
 
 def table_reach(plan: ScorePlan) -> float:
@@ -344,12 +355,12 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     numerators = measure.noise
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
         denominators = np.minimum(denominators, DETAIL * measure.rows_noise)
-        denominators = np.maximum(denominators, measure.most_rows / FURTHEST)
+        denominators = np.maximum(denominators, measure.most_members / FURTHEST)
         numerators = np.maximum(numerators, measure.most_rows / (2 * FURTHEST))
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
     if has_model:  # a denominator then counts rows, with no weights
-        furthest[DENOMINATORS] = measure.most_rows
+        furthest[DENOMINATORS] = measure.most_members
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
     in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
     sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * measure.what.spread]))

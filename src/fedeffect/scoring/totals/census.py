@@ -46,8 +46,7 @@ def census_sums(
         encoding, flags.sums(leading.codes, leading.treated, weights, np.ones(len(leading.first)))
     )
     parts["terms"] = terms[0, 0] + terms[0, 1]
-    parts |= dict.fromkeys(("course", "censoring", "short", "residuals"), floats(0.0))
-    parts |= {each.name: floats(0.0) for each in layout.parts if not each.size}
+    parts |= dict.fromkeys(("course", "censoring", "short", "residuals", "unused"), floats(0.0))
     return layout.pack(sums["patients"] / ONE, parts | (further or {}))
 
 
@@ -73,6 +72,7 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
     sums: dict[str, ArrayLike] = {
         "patients": [_count(arm & block.first) for arm in arms],
         "further rows": _count(counted & ~block.first),
+        "doublings": _doublings(block.first),
         "subgroups": [_count(inside & arm) for inside in block.subgroups for arm in arms],
         "outcomes": [main.tolist(), *(_of_other(other, counted, at_risk, in_all) for other in block.others)],
         "rows by cluster": np.bincount(np.zeros(0, int) if block.clusters is None else block.clusters),
@@ -80,6 +80,11 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
     if kind == "survival":
         sums |= ending_counts(block, counted)
     return {name: np.array(each, np.int64).ravel() for name, each in sums.items()}
+
+
+def _doublings(first: Mask) -> Floats:
+    rows = np.diff(np.flatnonzero(first), append=len(first))
+    return total(rounded(np.clip(rows[rows > 1] / census.ROW_DOUBLINGS[:, None] - 1, 0.0, 1.0)))
 
 
 def _count(rows: Mask) -> float:

@@ -10,7 +10,7 @@ from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import SiteFit
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
-from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.messages.score.plan import FINE_EDGES, by_course_interval
 from fedeffect.scoring.totals.clock import CONTINUOUS
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval
 from fedeffect.study.conditions import Mask
@@ -74,4 +74,4 @@ def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
         censoring[:, arm] += floats([censored, total(shares)])
     lost, at_risk = censoring
     short = np.maximum(total(lost) - _LOST_FOR_EACH * at_risk[:, -1], 0.0)
-    return {"course": course, "censoring": censoring, "short": total(short)}
+    return {"course": by_course_interval(course), "censoring": censoring, "short": total(short)}

@@ -40,7 +40,7 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> W
     if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
         away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
         share = np.minimum(
-            rows.share_within(measure.most_rows), rows.room(away, np.full(2, measure.most_rows / 2))
+            rows.share_within(measure.most_members), rows.room(away, np.full(2, measure.most_rows / 2))
         )
         members = members * share
         weights *= share
@@ -108,6 +108,12 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
     return sums
 
 
+def weighted_events(sums: Named) -> Whole:
+    """Each arm's, among some `hazard_sums`."""
+    events: Whole = sums["endings"].reshape(3, 2, 2, -1)[0, Ending.EVENT].sum(axis=-1)
+    return events
+
+
 def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Floats]:
     """The interval part and the timing part, from a site's `hazard_sums`."""
     ended, unspent, late = sums[f"endings {measure.name}"].reshape(3, 2, 2, -1) / ONE
@@ -124,7 +130,7 @@ def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Float
 def counted(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask | None = None) -> Floats:
     """Each row's value, or 1, lowered so that no patient counts for more than a count's noise can hide."""
     inside = floats(rows.inside if values is None else values * rows.inside)
-    return rows.held(inside, inside, np.full(2, FURTHEST * COUNT_NOISE * plan.rows_each))
+    return rows.held(inside, inside, np.full(2, FURTHEST * COUNT_NOISE * plan.rows_hidden))
 
 
 def crude_sum(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask) -> Whole:

@@ -11,8 +11,9 @@ import numpy as np
 
 from fedeffect.cohort.rows import Alike, FollowUp, OtherOutcome, Places
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.score.plan import Cuts, Measure
-from fedeffect.scoring.totals.measures import crude_sum, hazard_sums, weighted_means
+from fedeffect.exact.row_sums import Whole, masked_sums
+from fedeffect.messages.score.plan import Cuts, Heaviest, Measure
+from fedeffect.scoring.totals.measures import crude_sum, hazard_sums, weighted_events, weighted_means
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows
 
 _MARGIN = 1.001  # for rounding
@@ -29,12 +30,44 @@ def other_sums(
     """Terms that add up to every measure's sums."""
     retentions = retentions or {}
     ends = {place: places for places in retentions for place in places}
-    alike: dict[tuple[Alike, tuple[float, float]], list[tuple[Measure, OtherOutcome]]] = {}
+    alike: dict[tuple[Alike, Heaviest], list[tuple[Measure, OtherOutcome]]] = {}
     for place, (measure, outcome) in enumerate(zip(measures, outcomes if measures else (), strict=True)):
         alike.setdefault((ends.get(place, ()), measure.heaviest), []).append((measure, outcome))
     for (end, heaviest), pairs in alike.items():
         retained = replace(rows, retention=retentions[end]) if end else rows
-        yield from _with_one_weighting(pairs, retained.evened(heaviest), at_risk)
+        whole = [(measure, outcome) for measure, outcome in pairs if outcome.chances is None]
+        if whole:
+            yield from _with_one_weighting(whole, retained.evened(heaviest), at_risk)
+            yield from _left_out(whole, retained.left_out(heaviest))
+        for measure, outcome in pairs:
+            if outcome.chances is not None:
+                own = retained.recorded(outcome.chances)
+                every_row = np.arange(len(own.treated))
+                yield measure, _as_they_are(measure, own.evened(heaviest), every_row, outcome, at_risk)
+                yield from _left_out([(measure, outcome)], own.left_out(heaviest))
+
+
+def _left_out(
+    pairs: Sequence[tuple[Measure, OtherOutcome]], rows: WeightedRows
+) -> Iterator[tuple[Measure, Named]]:
+    in_all = masked_sums(rows.arms, rows.weights)
+    for measure, outcome in pairs:
+        absent = np.union1d(outcome.missing, outcome.excluded)
+        weights = in_all - masked_sums(rows.arms[:, absent], rows.weights[absent])
+        yield measure, {"left out": np.append(weights, _weighted_outcomes(measure, rows, outcome, absent))}
+
+
+def _weighted_outcomes(measure: Measure, rows: WeightedRows, outcome: OtherOutcome, absent: Places) -> Whole:
+    counts = np.flatnonzero(rows.weights[outcome.rows])
+    counts = counts[~np.isin(outcome.rows[counts], absent)]
+    if not len(counts):
+        return np.zeros(2, np.int64)
+    values = outcome.values[counts]
+    listed = rows.take(outcome.rows[counts]).limited(np.full(2, measure.furthest.min()), values)
+    if outcome.follow_up is None:
+        return masked_sums(listed.arms, listed.weights * values)
+    followed = FollowUp(outcome.follow_up.lived[counts], outcome.follow_up.ending[counts])
+    return weighted_events(hazard_sums(measure, listed, followed))
 
 
 def _with_one_weighting(
@@ -54,9 +87,8 @@ def _with_one_weighting(
 
     for measure, outcome in pairs:
         listed = [outcome.rows, outcome.missing, outcome.excluded]
-        if outcome.weights is not None or sum(map(len, listed)) > _MOST_LISTED * len(patient):
-            own = rows if outcome.weights is None else replace(rows, weights=rows.weights * outcome.weights)
-            yield measure, _as_they_are(measure, own, every_row, outcome, at_risk)
+        if sum(map(len, listed)) > _MOST_LISTED * len(patient):
+            yield measure, _as_they_are(measure, rows, every_row, outcome, at_risk)
             continue
         differs = np.zeros(len(starts) - 1, bool)
         differs[patient[np.concatenate(listed)]] = True
@@ -99,7 +131,8 @@ def _as_they_are(
         followed = FollowUp(followed.lived.copy(), followed.ending.copy())
         followed.lived[listed] = outcome.follow_up.lived
         followed.ending[listed] = outcome.follow_up.ending
-    return _sums(measure, rows.only(kept).limited(measure.furthest, values), values, followed)
+    sums = _sums(measure, rows.only(kept).limited(measure.furthest, values), values, followed)
+    return sums | {"absent": crude_sum(measure.plan, rows, ~kept)}
 
 
 def _sums(measure: Measure, rows: WeightedRows, values: Floats, followed: FollowUp | None) -> Named:

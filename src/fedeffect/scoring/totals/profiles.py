@@ -49,7 +49,7 @@ def profile_sums(
     """Whole numbers, which `profile_parts` reads. A site's own plan shares the network's sums."""
     plan = plans[0]
     places = features.places(bins)
-    share = rows.share_within(FURTHEST * LEAST_NOISE * plan.rows_each)
+    share = rows.share_within(FURTHEST * LEAST_NOISE * plan.rows_hidden)
     members = rows.members * share
     weights = rows.weights * outcome.recorded * share
     effects = outcome.means[1] - outcome.means[0]

@@ -26,7 +26,7 @@ _FIT_ROWS = 1 << 16
 _FEW_BLANK = 0.005  # of the rows: too few to bias an estimate
 _INTERCEPT_PRECISION = 0.1
 _SLOPE_PRECISION = 0.25
-_LEAST_CHANCE = 0.05
+_LEAST_CHANCE = 1e-6
 _LEAVING_PRECISION = 10.0
 _SAME_TIME = 0.002  # of the horizon, which allows for rounding
 _ENDS_COMPARED = 4  # the latest, so that the work is linear in the outcomes
@@ -41,6 +41,9 @@ class WithRecording:
     effects: dict[int, Floats]
     leaving: dict[Alike, Floats]
     """Each is (arms, columns), by the outcome's place."""
+    unrecorded: dict[int, int]
+    """For an outcome that some arm has no record of: that arm's patients. The other arm would have
+    nobody to be compared with, so the outcome counts as missing in both."""
 
     @classmethod
     def fit(cls, cohort: Cohort, problem: Problem) -> "WithRecording":
@@ -51,7 +54,7 @@ class WithRecording:
         places = [at for at, each in enumerate(block.others) if _FEW_BLANK * stop < len(each.missing) < stop]
         censored = _censored_apart(block)
         if not (places or censored):
-            return cls(cohort, basis, {}, {})
+            return cls(cohort, basis, {}, {}, {})
         sample = Sample.of_block(cohort.read(0, stop))
         columns = _columns(sample, basis)
 
@@ -60,17 +63,21 @@ class WithRecording:
             by_arm = [Regression(labels, floats(block.treated == arm), link, precisions) for arm in (0, 1)]
             return floats([newton(rows, each, columns, np.zeros(stop)).effects for each in by_arm])
 
-        effects = {}
+        effects, unrecorded = {}, {}
         for place in places:
             recorded = np.ones(stop)
             recorded[block.others[place].missing] = 0.0
-            effects[place] = fitted(sample, recorded, "logistic", _SLOPE_PRECISION)
+            blank = [arm for arm in (~block.treated, block.treated) if arm.any() and not recorded[arm].any()]
+            if blank:
+                unrecorded[place] = int(np.count_nonzero(blank[0] & block.first))
+            else:
+                effects[place] = fitted(sample, recorded, "logistic", _SLOPE_PRECISION)
         leaving = {}
         for alike, followed in censored.items():
             exposed = replace(sample, exposure=np.fmax(followed.lived, _SAME_TIME))
             is_lost = (followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived)
             leaving[alike] = fitted(exposed, floats(is_lost), "log", _LEAVING_PRECISION)
-        return cls(cohort, basis, effects, leaving)
+        return cls(cohort, basis, effects, leaving, unrecorded)
 
     @property
     def rows(self) -> int:
@@ -88,7 +95,7 @@ class WithRecording:
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         block = self.cohort.block(start, stop, only)
-        if not (self.effects or self.leaving):
+        if not (self.effects or self.leaving or self.unrecorded):
             return block
         columns = _columns(Sample.of_block(self.read(start, stop)), self.basis)
 
@@ -98,8 +105,10 @@ class WithRecording:
 
         others = list(block.others)
         for place, effects in self.effects.items():
-            chances = np.maximum(expit(predicted(effects)), _LEAST_CHANCE)
-            others[place] = replace(others[place], weights=1 / chances)
+            chances = np.maximum(expit(columns.predict(effects)), _LEAST_CHANCE)
+            others[place] = replace(others[place], chances=chances)
+        for place in self.unrecorded:
+            others[place] = replace(others[place], missing=np.arange(len(block.first)))
         leaving = tuple((places, predicted(effects)) for places, effects in self.leaving.items())
         return replace(block, others=tuple(others), leaving=leaving)
 

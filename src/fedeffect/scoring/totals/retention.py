@@ -7,7 +7,7 @@ import numpy as np
 
 from fedeffect.cohort.rows import Alike, Block
 from fedeffect.exact.maths import Floats, floats
-from fedeffect.messages.score.plan import Measure, ScorePlan
+from fedeffect.messages.score.plan import Heaviest, Measure, ScorePlan
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.intervals import Uncensored
 from fedeffect.scoring.totals.loss import MOST_WEIGHT, steepened
@@ -46,7 +46,7 @@ def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, 
     """By the further outcomes that get each. As in `ends`, the empty key is for all the rest."""
     main = Weighting.of(plan.headline, ends[()])
     end_of = {place: end for end in ends for place in end}
-    groups: dict[tuple[Alike, float, tuple[float, float]], list[Measure]] = {}
+    groups: dict[tuple[Alike, float, Heaviest], list[Measure]] = {}
     for measure in plan.measures():
         if measure.outcome and measure.has_hazards:
             key = end_of.get(measure.outcome - 1, ()), measure.what.further_loss, measure.heaviest

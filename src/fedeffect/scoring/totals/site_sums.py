@@ -242,7 +242,7 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
         places = np.flatnonzero(inside)
         rows = rows.take(places)
         tails = in_tails(plan, scored.fitted.described[places])[:-1] & rows.inside
-        shares = np.ones(len(places)) * rows.share_within(plan.rows_each * FURTHEST)
+        shares = np.ones(len(places)) * rows.share_within(plan.rows_hidden * FURTHEST)
         sums["tails"] = masked_sums(tails, shares).ravel()
 
     sums["means"] = modelled_means(measure, rows, scored.outcome.take(places))
@@ -279,6 +279,9 @@ def _parts(
             name = f"{kind} {measure.name}"
             if name in sums:
                 parts[name] = ratio_part(sums[name], centre, measure, limits)
+        if (name := f"left out {measure.name}") in sums:
+            weights, outcomes = sums[name].reshape(2, 2) / ONE
+            parts[name] = np.append(weights, total(outcomes - measure.what.mean * weights))
     if plan.shares:
         parts["table"] = table.term_sums(encoding, sums["table"], odd)
         tails = table.term_sums(encoding, sums["tail terms"], odd)

@@ -11,6 +11,7 @@ from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.row_sums import ONE, Whole
 from fedeffect.learner.interface import Fitted
+from fedeffect.messages.score.plan import Heaviest
 from fedeffect.scoring.totals.intervals import NOBODY_LOST, Uncensored
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand
@@ -67,6 +68,8 @@ class WeightedRows:
     propensity: Floats
     estimand: Estimand
     retention: Retention | None = None
+    recording: Floats | None = None
+    """(2, rows): each row's chance, in either arm, of having the outcome recorded."""
 
     @classmethod
     def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand) -> "WeightedRows":
@@ -116,6 +119,7 @@ class WeightedRows:
             self.propensity[rows],
             self.estimand,
             self.retention and self.retention.take(rows),
+            None if self.recording is None else self.recording.take(rows, axis=1),
         )
 
     def only(self, kept: Mask) -> "WeightedRows":
@@ -162,27 +166,39 @@ class WeightedRows:
             return min(most_rows, 1.0)
         return np.minimum(most_rows / np.bincount(self.patient, self.inside).clip(1.0), 1.0)[self.patient]
 
-    def represented(self, heaviest: tuple[float, float]) -> Floats:
-        """The share of patients like each row that both arms can stand for, with weights up to these."""
-        control, treated = self._unlimited
-        return np.minimum(np.minimum(heaviest[0] / control, heaviest[1] / treated), 1.0)
+    def recorded(self, chances: Floats) -> "WeightedRows":
+        """With weights by which the rows that have an outcome recorded stand for those that do not."""
+        return replace(self, weights=self.weights / self._own(chances), recording=chances)
 
-    def evened(self, heaviest: tuple[float, float]) -> "WeightedRows":
+    def represented(self, heaviest: Heaviest) -> Floats:
+        """The share of patients like each row that both arms can stand for, with weights up to these."""
+        return np.minimum(self._affordable(heaviest).min(axis=0), 1.0)
+
+    def evened(self, heaviest: Heaviest) -> "WeightedRows":
         """Where one arm's weight would be too heavy, both arms are lowered alike, so they stay comparable."""
-        control, treated = self._unlimited
-        if control.max(initial=0.0) <= heaviest[0] and treated.max(initial=0.0) <= heaviest[1]:
+        affordable = self._affordable(heaviest)
+        if affordable.min(initial=1.0) >= 1:
             return self
-        limit = self.of_own_arm(floats(heaviest))
-        is_too_heavy = np.where(self.treated, treated, control) > limit
-        weights = np.where(is_too_heavy, limit * self.inside, self.weights * self.represented(heaviest))
-        return replace(self, weights=weights)
+        whole = np.where(self._is_cut(heaviest), self._own(self._unlimited) * self.inside, self.weights)
+        return replace(self, weights=whole * np.minimum(affordable.min(axis=0), 1.0))
+
+    def left_out(self, heaviest: Heaviest) -> "WeightedRows":
+        """With the weights that would restore the population, which may be negative.
+
+        They are what `evened` takes away for the other arm's sake, and what balancing takes from both arms.
+        """
+        affordable = np.minimum(self._affordable(heaviest), 1.0)
+        weights = self.weights * (self._own(affordable) - affordable.min(axis=0))
+        by_balancing = (self._own(self._unlimited) * self.inside - self.weights) * ~self._is_cut(heaviest)
+        weights += by_balancing * self._own(floats([1 - self.propensity, self.propensity]))
+        return replace(self, weights=self.held(weights, np.abs(weights), np.full(2, min(heaviest.patient))))
 
     def limited(self, furthest: Floats, values: Floats | float = 0.0) -> "WeightedRows":
         """With lower weights where a patient could move a weighted sum further than her arm's limit.
 
         The sum is of these values, or of any from 0 to 1.
         """
-        sizes = self.weights * np.maximum(np.abs(values), 1.0)
+        sizes = np.abs(self.weights) * np.maximum(np.abs(values), 1.0)
         if self.retention is None:
             return replace(self, weights=self.held(self.weights, sizes, furthest))
         room = self.room(sizes, furthest)
@@ -206,10 +222,23 @@ class WeightedRows:
         return 2 * self.patient + self._arm
 
     @cached_property
-    def _unlimited(self) -> tuple[Floats, Floats]:
+    def _unlimited(self) -> Floats:
         """The inverse probability weight that each row would have in either arm."""
         tilted = tilt(self.estimand, self.propensity)
-        return tilted / (1 - self.propensity), tilted / self.propensity
+        weights = floats([tilted / (1 - self.propensity), tilted / self.propensity])
+        return weights if self.recording is None else weights / self.recording
+
+    def _affordable(self, heaviest: Heaviest) -> Floats:
+        """(2, rows): the most weight that each row could have in either arm, over what it would need."""
+        of_row, of_patient = floats(heaviest)[..., None]
+        return np.minimum(of_row, of_patient * (self.shares if self.has_repeats else 1.0)) / self._unlimited
+
+    def _is_cut(self, heaviest: Heaviest) -> Mask:
+        """Whether a row is so heavy that the learner may have limited its weight."""
+        return self._own(self._unlimited) > self.of_own_arm(floats(heaviest.row))
+
+    def _own(self, by_arm: Floats) -> Floats:
+        return np.where(self.treated, by_arm[1], by_arm[0])
 
 
 def tilt(estimand: Estimand, propensity: Floats) -> Floats:
