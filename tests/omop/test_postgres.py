@@ -178,3 +178,13 @@ def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tm
         "USING drug_exposure_start_date::timestamp AT TIME ZONE 'Europe/Berlin'",
     )
     assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W34: only files are compared with before")
+def test_a_schema_that_is_half_reloaded_is_waited_for(server, tmp_path):
+    source = loaded(server, "halved", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    cohorts.compiled(design, open_policy())
+    execute(server, "DELETE FROM halved.condition_occurrence WHERE person_id >= 300")
+    with pytest.raises(TableError, match="unfinished"):
+        cohorts.compiled(design, open_policy())

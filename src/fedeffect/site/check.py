@@ -68,7 +68,7 @@ def findings(table: Snapshot, policy: Policy) -> Iterator[Finding]:
     for column in sorted(policy.columns.named() - {*table.kinds, IDENTIFIER}):
         yield Finding("warning", column, f"In policy.toml: {unknown('column', column, table.kinds)}")
     limits = Limits(min_cell=policy.release.min_cell)
-    for column in repeats.suspects(table, allowed, table.kinds.keys() - table.problems.keys(), limits):
+    for column in repeats.suspects(table, allowed, table.kinds, limits):
         yield Finding("warning", column, repeats.doubt(column))
     for column in sorted({*allowed} - table.problems.keys()):  # the notes name those that are set aside
         values = table.read(column, 0, SAMPLE_ROWS)

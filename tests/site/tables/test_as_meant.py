@@ -191,3 +191,15 @@ def test_a_date_plus_hours_is_the_instant_that_it_names(tmp_path):
     table = saved(tmp_path, {"admitted": pd.Timestamp("2021-01-10") + pd.to_timedelta(ROWS % 24, "h")})
     read = vetted(table, derived={"later": "admitted + 1/24"}, cohort="later > '2021-01-01'")
     assert {matches(read, f"later = '2021-01-10 {hour:02}:00'") for hour in range(1, 24)} == {125}
+
+
+@pytest.mark.parametrize("is_again", [True, False])
+def test_a_second_export_to_one_folder_is_refused_but_new_rows_are_not(tmp_path, is_again):
+    frame = pd.DataFrame({"year": ROWS % 2, "age": ROWS % 67, "lab": stays(1)})
+    for rows in (frame[:2000], frame if is_again else frame[2000:]):
+        rows.to_parquet(tmp_path / "t", partition_cols=["year"], index=False)
+    if is_again:
+        with pytest.raises(Unreadable, match="exported twice"):
+            snapshot_of(tmp_path / "t")
+    else:
+        assert snapshot_of(tmp_path / "t").rows == len(ROWS)

@@ -136,9 +136,7 @@ def visits(people, rows_each):
         (1500, 6, int),
         (1500, 6, "H{}".format),
         (150_000, 3, int),
-        pytest.param(
-            150_000, 3, "H{}".format, marks=pytest.mark.xfail(strict=True, reason="it is set aside")
-        ),
+        (150_000, 3, "H{}".format),
     ],
 )
 def test_an_identifier_of_unknown_name_is_asked_about(tmp_path, people, rows_each, spelt):
@@ -173,9 +171,7 @@ def test_a_placeholder_identifier_is_refused_but_not_long_records(tmp_path, pati
         ("patient", "anon_case_id"),
         ("hashed_patient_id", "record_id"),
         ("pid", "hashed_mrn"),
-        pytest.param(
-            "hashed_mrn", "record_id", marks=pytest.mark.xfail(strict=True, reason="it may be a chart's")
-        ),
+        ("hashed_mrn", "record_id"),
     ],
 )
 def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, visit):
@@ -185,3 +181,27 @@ def test_a_less_usual_name_does_not_displace_the_identifier(tmp_path, patient, v
 def test_a_declared_identifier_comes_before_any_usual_name(tmp_path):
     columns = {"hashed_mrn": ROWS // 4, "record_id": ROWS // 2}
     assert patients(table_of(tmp_path, columns, identifier="hashed_mrn")) == 75
+
+
+@pytest.mark.parametrize(("is_patient", "expected"), [(True, ["who"]), (False, [])])
+def test_an_identifier_is_found_though_most_columns_change_between_visits(tmp_path, is_patient, expected):
+    random, columns = np.random.default_rng(1), visits(1500, 4)
+    columns["age"] = random.integers(30, 90, 1500).repeat(4) + np.tile(np.arange(4), 1500)
+    if not is_patient:  # as with couples
+        columns["male"] = random.permutation(columns["male"])
+    labs = {f"lab_{letter}": random.normal(size=6000) for letter in "abcdefgh"}
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns | labs))
+    assert suspects(table, [*labs, "age"], ["who"], Limits()) == expected
+
+
+def test_a_long_identifier_s_hashes_are_the_same_from_any_format_and_are_no_column(tmp_path):
+    rows = pa.table(
+        {
+            "age": np.arange(120_000) % 90,
+            "who": [f"H{row // 3}" if row % 999 else None for row in range(120_000)],
+        }
+    )
+    rows.to_pandas()[::-1].to_csv(tmp_path / "t.csv", index=False)
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", rows))
+    assert table.version == snapshot_of(tmp_path / "t.csv").version
+    assert (table.kinds, [*table.problems]) == ({"age": "number", "who": "blank"}, ["who"])

@@ -34,3 +34,8 @@ def _rank(bare: str) -> int | None:
 
 def is_sure(name: str) -> bool:
     return rank(name) in range(_SURE)
+
+
+def is_personal(name: str) -> bool:
+    """Whether an identifier's name says whose it is. A study's or a case's may cover many patients."""
+    return bool(re.search(f"{_PERSON}|{_PATIENT}|mrn|medical|nhs|mpi", name))

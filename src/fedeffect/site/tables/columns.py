@@ -37,6 +37,8 @@ class StoredColumn(Struct, frozen=True):
 
 
 KEYS = StoredColumn("keys", "uint64")
+FINGERPRINTS = "\0"
+"""Prefixes the name under which a column that is set aside has its hashes. No study can read them."""
 
 
 def widen(numbers: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from fedeffect.data.sources.cells import MOST_ROUND
-from fedeffect.data.sources.identifier_names import is_sure, rank
+from fedeffect.data.sources.identifier_names import is_personal, is_sure, rank
 from fedeffect.data.sources.source import Unreadable
 from fedeffect.data.sources.texts import count_rounded
 from fedeffect.site.tables.columns import StoredColumn
@@ -108,10 +108,29 @@ def _surest(candidates: Iterable[Candidate]) -> Candidate | None:
                 "Fill it in, or remove the row. If it does not identify patients, rename it under [columns]."
             )
         elif not unrepeated:
-            return each
+            return each if is_sure(each.name) else _broadest(each, others)
     if doubts and not unrepeated:
         raise Unreadable(doubts[0])
     return unrepeated
+
+
+def _broadest(surest: Candidate, others: list[Candidate]) -> Candidate:
+    """A patient may have several records or charts, but none of those has several patients."""
+    personal = [each for each in others if is_personal(each.name) and not each.first_blank]
+    values = {each.name: each.count()[0] for each in (surest, *personal)}
+    return min(
+        (each for each in (surest, *personal) if values[each.name] >= _FEWEST_PATIENTS),
+        key=lambda each: values[each.name],
+    )
+
+
+def may_group_rows(hashes: StoredColumn, identifier: Candidate | None, scratch: Scratch, rows: int) -> bool:
+    """Whether rows repeat those hashes, though they repeat no identifier."""
+    if identifier and identifier.count()[1]:
+        return False
+    ordered = scratch.load(hashes, 0, rows)
+    ordered.sort()
+    return bool((ordered[1:] == ordered[:-1]).any())
 
 
 def _check_stated(stated: Candidate, others: list[Candidate]) -> None:

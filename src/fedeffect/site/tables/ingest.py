@@ -16,7 +16,7 @@ from fedeffect.data.sources.readers import is_parquet
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
-from fedeffect.site.tables.columns import KEYS, StoredColumn
+from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
 from fedeffect.site.tables.manifest import SnapshotManifest
 from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
@@ -52,6 +52,9 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         mapped.problems.pop(identifier.name, None)
     problems = {name: writer.problem for name, writer in writers.items() if writer.problem} | mapped.problems
     columns = _finish({name: each for name, each in writers.items() if name not in problems}, scratch, pool)
+    for name, writer in writers.items():
+        if writer.fingerprints and identifiers.may_group_rows(writer.fingerprints, identifier, scratch, rows):
+            columns[FINGERPRINTS + name] = writer.fingerprints
     for unused in {file.name for file in scratch.folder.iterdir()} - {
         KEYS.file,
         *(c.file for c in columns.values()),

@@ -5,7 +5,7 @@ share a ward or a doctor differ in most other columns. One patient's rows do not
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,7 @@ from fedeffect.disclosure.decisions import is_enough
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Labels, Table, is_blank
 
@@ -25,13 +26,16 @@ _MOST_ROWS_EACH, _LEAST_PATIENTS = 200, 50
 _MOST_COMPARED = 24  # columns, which bounds the time
 _LEAST_REPEATED = 0.05  # of the whole table's rows; fewer would not change an interval
 _LEAST_ALIKE = 0.9  # of the way from chance agreement to full agreement
+_LEAST_CLOSER = 0.75  # of the pairs; by chance it is half
+_SEX = {"sex", "gender", "male", "female", "woman"}
+_AGE = {"age", "birth", "born", "dob", "birthdate"}
 _NO_REPEATS = top_line("row", "patient")
 
 _Pairs = NDArray[np.intp]
 """Two rows of places."""
 
 
-def check(header: Header, table: Table, policy: Policy, limits: Limits, memo: Memo) -> None:
+def check(header: Header, table: Snapshot, policy: Policy, limits: Limits, memo: Memo) -> None:
     """`table` has all the site's columns, and not only the study's."""
     dictionary = header.dictionary
     if dictionary.identifier in table.kinds:
@@ -60,8 +64,11 @@ def doubt(column: str) -> str:
     )
 
 
-def suspects(table: Table, used: Collection[str], among: Collection[str], limits: Limits) -> list[str]:
-    """The columns `among` these whose values fix at least two of the `used` ones, and a third of them."""
+def suspects(table: Snapshot, used: Collection[str], among: Collection[str], limits: Limits) -> list[str]:
+    """The columns `among` these whose values fix at least two of the `used` ones, and a third of them.
+
+    Or they fix sex and age, however much else changes from visit to visit.
+    """
     if not first_rows(table.keys(0, _ROWS)).all():  # its identifier groups rows already
         return []
     sampled = min(_ROWS, table.rows)
@@ -69,14 +76,34 @@ def suspects(table: Table, used: Collection[str], among: Collection[str], limits
     compared = [column for column in sorted(used) if table.kinds.get(column, "blank") != "blank"]
     found = []
     for column in sorted(among):
-        if table.kinds[column] not in ("number", "text") or table.flag(column, 0, 0) is not None:
+        is_varied = table.kinds[column] in ("number", "text") and table.flag(column, 0, 0) is None
+        values = _numbers(table, column) if is_varied else table.fingerprints(column, 0, _ROWS)
+        if values is None:
             continue
-        pairs = _pairs(table, column)
+        pairs = _pairs(values)
         if is_enough(pairs.shape[1], limits, "repeats", column, least=least):
             others = [other for other in compared if other != column][:_MOST_COMPARED]
-            if sum(_is_fixed(_numbers(table, other), pairs) for other in others) >= max(2, len(others) / 3):
+            fixed = sum(_is_fixed(_numbers(table, other), pairs) for other in others)
+            if fixed >= max(2, len(others) / 3) or _fixes_sex_and_age(table, column, pairs):
                 found.append(column)
     return found
+
+
+def _fixes_sex_and_age(table: Table, column: str, pairs: _Pairs) -> bool:
+    def named(words: set[str]) -> Iterator[NDArray[np.float64]]:
+        for name, kind in table.kinds.items():
+            if name != column and kind != "blank" and words.intersection(re.split(r"[\W_]", name)):
+                yield _numbers(table, name)
+
+    return any(_is_fixed(sex, pairs) for sex in named(_SEX)) and any(
+        _is_close(age, pairs) for age in named(_AGE)
+    )
+
+
+def _is_close(values: NDArray[np.float64], pairs: _Pairs) -> bool:
+    first, second = values[pairs[:, ~np.isnan(values[pairs]).any(0)]]
+    is_closer = np.abs(first - second) < np.abs(first - np.roll(second, len(second) // 2))
+    return bool(np.count_nonzero(is_closer) > _LEAST_CLOSER * len(first))
 
 
 def _numbers(table: Table, column: str) -> NDArray[np.float64]:
@@ -84,9 +111,8 @@ def _numbers(table: Table, column: str) -> NDArray[np.float64]:
     return np.where(is_blank(values), np.nan, values.codes if isinstance(values, Labels) else values)
 
 
-def _pairs(table: Table, column: str) -> _Pairs:
+def _pairs(values: NDArray[np.float64]) -> _Pairs:
     """Rows that share a value. A measurement has none."""
-    values = _numbers(table, column)
     order = np.argsort(values, kind="stable")[: np.count_nonzero(~np.isnan(values))]
     ordered = values[order]
     is_repeat = ordered[1:] == ordered[:-1]

@@ -22,7 +22,7 @@ from fedeffect.data.sources.files import signature
 from fedeffect.data.sources.source import Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
-from fedeffect.site.tables.columns import KEYS, StoredColumn
+from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
 from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
@@ -77,7 +77,11 @@ class Snapshot:
         self.origins = self.manifest.origins or {}
         self.notes = (*self.problems.values(), *self.manifest.notes)
         self.extract_date: datetime.date = self.manifest.extract_date
-        usable = {name: column.kind for name, column in self.manifest.columns.items()}
+        usable = {
+            name: column.kind
+            for name, column in self.manifest.columns.items()
+            if not name.startswith(FINGERPRINTS)
+        }
         self.kinds: Mapping[str, Kind] = usable | dict.fromkeys(self.problems, "blank")
 
     def keys(self, start: int, stop: int) -> Keys:
@@ -101,6 +105,11 @@ class Snapshot:
             counts,
             FixedWidthFile(*self._files[kept.file], self.rows),
         )
+
+    def fingerprints(self, column: str, start: int, stop: int) -> NDArray[np.float64] | None:
+        """Of text that has too many values for any study, if rows may repeat patients by it."""
+        kept = self.manifest.columns.get(FINGERPRINTS + column)
+        return self.stored(kept, start, stop) if kept else None
 
     def stored(self, column: StoredColumn, start: int, stop: int) -> NDArray[Any]:
         """A column's file, by rows. Raises `Damaged`."""

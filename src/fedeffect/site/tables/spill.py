@@ -9,17 +9,20 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.exact.rows import Numbering, look_up
 from fedeffect.site.tables.columns import StoredColumn, widen
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.dates import as_numbers, kind_of
+from fedeffect.study.keys import text_hashes
 from fedeffect.study.table import Kind, to_precision
 
 MAX_LEVELS = 32_767  # codes are 16-bit
 MAX_CHARACTERS, LONGEST_TEXT = 4_000_000, 10_000
 """Of a column's different text values in all, and of any one. Both are judgements, to bound memory."""
+_LONGEST_IDENTIFIER = 128  # as SHA-512 is in hexadecimal
 _POINT_ZERO = re.compile(r"-?(0|[1-9]\d*)\.0")
 MOST_LISTED, LEAST_LISTED_ROWS = 4096, 50_000
 """A column with at most this many distinct numbers, in at least this many rows, is dictionary-encoded: each
@@ -47,8 +50,12 @@ class ColumnWriter:
         self._is_varied = False  # it has too many numbers for that
         self.problem: str | None = None
         self.has_infinity = False
+        self.fingerprints: StoredColumn | None = None
+        """For text with too many values, a hash of each row's, unless it is too long to be an identifier."""
 
     def add(self, cells: Any) -> None:
+        if self.fingerprints:
+            self._add_fingerprints(cells)
         if self.problem or not len(cells):
             return
         kind: Kind
@@ -198,9 +205,30 @@ class ColumnWriter:
         is_long = self._characters > MAX_CHARACTERS or max(lengths, default=0) > LONGEST_TEXT
         if is_long or len(self._codes) > MAX_LEVELS:
             self.problem = f"has more than {MAX_LEVELS:,} different text values, or long ones such as notes"
+            self._begin_fingerprints(cells)
             self._codes.clear()
         table = np.array(codes, np.int64).astype(np.int8 if len(self._codes) <= 127 else np.int16)
         return pa.array(table).take(cells.indices).fill_null(-1).to_numpy()
+
+    def _begin_fingerprints(self, cells: Any) -> None:
+        if self._kind in ("text", "blank") and max(map(len, self._codes)) <= _LONGEST_IDENTIFIER:
+            self.fingerprints = StoredColumn(f"{self._file}-fingerprints", "float64")
+            self._scratch.create(self.fingerprints.file)
+            known = _fingerprints(pa.array([*self._codes, None], pa.string()))
+            for codes in self._stored():
+                self._scratch.append(self.fingerprints.file, known[codes])
+            self._add_fingerprints(cells)
+
+    def _add_fingerprints(self, cells: Any) -> None:
+        assert self.fingerprints
+        coded = cells if pa.types.is_dictionary(cells.type) else cells.cast(pa.string()).dictionary_encode()
+        if (pc.max(pc.utf8_length(coded.dictionary)).as_py() or 0) > _LONGEST_IDENTIFIER:
+            self.fingerprints = None
+            return
+        hashes = np.append(_fingerprints(coded.dictionary), np.nan)
+        self._scratch.append(
+            self.fingerprints.file, hashes[coded.indices.cast(pa.int64()).fill_null(-1).to_numpy()]
+        )
 
     def _rewrite(self, blocks: Iterable[NDArray[Any]]) -> None:
         self._scratch.create(new := f"{self._file}.new" if self._rows else self._file)
@@ -220,6 +248,11 @@ def bundle_flags(scratch: Scratch, file: str, flags: Mapping[str, ColumnWriter])
             bundle += block.view(np.uint8)
         scratch.append(file, bundle)
     return {name: StoredColumn(file, "uint8", bit=bit) for bit, name in enumerate(flags)}
+
+
+def _fingerprints(texts: Any) -> NDArray[np.float64]:
+    hashes = (text_hashes(texts.fill_null("")) >> np.uint64(11)).astype(np.float64)
+    return np.where(texts.is_null().to_numpy(zero_copy_only=False), np.nan, hashes)
 
 
 def _byte_counts(block: NDArray[np.int8]) -> NDArray[np.int64]:
