@@ -84,7 +84,9 @@ def test_patients_may_not_be_chosen_by_their_follow_up(study, is_refused):
         check(**SURVIVAL | study)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a value too rare to register")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="W28: it may be a value too rare to register"
+)
 def test_a_word_in_a_list_that_is_like_no_level_is_asked_about():
     with pytest.raises(StudyError, match="'veterans'"):
         check(cohort="payer IN ('private', 'veterans')")

@@ -180,7 +180,9 @@ def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tm
     assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W34: only files are compared with before")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="W34: only files are compared with before"
+)
 def test_a_schema_that_is_half_reloaded_is_waited_for(server, tmp_path):
     source = loaded(server, "halved", hospitals.hospital(0, 600)[0])
     cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))

@@ -42,7 +42,9 @@ def test_a_neighbouring_code_is_another_value():
     assert not is_asked("i21.4", "i21.0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any word that is like a level is asked about")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="R4: any word that is like a level is asked about"
+)
 @pytest.mark.parametrize(
     ("word", "known"),
     [

@@ -11,7 +11,7 @@ from tests.estimation.pipeline.test_one_patient import UNPROTECTED, read_cost, w
 from tests.estimation.pipeline.test_outcome_bounds import bounds_of, with_days
 from tests.estimation.pipeline.wards import joined, known, run, wards
 
-NEEDS_A_LINE = known("the table is asked about until a line of the dictionary says that it is right")
+NEEDS_A_LINE = known("R2: the table is asked about until a line of the dictionary says that it is right")
 
 
 @pytest.mark.parametrize("rows", [60, 400, 40_000])

@@ -30,7 +30,7 @@ def held_at(kind, draw, *holders):
     return run(sites, redrawn(draw), **study).estimate
 
 
-@on_some_draws("the models count the copies, and 2 of 16 studies were over the limit")
+@on_some_draws("P11: the models count the copies, and 2 of 16 studies were over the limit")
 def test_copies_move_the_standard_error_by_under_a_tenth(kind, holders):
     once = held_at(kind, 0, "north")
     found = held_at(kind, 0, *holders)

@@ -297,7 +297,7 @@ def test_the_timeouts_go_after_a_password_with_a_question_mark(own):
     assert address.endswith(own[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/postgres-new-code-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R9: journal/bugs/postgres-new-code-refused.md")
 def test_the_codes_that_a_site_registers_follow_a_reload(server, tmp_path):
     execute(server, "CREATE TABLE reloaded AS SELECT 'male' AS sex")
     snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM reloaded"))

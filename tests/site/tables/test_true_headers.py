@@ -81,7 +81,7 @@ def test_a_patient_who_was_seen_daily_is_no_header_where_nothing_else_shows_one(
         snapshot_of(saved(tmp_path, "\n".join(map(row, range(90)))))
 
 
-@pytest.mark.xfail(strict=True, raises=TableError, reason="many numbers are taken for a patient's values")
+@pytest.mark.xfail(strict=True, raises=TableError, reason="R3: many numbers are taken for a patient's values")
 @pytest.mark.parametrize("names", [range(2010, 2024), range(32)])
 def test_columns_may_be_counted_off(tmp_path, names):
     text = beside_figures(names, lambda n, name: str(n * n * name * 37 % 9000))

@@ -22,6 +22,7 @@ _WANTED = {
     "number": "a number",
     "text": "text in the source's `encoding`",
 }
+_SETTINGS = {"day": "date_order", "number": "decimal"}
 
 
 class Spelling(NamedTuple):
@@ -70,9 +71,10 @@ def typed(
 def _fault(field: Field, error: Exception) -> str:
     if isinstance(error, reading.LostDigits):
         return "holds long numbers that have lost their last digits. Export them as whole numbers or text."
-    remedy = "Correct it, or list it under `missing` in the source's settings if it means a blank."
-    may_be_blank = field.kind in ("day", "number")
-    return f"holds a value that is not {_WANTED[field.kind]}. {remedy * may_be_blank}".strip()
+    fault = f"holds a value that is not {_WANTED[field.kind]}."
+    if setting := _SETTINGS.get(field.kind):
+        fault += f" Correct it, set `{setting}`, or list it under `missing` if it means a blank."
+    return fault
 
 
 def _values(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any:
