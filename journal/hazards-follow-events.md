@@ -55,7 +55,9 @@ These are the errors of a curve that is level from its third point, in patients,
 
 `told` in `test_noise.py` estimated a variance from 300 draws, which is good to 8%. A new part in the layout moved it to 1.38, for a limit of 1.35. It now works that variance out exactly, and gives 1.22.
 
-`test_a_curve_does_not_jump_to_its_last_point` had 8 draws, whose mean came to 1.2 patients for a limit of 1. Over 160 curves it is 0.5, and was 1.85 in 0.5.0. It now has 40 draws, and the same limit.
+`test_a_curve_does_not_jump_to_its_last_point` had 8 draws, whose mean came to 1.2 patients for a limit of 1. I took that for chance and gave it 40, with the same limit, and it still failed.
+On its rows the mean was 0.9 over 200 draws, and 2.2 in 0.5.0. The Census's own noise made the plan expect 2.4 events in each empty interval. That is now 1.4, and the mean step is 0.63 over 80 draws.
+Trusting the plan more, or correcting it twice, did not help: those gave 0.9 to 1.0.
 
 ## What it costs
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_curve_does_not_jump_to_its_last_point`.
 
-**What is left.** Noise still makes a level curve creep up, by 0.65 patients a point. The largest last step in 80 curves was 4 patients, where it had been 9.6.
+**What is left.** Noise still makes a level curve creep up, by about 0.6 patients a point. A rare draw of the noise still makes a step, at any point: the largest of 1,120 was 13 patients.

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.exact.maths import Floats, exp, floats, total
+from fedeffect.exact.monotone import never_negative
 from fedeffect.messages.score.plan import COURSE_EDGES, FINE_EDGES, by_course_interval
 
 _WIDTHS = np.diff(floats(FINE_EDGES))
@@ -40,7 +41,10 @@ def course_plan(course: Floats, censoring: Floats, noise: float, onsets: Floats 
     shape *= (merged / by_course_interval(shape * exposure)).repeat(_FINE_IN_EACH)
 
     case_mix = _hazards(expected, merged, noise, _CASE_MIX_DOUBT)
-    of_everyone = _hazards(events, merged, noise).repeat(_FINE_IN_EACH) * shape
+    of_everyone = (
+        _hazards(never_negative(events), merged, noise, _spread(events, merged, noise)).repeat(_FINE_IN_EACH)
+        * shape
+    )
     of_a_patient = _hazards(events, merged * case_mix, 2 * noise).repeat(_FINE_IN_EACH) * shape
     steps = _hazards(censored, by_arm, noise) * _WIDTHS
     by_middles = np.minimum(np.add.accumulate(steps, axis=1) - steps / 2, _MOST_CENSORING)
@@ -67,6 +71,13 @@ def _hazards(counts: Floats, exposure: Floats, noise: float, doubt: float = _HAZ
     prior = np.maximum(np.square(doubt * expected), surprise)
     trust = prior / (prior + expected + noise)
     return mean * np.maximum(1 + trust * (counts / expected - 1), _LEAST_RELATIVE)
+
+
+def _spread(counts: Floats, exposure: Floats, noise: float) -> float:
+    """How far the hazard may be from constant, now that the counts are read."""
+    expected = exposure * max(float(total(counts)), 1.0) / total(exposure)
+    excess = total(np.square(counts - expected) - expected - noise) / total(np.square(expected) + noise)
+    return float(np.sqrt(max(float(excess), _HAZARD_DOUBT * _HAZARD_DOUBT)))
 
 
 def _scale(hazards: Floats) -> Floats:

@@ -15,6 +15,7 @@ from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
 from fedeffect.exact.linalg import dot, matvec, solve
 from fedeffect.exact.maths import Floats, bisect, exp, floats, log, total
+from fedeffect.exact.monotone import falling, never_negative
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, LATE
 from fedeffect.support.caching import cached_property
@@ -54,7 +55,7 @@ class Course:
     def of(cls, edges: Floats, rates: TwoArms, intervals: Noisy, scale: Floats) -> "Course":
         """`scale` is the share of the cumulative hazard that is expected by each edge."""
         noise = intervals.variances
-        exposed = floats([_falling(arm) for arm in intervals.values[sealed.EXPOSED]])
+        exposed = floats([falling(arm) for arm in intervals.values[sealed.EXPOSED]])
         exposed = np.maximum(exposed, np.sqrt(noise[sealed.EXPOSED]) + 1e-9)
         expected = exposed * np.maximum(np.diff(scale), np.diff(edges) / 10)
         in_all = np.maximum(rates.values * rates.denominators, 0.0)
@@ -381,9 +382,7 @@ def _shared_out(in_all: Floats, shape: Floats, seen: Floats, noise: Floats) -> t
     prior = np.maximum(guess * guess + noise / 4, np.square(seen - guess) - noise) + 1e-12
     doubt = prior / (prior + noise) * noise
     counts = floats([_posterior(*arm) for arm in zip(guess, prior, seen, noise, strict=True)])
-    # A negative count cancels its neighbours' noise. Cutting it off would leave that as events.
-    to_come = floats([_falling(arm) for arm in in_all[:, None] - np.add.accumulate(counts[:, :-1], axis=1)])
-    counts = -np.diff(np.clip(to_come, 0.0, in_all[:, None]), prepend=in_all[:, None], append=0.0) + 1e-12
+    counts = floats([never_negative(arm) for arm in counts]) + 1e-12
     return counts * (in_all / total(counts))[:, None], doubt
 
 
@@ -398,16 +397,3 @@ def _posterior(guess: Floats, prior: Floats, seen: Floats, noise: Floats) -> Flo
     counts = seen - noise * surprise
     room = noise * of_total + 1e-12
     return counts + room * (total(guess) - total(counts)) / total(room)
-
-
-def _falling(values: Floats) -> list[float]:
-    """The nearest sequence that never rises, by pooling adjacent violators."""
-    pools: list[tuple[float, int]] = []
-    for value in values.tolist():
-        sum_so_far, count = value, 1
-        while pools and pools[-1][0] / pools[-1][1] < sum_so_far / count:
-            earlier, more = pools.pop()
-            sum_so_far += earlier
-            count += more
-        pools.append((sum_so_far, count))
-    return [pooled / count for pooled, count in pools for _ in range(count)]
