@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.messages.learner.models import SharedModels
+from tests.estimation.pipeline.test_lacking import hospital as confounded_hospital
 from tests.estimation.pipeline.test_lacking import network, set_aside, study
 from tests.estimation.pipeline.test_site_apart import apart
 from tests.estimation.pipeline.wards import BINARY, covers, entry, run
@@ -69,3 +70,12 @@ def test_sites_that_stop_short_do_not_outvote_the_one_that_sees_a_delayed_effect
     asked = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 365}}
     estimate = run(sites, covariates=["age"], **asked).estimate
     assert entry(estimate, "site_0").status == "included" and covers(estimate.effect, -0.135)
+
+
+def test_sites_are_not_set_aside_for_a_gap_against_the_bias_that_their_lack_could_cause():
+    sites = network([["creatinine", "urea"]] * 2, count=6)
+    for at in range(2):
+        blind = confounded_hospital(50 + at, treats_by=None)
+        blind["died"] *= np.random.default_rng([at, 3]).random(8000) > 0.3 * blind["treated"]
+        sites[f"site_{at}"] = {name: blind[name] for name in sites[f"site_{at}"]}
+    assert not set_aside(study(sites).estimate)

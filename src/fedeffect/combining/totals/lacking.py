@@ -131,7 +131,10 @@ class Lacking:
             return False
         sites = _sites(self.exposed)
         gap = self._gap(sites, exposed, measuring)
-        bias = min(abs(gap.size + gap.by_mix), MOST_TIMES * self.agreement.gaps.over(sites).most)
+        foreseen = self.agreement.gaps.over(sites)
+        if np.sign(gap.size) * foreseen.bias < -foreseen.most / 2:  # what they lack works the other way
+            return False
+        bias = min(abs(gap.size + gap.by_mix), MOST_TIMES * foreseen.most)
         errors = _share(exposed, measuring) * bias / both.standard_error
         if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
             return False

@@ -94,8 +94,8 @@ class _Pattern:
     errors: Floats
     is_comparable: Flags
     mirrored_share: float
-    policies: Floats | None = None
-    """If sound sites may differ in kind: the least variance that this gives all of a site's figures."""
+    together: Floats | float = 0.0
+    """The variance of what moves all of a sound site's figures at once."""
 
     @cached_property
     def _expected(self) -> tuple[Floats, Floats]:
@@ -126,24 +126,23 @@ class _Pattern:
         reversal is material, and the site follows no direction, since a mirror reverses them all."""
         own = total(self.weights * self.figures)
         variance = np.maximum(total(np.square(self.weights * self.errors)), 1e-300)
-        variance += self._by_policy()
+        variance += self.together * self._reach
         usual = total(self.weights * np.apply_along_axis(median_of_others, 0, self.figures))
         is_reversed = (usual > 0) & (-own > self.mirrored_share * usual) & (self.followed == 0)
         return floats(np.minimum(-2 * own, own * own / variance) * is_reversed)
 
-    def _by_policy(self) -> Floats | float:
-        """The variance of sound sites along the pattern that each is held to, as the others show it."""
-        if self.policies is None:
-            return 0.0
-        least = self.policies * np.square(total(np.abs(self.weights)))
-        others = len(self.figures) - 1
-        if others < 2:
-            return least
-        suspects = np.flatnonzero(total(self.weights * self.figures) < 0)
-        for site in suspects.tolist():
+    @cached_property
+    def _reach(self) -> Floats:
+        return np.square(total(np.abs(self.weights))) + 1e-300
+
+    @cached_property
+    def among_policies(self) -> "_Pattern":
+        """If sound sites may differ in kind, and by as much as the others do along each one's pattern."""
+        spread = np.zeros(len(self.figures))
+        for site in np.flatnonzero(self.log_odds > 0).tolist():
             along, errors = (np.delete(each, site) for each in self._along(site))
-            least[site] += between_sites(along, 1 / (_BEYOND_CHANCE * errors * errors))
-        return least
+            spread[site] = between_sites(along, 1 / (_BEYOND_CHANCE * errors * errors))
+        return replace(self, together=self.together + np.square(_BETWEEN_POLICIES) + spread / self._reach)
 
     def witnesses(self, site: int) -> int:
         """The sites that follow the pattern, and may do so nearly as strongly as this one opposes it."""
@@ -174,10 +173,10 @@ class _Vote:
         usual = np.apply_along_axis(median_of_others, 0, means)
         is_comparable = np.abs(means - usual) < _APART * np.sqrt(np.median(variances[:, 0], axis=0))
         is_comparable[:, :PREDICTORS] &= is_comparable[:, PREDICTORS:].all(axis=1, keepdims=True)
-        policies = {TREATMENT: np.square(_BETWEEN_POLICIES) + _BETWEEN_CLUSTERS * in_cluster / self._patients}
+        by_clusters = {TREATMENT: _BETWEEN_CLUSTERS * in_cluster / self._patients}
         self.patterns = {
             label: _Pattern(
-                correlations[:, label], errors[:, label], is_comparable, share, policies.get(label)
+                correlations[:, label], errors[:, label], is_comparable, share, by_clusters.get(label, 0.0)
             )
             for label, share in _MIRRORED_SHARE.items()
         }
@@ -199,7 +198,9 @@ class _Vote:
         """
         if label == TREATMENT and side == "with":
             return None
-        pattern = replace(self.patterns[label], policies=None) if side == "against" else self.patterns[label]
+        pattern = self.patterns[label]
+        if label == TREATMENT and side is None and self._are_few:
+            pattern = pattern.among_policies
         if pattern.log_odds[site] > self.sure_odds and (self._are_few or label == OUTCOME):
             finding = REVERSED
         elif label == OUTCOME and self._are_few and pattern.is_unrelated(site) and self._is_lopsided(site):
