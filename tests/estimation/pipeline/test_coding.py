@@ -380,7 +380,7 @@ def reversed_flag(request):
     return column, estimates
 
 
-@on_some_draws("the site was only set apart in 1 of 32 studies, and refused in all of them in 0.4.0")
+@on_some_draws("P9: the site was only set apart in 1 of 32 studies, and refused in all of them in 0.4.0")
 def test_a_reversed_flag_is_always_refused_among_a_few_thousand_patients(reversed_flag):
     _, estimates = reversed_flag
     assert all(refused(found) for found in estimates[:4])

@@ -102,7 +102,7 @@ def with_a_mirrored_rate(is_reversed):
     return run(sites, subgroups={"women": "woman = 1"}, **BINARY).estimate
 
 
-@known("the sound site is named, and an arm's interval is four times as wide as in 0.4.0")
+@known("P8: the sound site is named, and an arm's interval is four times as wide as in 0.4.0")
 def test_a_site_is_cleared_by_helping_and_harming_the_same_patients():
     assert not is_warned(with_a_mirrored_rate(False))
 

@@ -43,7 +43,7 @@ def test_a_ripple_in_three_modifiers_is_mostly_covered_in_a_large_study():
     assert np.median([ripple_coverage(30_000, seed) for seed in range(7, 12)]) > 0.75
 
 
-@known("one small site cannot show that it differs by a standard error or two")
+@known("W21: one small site cannot show that it differs by a standard error or two")
 def test_a_lone_odd_site_is_covered_by_its_borrowed_interval():
     def is_covered(odd, draw):
         sites = network([400] * 4 + [4000] * 8, placed, lambda c: 0.15 * (c["site"] == odd))
@@ -53,7 +53,7 @@ def test_a_lone_odd_site_is_covered_by_its_borrowed_interval():
     assert sum(is_covered(odd, draw) for odd in range(4) for draw in range(4)) >= 12
 
 
-@known("nothing shows the effect at a site that is unlike all that answered")
+@known("W23: nothing shows the effect at a site that is unlike all that answered")
 def test_the_whole_networks_range_covers_an_unlike_absent_site():
     sites = network([2000] * 4, placed, lambda c: 0.0)
     found = run(sites, {"absent": {"unlike": 2000}}, covariates=["age"]).estimate.whole_network

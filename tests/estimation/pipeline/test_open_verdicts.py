@@ -24,7 +24,7 @@ def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
 @pytest.mark.parametrize(
     ("rows", "is_a_trial"),
     [
-        pytest.param(150, False, marks=on_some_draws("noise can hide the reversal")),
+        pytest.param(150, False, marks=on_some_draws("W2, T1: noise can hide the reversal")),
         (3000, True),
     ],
     ids=["small", "a trial"],
