@@ -120,8 +120,14 @@ def versions_never_change(record: Record) -> Iterator[str]:
         for seen in call.answer.seen:
             if seen.content:
                 forms[seen.study, seen.version][seen.digest, seen.content] = call
+    rounds = {key: version.content.round for key, version in versions(record).items()}
+    missed = defaultdict(set)
     for study, sightings in record.sightings().items():
-        if len(shaped := {seen.missed_planning for _, seen in sightings if seen.versions}) > 1:
+        for _, seen in sightings:
+            if number := seen.version or seen.versions:
+                missed[study, rounds.get((study, number), number)].add(seen.missed_planning)
+    for (study, _), shaped in missed.items():
+        if len(shaped) > 1:
             yield f"{study} was published with each of {sorted(shaped)} as the sites that missed planning"
     for (study, version), calls in forms.items():
         if len(calls) > 1:
@@ -134,10 +140,16 @@ def late_sites_only_add(record: Record) -> Iterator[str]:
         if not (before := found.get((study, number - 1))):
             continue
         kept = {(site.site, site.summary) for site in version.sites(*CONTRIBUTED).values()}
+        earlier = before.sites(*CONTRIBUTED)
+        lost = {name for name, site in earlier.items() if (name, site.summary) not in kept}
         if version.content.round != before.content.round:
-            yield f"{version} answers another round than the one before"
-        lost = {(site.site, site.summary) for site in before.sites(*CONTRIBUTED).values()} - kept
-        if {name for name, _ in lost} - version.set_aside(record):
+            joined = before.sites("absent").keys() - version.seen.missed_planning
+            if joined.isdisjoint(before.seen.missed_planning):
+                yield f"{version} answers another round than the one before, with no late site to plan for"
+            if not earlier.keys().isdisjoint(version.seen.missed_planning):
+                yield f"{version} was planned again without a site of the one before"
+            lost -= version.sites(*CONTRIBUTED).keys()
+        if lost - version.set_aside(record):
             yield f"{version} drops or replaces a summary of the one before"
         if not version.sites("absent").keys() < before.sites("absent").keys():
             yield f"{version} adds no late site to the one before"

@@ -26,6 +26,8 @@ STUDY = {"treatment": "a", "outcome": "y", "outcome_type": "binary", "covariates
 COLUMNS = tuple(site_api.Column(name=name, kind="number") for name in "axy")
 SUMMARY_BYTES = 200
 SET_ASIDE_ROWS = 999
+UNLIKE_ROWS = 801
+"""No plan suits a site of this size unless it took part."""
 
 
 def summary_of(site, request, rows):
@@ -68,6 +70,10 @@ class ToyCompute:
                 {"site": site, "status": "not_estimable", "reason": "No x."} for site in aside
             ]
         return canonical_json(estimate)
+
+    async def misfits(self, round, summaries, opening, estimate, missed):
+        sizes = [await self.inspect(round, site, summaries[site]) for site in missed]
+        return ["arms"] * (UNLIKE_ROWS in sizes)
 
     async def count(self, round, summaries, opening):
         rows = {site: summary["rows"] for site, summary in (await self._read(summaries)).items()}

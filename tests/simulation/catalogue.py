@@ -27,6 +27,7 @@ SCENARIOS = {
     "changing-studies": (study_scenario.changing_studies, (5,)),
     "decisions": (decision_scenario.decisions, (1, 1, 3)),
     "sealed": (sealed_scenario.sealed_studies, (1, 3, 3, 3, 3, 5)),
+    "revised": (sealed_scenario.revised_studies, (1, 3, 3, 5)),
     "changing-sealed": (sealed_scenario.changing_sealed_studies, (5,)),
 }
 MIX = ["storm"] * 8 + ["studies"] * 9 + ["nuisance"] * 2 + ["lost-race"] + ["restores", "sick", "resize"]

@@ -23,6 +23,7 @@ class SealedPromises(Promises):
     site = UnreliableSealingSite
     keeps_keys = True
     summary_of = staticmethod(sealed_summary_of)
+    compute = SealedCompute
 
     def statistics(self):
         world, keys, draws = self.world, Keys(self.world), Draws(self.world)
@@ -34,7 +35,7 @@ class SealedPromises(Promises):
                 world.tally["lost key"] += 1
             return keys[name]
 
-        return {"compute": lambda ledger: SealedCompute(ledger, draws), "key_pair": key_pair}
+        return {"compute": lambda ledger: self.compute(ledger, draws), "key_pair": key_pair}
 
     def one_summary_a_site(self, estimate, stored, stage):
         super().one_summary_a_site(estimate, stored, stage)
@@ -59,6 +60,29 @@ class SealedPromises(Promises):
 class ChangingSealedPromises(SealedPromises):
     keeps_keys = False
     """They leave with the coordinators."""
+
+
+class NoPlanSuits(SealedCompute):
+    async def misfits(self, round, summaries, opening, estimate, missed):
+        return ["arms"]
+
+
+class RevisedPromises(SealedPromises):
+    """Every site that answers a plan which it missed has the study planned again."""
+
+    compute = NoPlanSuits
+
+    def one_summary_a_site(self, estimate, stored, stage):
+        super().one_summary_a_site(estimate, stored, stage)
+        unplanned = stored.keys() & stage.missed_planning
+        self.world.check(not unplanned, "2: one round", f"{unplanned} were scored by a plan for others")
+        self.world.tally["later versions read from a new plan"] += (
+            stage.version > 1 and stage.planned_after > 0
+        )
+
+
+async def revised_studies(world):
+    await study_scenario.studies(world, RevisedPromises)
 
 
 async def sealed_studies(world):

@@ -87,6 +87,16 @@ class Compute(Protocol):
     ) -> bytes:
         """The estimate's canonical bytes."""
 
+    async def misfits(
+        self,
+        round: Round,
+        summaries: Mapping[str, str],
+        opening: str | None,
+        estimate: bytes,
+        missed: Sequence[str],
+    ) -> list[str]:
+        """What the plan behind this estimate has wrong, for the sites that `missed` the planning."""
+
     async def count(
         self, round: Round, summaries: Mapping[str, str], opening: str | None
     ) -> tuple[dict[str, Any], Any]:

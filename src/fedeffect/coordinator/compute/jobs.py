@@ -10,11 +10,14 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
 import threadpoolctl
 
 from fedeffect.combining import dry_run as combining_dry_run
 from fedeffect.combining.bundle import write_bundle
 from fedeffect.combining.combine import combine
+from fedeffect.combining.estimate.types import Estimate
+from fedeffect.combining.totals import misfit
 from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites
@@ -115,6 +118,14 @@ def estimate(
     finally:
         _round.cache_clear()
         Agreement.forget()
+
+
+def misfits(
+    request: Path, summaries: Paths, opening: Path | None, estimate: bytes, missed: Sequence[str]
+) -> list[str]:
+    asked, answers = _read(request), dict(_Summaries(summaries))
+    totals = totals_of(asked, answers, _read(opening) if opening else None)
+    return misfit.misfits(asked, answers, totals, msgspec.json.decode(estimate, type=Estimate), missed)
 
 
 def count(request: Path, summaries: Paths, opening: Path | None) -> tuple[dict[str, Any], Any]:

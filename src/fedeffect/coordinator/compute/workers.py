@@ -123,6 +123,18 @@ class Workers:
             sha256(canonical_json([round.request, summaries, non_contributors, opening])), estimate
         )
 
+    async def misfits(
+        self,
+        round: Round,
+        summaries: Mapping[str, str],
+        opening: str | None,
+        estimate: bytes,
+        missed: Sequence[str],
+    ) -> list[str]:
+        request = await self._ledger.file_path(round.request)
+        paths = await self._ledger.file_paths(summaries)
+        return await self._run(jobs.misfits, request, paths, await self._path(opening), estimate, missed)
+
     async def count(
         self, round: Round, summaries: Mapping[str, str], opening: str | None
     ) -> tuple[dict[str, Any], Any]:

@@ -194,6 +194,8 @@ class Driver:
             action = partial(stages.begin, active)
         elif active.published:
             action = partial(stages.end, active)  # by an earlier release, whose requests no site answers
+        elif active.revises and time > self._revisions.expires_at(active, active.submitted.time, time):
+            action = partial(stages.end, active, rounds.NOT_REVISED)
         else:
             wanted_place, active.wants_place = active.wants_place, False
             if not self._expects_more(active, time) and self._bounder.is_bounded(active):
@@ -202,7 +204,7 @@ class Driver:
             if active.is_blocked and active.has_place:
                 active.has_place = False
                 self._must_admit = True
-            if not active.has_place:
+            if not (active.has_place or active.revises):
                 self._weigh_need(active, time)
             self._must_admit |= active.wants_place and not wanted_place
         if active.is_blocked or active.wants_place:
@@ -232,6 +234,8 @@ class Driver:
 
     def _expects_more(self, active: ActiveStudy, time: float) -> bool:
         assert active.stage.round is not None
+        if any(self._is_able(active, site, time) for site in active.silent & {*active.stage.planned_for}):
+            return True
         silent = sorted(active.silent, reverse=True)  # the last to be told is likely to answer last
         sites = (site for site in silent if self._may_answer(active, site))
         active.awaited = active.stragglers.awaited(sites, active.can_spare, self._components.presence, time)
@@ -245,6 +249,10 @@ class Driver:
         if any(map(active.stragglers.pace.is_bulk, active.awaited)):
             return True
         return bool(active.awaited) and time < max(active.deadline, active.met_at + patience_s)
+
+    def _is_able(self, active: ActiveStudy, site: str, time: float) -> bool:
+        doing = self._components.presence.doing(site, active.stragglers.pace.task, time)
+        return doing not in UNABLE and self._may_answer(active, site)
 
     def _may_answer(self, active: ActiveStudy, site: str) -> bool:
         """A second plan waits behind a backlog, since it is for the very sites that have one.

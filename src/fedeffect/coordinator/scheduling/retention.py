@@ -76,27 +76,34 @@ async def _release_finished(components: Components) -> None:
     """Rounds go first, since a release needs no room on the disk and a pack does."""
     ledger, untidy = components.ledger, components.ledger_cache.untidy
     view = await components.ledger_cache.sync()
-    own = []
-    for study, line in list(untidy.items()):
-        if view.get(records.TIDIED + study) is not None:
+    own = {}
+    for study in list(untidy):
+        _, stage = records.last_stage(view, study) or view.lacks(study)
+        if view.get(key := records.tidied_key(study, stage)) is not None:
             del untidy[study]
-        elif components.gossip.rank(study) == 0:
-            own.append(line)
-    rounds = (records.stage_key(line.id, number) for line in own for number in range(1, line.round + 1))
+        elif components.gossip.rank(study) == 0 and not stage.revision:
+            own[study] = key
+    rounds = (
+        records.stage_key(study, number)
+        for study in own
+        for number, stage in enumerate(records.stages_of(view, study), 1)
+        if stage.working.state == "pending"
+    )
     await for_each(rounds, ledger.release, RELEASES_AT_ONCE)
-    for line in own:
+    for study, key in own.items():
         try:
-            await _pack_lists(ledger, view, line.id)
-            await ledger.create(records.TIDIED + line.id, b"")
+            await _pack_lists(ledger, view, study)
+            await ledger.create(key, b"")
         except MissingFile as error:
-            log.warning("files are missing", extra={"study": line.id, "files": len(error.digests)})
+            log.warning("files are missing", extra={"study": study, "files": len(error.digests)})
 
 
 async def _pack_lists(ledger: Ledger, view: View, study: str) -> None:
     """Keeps the fitting rounds' lists of answers as one file, and releases the stage that held them."""
     stages = records.stages_of(view, study)
     if lists := records.lists_of(stages):
-        packs, loose = await pack(ledger, lists)
-        await ledger.create(records.LISTS + study, msgspec.json.encode(packs), [*packs, *loose])
+        if view.get(records.LISTS + study) is None:
+            packs, loose = await pack(ledger, lists)
+            await ledger.create(records.LISTS + study, msgspec.json.encode(packs), [*packs, *loose])
         pending = sum(stage.state == "pending" for stage in stages)
         await ledger.release(records.stage_key(study, pending + 1))

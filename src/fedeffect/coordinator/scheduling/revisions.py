@@ -29,7 +29,7 @@ class Revisions:
 
     def next_action(self, late: LateStudy, now: float) -> tuple[float, Action]:
         """What is to be done if no further site answers, and when."""
-        end_at = self._expires_at(late, now)
+        end_at = self.expires_at(late, late.submitted_at, now)
         revise_at = self._revise_at(late, now)
         if revise_at <= max(end_at, now):
             return revise_at, partial(self._revise, late)
@@ -49,10 +49,10 @@ class Revisions:
         gather_s = LATE_GATHER_S if silent - self._components.ledger_cache.roster.withdrawn else 0.0
         return max(late.seen + rounds.version_gap_s(late.sites, late.version), late.news_at + gather_s)
 
-    def _expires_at(self, late: LateStudy, now: float) -> float:
+    def expires_at(self, study: ActiveStudy | LateStudy, submitted_at: float, now: float) -> float:
         open_s = self._components.settings.late_days * 86_400
-        by_calendar = now + late.submitted_at + open_s - self._components.calendar()
-        return min(late.born + open_s, max(by_calendar, late.seen + CLOCK_DOUBT_S))
+        by_calendar = now + submitted_at + open_s - self._components.calendar()
+        return min(study.born + open_s, max(by_calendar, study.seen + CLOCK_DOUBT_S))
 
     def _circumstances(self, late: LateStudy) -> object:
         roster, entries = (

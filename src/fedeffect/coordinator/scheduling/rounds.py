@@ -33,6 +33,13 @@ ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 HELD = "It held the study until its hospital approves it, or accepts the coordinators."
 WITHDRAWN = "It has withdrawn from the network."
+REVISING = (
+    "Late sites have answered, and the study's plan does not suit their patients. It is being planned again "
+    "for its next version, which needs every site that has contributed."
+)
+NOT_REVISED = (
+    "Late sites answered, but the study could not be planned again for them in time. Submit it again."
+)
 MAX_NAMED = 8
 
 
@@ -163,7 +170,7 @@ def is_worth_replanning(
 ) -> bool:
     """Whether much of what Score has heard is from sites that the models and the checks knew nothing of, or
     the plan has no place for the values of one."""
-    if any(a.refusal and UNFORESEEN in a.refusal.reason for site, a in answers.items() if site in missed):
+    if unforeseen(answers, missed):
         return True
     willing = (site for site, a in answers.items() if not a.refusal or a.refusal.status != "declined")
     rows = {
@@ -175,6 +182,20 @@ def is_worth_replanning(
     return sum(returned) > REPLANNING_SHARE * sum(rows.values()) or (
         len(rows) - len(returned) < LEAST_TO_OUTVOTE <= len(rows)
     )
+
+
+def unforeseen(answers: Mapping[str, Answer], missed: Collection[str]) -> set[str]:
+    """Those of the `missed` sites for whose values the plan has no place."""
+    refusals = ((site, answers[site].refusal) for site in answers.keys() & missed)
+    return {site for site, refusal in refusals if refusal and UNFORESEEN in refusal.reason}
+
+
+def to_plan_again(participants: Participants) -> Participants:
+    """The list of a closed Score round, as a new plan begins with it."""
+    return {
+        site: replace(each, first_score=each.answer, first_rows=(each.rows, each.table_rows))
+        for site, each in participants.items()
+    }
 
 
 def missed(round: Round, participants: Participants) -> set[str]:

@@ -86,11 +86,7 @@ class Stages:
         The Score round's answers are kept, so that the study can still publish from them.
         """
         assert active.stage.round is not None
-        closed = rounds.close(active.participants, answers)
-        participants = {
-            site: replace(each, first_score=each.answer, first_rows=(each.rows, each.table_rows))
-            for site, each in closed.items()
-        }
+        participants = rounds.to_plan_again(rounds.close(active.participants, answers))
         first = FirstPlan(
             await self.opener.with_parcels(active, active.stage.round), active.stage.missed_planning
         )
@@ -102,6 +98,31 @@ class Stages:
         stage = await self._opening(active, await self._put_uncounted(participants), plan)
         stage = replace(stage, replanned=True, first_plan=first if verdict == rounds.CLOSE else None)
         await self.write(active.id, active.number, stage, rounds.summaries(participants).values())
+
+    async def _discard_plan(
+        self, active: ActiveStudy, participants: Participants, late: Collection[str], misfits: list[str]
+    ) -> None:
+        """Go back from Score to Profile, with no way back, since the plan does not suit the `late` sites.
+
+        Once a study has published, sites let go of its tables. So each then answers from the one that it has.
+        """
+        log.info("plan discarded", extra={"study": active.id, "misfits": misfits})
+        version = active.stage if active.published else active.revises
+        participants = rounds.to_plan_again(participants)
+        if version:
+            late = {*late, *rounds.summaries(participants)}
+            participants = {site: replace(each, pin=None, table=None) for site, each in participants.items()}
+        plan = await self._first(active, participants)
+        stage = replace(
+            await self._opening(active, await self._put_uncounted(participants), plan),
+            replanned=True,
+            first_plan=None,
+            planned_for=tuple(sorted({*active.stage.planned_for, *late})),
+            planned_after=active.number,
+        )
+        if version:
+            stage = replace(version, revision=stage, planned_after=active.number, reason=rounds.REVISING)
+        await self.write(active.id, active.number, stage)
 
     async def _resume(self, active: ActiveStudy, first: FirstPlan, participants: Participants) -> None:
         """Open the first plan's Score round again, with the answers and counts that it had."""
@@ -143,7 +164,7 @@ class Stages:
                 await self._count(active, round, participants, closing)
             elif round.final:
                 await self._publish(active, round, participants, closing)
-            elif round.number >= MAX_ROUNDS:
+            elif round.number - active.stage.planned_after >= MAX_ROUNDS:
                 raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
             else:
                 files, missed = rounds.summaries(participants), rounds.missed(round, participants)
@@ -155,11 +176,16 @@ class Stages:
                     participants = rounds.with_unfit(participants)
                 opening = (await self.opener.open(active, round, participants)).file
                 plan = self._compute.next(round, files, opening)
-                (listed, answers), planned = await asyncio.gather(
-                    self._put_answers(round, closing, participants), plan
-                )
+                try:
+                    (listed, answers), planned = await asyncio.gather(
+                        self._put_answers(round, closing, participants), plan
+                    )
+                except StudyError as error:  # a silent site may have what these lack
+                    await self._fall_short(active, closing, str(error), silent)
+                    return
                 stage = await self._opening(active, listed, planned, missed)
-                await self.write(active.id, active.number, replace(stage, unsealed=unsealed, answers=answers))
+                stage = replace(stage, unsealed=unsealed, answers=answers)
+                await self.write(active.id, active.number, active.holding(stage))
 
     async def _put_answers(
         self, round: Round, closing: Closing, closed: Participants
@@ -240,7 +266,7 @@ class Stages:
         await self.write(
             active.id,
             active.number,
-            active.stage.ended("published" if active.published else "failed", reason),
+            (active.revises or stage).ended("published" if active.is_late else "failed", reason),
         )
 
     async def fence(self, study: str, after: int, stage: Stage) -> None:
@@ -266,7 +292,10 @@ class Stages:
             working_files += filter(None, [kept_round.parcels, stage.answers])
         elif stage.round is not None and summaries is not None:
             files += [stage.round.request, *summaries]
-        if stage.state != "pending":
+        if (revision := stage.revision) and revision.round:
+            files += filter(None, [revision.participant_list, revision.answers])
+            working_files = [revision.round.request, revision.round.memo]
+        elif stage.state != "pending":
             working_files = await self._unpacked_lists(study)
         files += filter(None, [stage.result, stage.opening])
         value = records.encode(stage)
@@ -275,7 +304,8 @@ class Stages:
             == value
         )
         if won:
-            step = stage.round.step if stage.round and stage.state == "pending" else None
+            working = stage.working
+            step = working.round.step if working.round and working.state == "pending" else None
             facts: dict[str, object] = {
                 "state": stage.state,
                 "step": step,
@@ -295,7 +325,8 @@ class Stages:
         return records.lists_of(stages) if is_first else []
 
     async def _open(self, active: ActiveStudy, participant_list: str, plan: EncodedStep) -> None:
-        await self.write(active.id, active.number, await self._opening(active, participant_list, plan))
+        stage = await self._opening(active, participant_list, plan)
+        await self.write(active.id, active.number, active.holding(stage))
 
     async def _opening(
         self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
@@ -311,6 +342,8 @@ class Stages:
             missed_planning=tuple(sorted(missed)),
             unsealed=active.stage.unsealed,
             replanned=active.stage.replanned,
+            planned_for=active.stage.planned_for,
+            planned_after=active.stage.planned_after,
             first_plan=active.stage.first_plan if active.stage.format == PROTOCOL else None,
         )
 
@@ -322,6 +355,9 @@ class Stages:
         A study that falls short waits for any site whose answer could still save it.
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
+        if active.is_late and (placeless := rounds.unforeseen(closing.answers, active.stage.missed_planning)):
+            await self._discard_plan(active, participants, placeless, ["values"])
+            return
         others = rounds.non_contributors(participants, closing.excuses)
         packed = await self._packed(active.stage, summaries.values())
         opening, short, has_total = await self.opener.open(active, round, participants)
@@ -345,9 +381,16 @@ class Stages:
             else:
                 await self.end(active, verdict.reason)
             return
+        late = sorted(summaries.keys() & {*active.stage.missed_planning})
+        if {*late} - active.counted and (
+            misfits := await self._compute.misfits(round, summaries, opening, estimate, late)
+        ):
+            await self._discard_plan(active, participants, late, misfits)
+            return
         stage = await self._published(active, participants, estimate, closed=not silent)
         if await self._still_holds(active, closing):
-            stage = replace(stage, version=active.stage.version + 1, opening=opening, packs=packed.packs)
+            version = (active.revises or active.stage).version + 1
+            stage = replace(stage, version=version, opening=opening, packs=packed.packs)
             await self.write(active.id, active.number, stage, [*packed.packs, *packed.loose])
 
     async def _packed(self, stage: Stage, summaries: Collection[str]) -> Packed:

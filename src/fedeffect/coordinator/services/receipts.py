@@ -66,7 +66,7 @@ async def _in_study(
     ledger_cache: LedgerCache, view: View, site: str, line: ArchiveEntry
 ) -> list[site_api.ReceivedAnswer]:
     found: list[tuple[Round, Answer | None]] = []
-    stages = records.stages_of(view, line.id)
+    stages = [stage.working for stage in records.stages_of(view, line.id)]
     carried: set[tuple[int, str | None]] = set()  # rounds, and the earlier answers that they opened with
     for stage in stages:
         if stage.round and stage.replanned and stage.state == "pending":

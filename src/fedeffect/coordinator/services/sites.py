@@ -244,7 +244,7 @@ class SiteService:
             vacant=self.decisions.is_vacant(site, poll.node),
             entry=entry,
             protocol=api.PROTOCOL,
-            horizon=self.board.horizon(site),
+            horizon=self.board.horizon(),
             covered=self._components.presence.covered(site, poll, now()),
         )
 
@@ -315,15 +315,17 @@ class SiteService:
         latest version's."""
         view = await self._ledger_cache.sync()
         opened = view.get(records.stage_key(round.study, round.number))
-        planned = records.decode_stage(opened).round if opened else None
+        planned = records.decode_stage(opened).working.round if opened else None
         if planned is None or (planned.number, planned.request) != (round.number, round.request):
             return None
         last, latest = records.last_stage(view, round.study) or view.lacks(round.study)
         is_last_round = planned.final and latest.round is not None and latest.round.number == round.number
         number = last if is_last_round else round.number + 1
         closed = view.get(records.stage_key(round.study, number))
-        stage = records.decode_stage(closed) if closed and number > round.number else None
-        if stage is None or stage.state in ("failed", "cancelled"):
+        if not closed or number <= round.number:
+            return None
+        stage = latest if is_last_round else records.decode_stage(closed).working
+        if stage.state in ("failed", "cancelled") or (stage.round and stage.round.number < round.number):
             return None
         if stage.state == "pending" and stage.round == planned:  # a fence, which has counted nothing
             return None

@@ -173,7 +173,7 @@ class StudyService:
             progress=progress,
             versions=stage.version,
             closed=stage.closed,
-            missed_planning=stage.missed_planning,
+            missed_planning=found.shown.missed_planning,
             unsealed=found.shown.unsealed,
             series=submitted.series,
         )

@@ -49,9 +49,9 @@ class TaskBoard:
         busy = (each for each in poll.activity if each.state in ("queued", "computing", "sending"))
         return sum((each.study, each.round) in wanted for each in busy)
 
-    def horizon(self, site: str) -> str | None:
-        """The oldest study that may yet ask the site for more, or else the newest of all."""
-        lines = self._ledger_cache.oldest_pending, self._ledger_cache.newest, *self._late[site][:1]
+    def horizon(self) -> str | None:
+        """The oldest study that may yet ask a site for more, or else the newest of all."""
+        lines = self._ledger_cache.oldest_open, self._ledger_cache.newest
         turns = [line.turn() for line in lines if line]
         return min(turns)[1] if turns else None
 

@@ -4,6 +4,8 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedeffect.coordinator.cluster.presence import task_name
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.stragglers import RoundPace, Stragglers
@@ -43,6 +45,9 @@ class ActiveStudy:
         now: float,
     ) -> None:
         self.id, self.submitted, self.study = id, submitted, study
+        self.revises = stage if stage.revision else None
+        """The version that stands, if the study is being planned again for its next."""
+        stage = stage.working
         self.number, self.stage, self.participants = number, stage, participants
         self.rule = study.coverage or rounds.EVERY_SITE
         self.key = RoundKey(id, stage.round.number, stage.round.request) if stage.round else None
@@ -72,11 +77,12 @@ class ActiveStudy:
         """When the answers to its Score round were first seen to meet its rule."""
         self.is_blocked = False
         """It waits for no site that is working on it at a fair pace."""
-        self.has_place = not self.published
+        self.is_late = self.published or self.revises is not None
+        self.has_place = not self.is_late
         self.wants_place = False
         """It gave its place up, and could now open another round."""
         self.has_requeued = False
-        self.need: Need = "spare" if self.published else "usual"
+        self.need: Need = "spare" if self.is_late else "usual"
         self.able: frozenset[str] = frozenset()
         """The silent sites that could answer, as of `weighed_at`."""
         self.weighed_at = -math.inf
@@ -101,11 +107,16 @@ class ActiveStudy:
         self.born = min(self.born, before.born)
         self.has_place &= before.has_place or self.key != before.key  # only with a place is a round opened
         self.has_requeued = before.has_requeued or not before.has_place
-        if self.stage.replanned != before.stage.replanned:  # a second plan is for the very sites that lagged
+        plans = {(each.stage.replanned, each.stage.planned_after) for each in (self, before)}
+        if len(plans) > 1:  # a new plan is for the very sites that lagged
             return
         if self.key != before.key:
             before.stragglers.next_round(self.stragglers.pace)
         self.stragglers = before.stragglers
+
+    def holding(self, stage: Stage) -> Stage:
+        """What is written for a next stage that is pending."""
+        return replace(self.revises, revision=stage, age_s=stage.age_s) if self.revises else stage
 
     @property
     def is_queued(self) -> bool:
@@ -159,11 +170,19 @@ class ActiveStudy:
         age_s = now - self.born
         if self._verdict[0] != (case := (basis, age_s >= self.rule.wait_s)):
             answers = self.answers_on(basis)
-            self._verdict = (
-                case,
-                rounds.decide(self.rule, self.stage.round, self.participants, answers, age_s),
-            )
+            verdict = rounds.decide(self.rule, self.stage.round, self.participants, answers, age_s)
+            awaited = self.silent.intersection(self.stage.planned_for) - answers.keys()
+            if (
+                verdict == rounds.CLOSE
+                and awaited
+                and (self.revises or not self._can_publish_without(awaited))
+            ):
+                verdict = rounds.WAIT
+            self._verdict = case, verdict
         return self._verdict[1]
+
+    def _can_publish_without(self, sites: Collection[str]) -> bool:
+        return rounds.can_spare(self.rule, self.participants, self.answers, sites)
 
     def weigh_need(self, able: frozenset[str]) -> bool:
         """Work out `need` from the silent sites that can answer, and say whether it has changed."""
@@ -205,7 +224,7 @@ class ActiveStudy:
             owner=self.submitted.owner,
             title=self.submitted.title,
             final=self.stage.round.final,
-            late=self.published,
+            late=self.is_late,
             need=self.need,
             rows=self.participants[site].rows,
             pin=self.participants[site].pin,

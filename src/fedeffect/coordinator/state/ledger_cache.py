@@ -57,7 +57,7 @@ class LedgerCache:
         self.active: dict[str, ActiveStudy] = {}
         self.late: dict[str, LateStudy] = {}
         self.newest: ArchiveEntry | None = None
-        self.oldest_pending: ArchiveEntry | None = None
+        self.oldest_open: ArchiveEntry | None = None
         self.pending: dict[str, ArchiveEntry] = {}
         self.untidy: dict[str, ArchiveEntry] = {}
         self.changed = Signals()
@@ -224,22 +224,22 @@ class LedgerCache:
             )
             insort(self.order, line, key=ArchiveEntry.turn)
             self.newest = max(self.newest or line, line, key=ArchiveEntry.turn)
-            self.oldest_pending = min(self.oldest_pending or line, line, key=ArchiveEntry.turn)
+            self.oldest_open = min(self.oldest_open or line, line, key=ArchiveEntry.turn)
         if number <= line.number:
             return
         line.number, line.state, line.closed = number, stage.state, stage.closed
-        line.round = stage.round.number if stage.round else 0
+        line.round = stage.working.round.number if stage.working.round else 0
+        if stage.closed and line is self.oldest_open:
+            self.oldest_open = next((each for each in self.order if not each.closed), None)
         if stage.state != "pending":
             self.pending.pop(study, None)
-            if line is self.oldest_pending:
-                self.oldest_pending = min(self.pending.values(), key=ArchiveEntry.turn, default=None)
-            if view.get(records.TIDIED + study) is None:
+            if view.get(records.tidied_key(study, stage)) is None:
                 self.untidy[study] = line
         if (superseded := self._loading.pop(study, None)) is not None:
             superseded.cancel()
         if stage.closed:
             self._move(study, None)
-        elif stage.state == "published" and stage.format == PROTOCOL:
+        elif stage.working.state == "published" and stage.format == PROTOCOL:
             self._move(study, LateStudy.of(line.id, submitted, stage, now()))
         else:
             self._loading[study] = asyncio.create_task(self._open(study, submitted, number, stage))
@@ -265,7 +265,7 @@ class LedgerCache:
     async def _whole(
         self, study: str, submitted: Submitted, number: int, stage: Stage, seen: float
     ) -> ActiveStudy:
-        participants = await self.participants(stage.participant_list)
+        participants = await self.participants(stage.working.participant_list)
         before = self.active.get(study)
         definition = before.study if before else msgspec.json.decode(submitted.study, type=Study)
         active = ActiveStudy(study, submitted, definition, number, stage, participants, seen)

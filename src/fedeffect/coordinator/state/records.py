@@ -16,6 +16,7 @@
     age/ID/SECONDS   it has been open for at least so long
     lists/ID         the packs of its fitting rounds' lists of answers
     tidied/ID        its earlier rounds' files have been let go
+    tidied/ID/N      and so have those of the plan that began after its Nth stage
     export/ID/NONCE  one export of a bundle
 
 Each stage is the study's whole state, and is written once. So every race (two drivers, or a
@@ -218,20 +219,33 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     unsealed: tuple[str, ...] = ()
     """The sites that have sent an `unsealed` answer to any round."""
     replanned: bool = False
-    """It has gone back from Score to Profile, which a study does once at most."""
+    """It has gone back from Score to Profile."""
     first_plan: FirstPlan | None = None
     """What it returns to, if it cannot publish from the second."""
     resumed: bool = False
     """It has returned to that, and the sites' `first_score` answers stand."""
+    planned_for: tuple[str, ...] = ()
+    """The sites that its rounds wait for, since an earlier plan did not suit the patients who were scored."""
+    planned_after: int = 0
+    """The number of the stage at which that was found."""
+    revision: "Stage | None" = None
+    """If it had published by then: the pending stage of the new plan, while this version stands."""
+
+    @property
+    def working(self) -> "Stage":
+        """The stage whose round sites answer."""
+        return self.revision or self
 
     def counted_since(self, before: "Stage") -> str | None:
         """The file of the answers that this stage counts, if it has closed the round of the stage before."""
+        if self.round and before.round and self.round.number < before.round.number:
+            return None  # a revision was given up
         if self.answers not in (None, before.answers):
             return self.answers
         return None if self.participant_list == before.participant_list else self.participant_list
 
     def ended(self, state: State, reason: str | None = None) -> "Stage":
-        return msgspec.structs.replace(self, state=state, reason=reason, closed=True)
+        return msgspec.structs.replace(self, state=state, reason=reason, closed=True, revision=None)
 
 
 def study_id(owner: str, key: str) -> str:
@@ -249,6 +263,10 @@ def turn_key(site: str, number: int) -> str:
 
 def stage_key(study: str, number: int) -> str:
     return f"{STAGES}{study}/{number:06d}"
+
+
+def tidied_key(study: str, stage: Stage) -> str:
+    return f"{TIDIED}{study}/{stage.planned_after:06d}" if stage.planned_after else TIDIED + study
 
 
 def committee_key(number: int) -> str:

@@ -1,0 +1,172 @@
+"""No version comes from a plan that does not suit a late site. All times here are virtual."""
+
+import asyncio
+
+import pytest
+
+from fedeffect.coordinator.compute.interface import ComputeError
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.state import records
+from fedeffect.identity.pki import Identity
+from fedeffect.messages.protocol import UNFORESEEN
+from fedeffect.study.model import StudyError
+from fedeffect.wire.site_api import Enquiry, Refusal
+from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score, withdraw
+from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
+from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute, key_of
+
+SITES = FIVE | {"unlike": {"rows": UNLIKE_ROWS}}
+
+
+def is_closed(status):
+    return status.closed
+
+
+async def published_without_it(net, **settings):
+    await net.start(SITES, **{"tidy_every_s": 2} | settings)
+    net.sites["unlike"].stop()
+    await net.analyst.until(study := await net.analyst.submit("k", coverage=LENIENT))
+    return study
+
+
+async def revision_waiting_for_s2(net, **settings):
+    study = await published_without_it(net, **settings)
+    net.sites["s2"].stop()
+    net.sites["unlike"].start()
+    await asyncio.sleep(60)
+    status = await net.analyst.status(study)
+    assert (status.state, status.versions, status.reason) == ("published", 1, rounds.REVISING)
+    return study
+
+
+async def steps_received(net, site):
+    received = await net.analyst.call(lambda c: c.sites.received(site, Enquiry()))
+    return [answer.note for answer in received.answers]
+
+
+@pytest.mark.parametrize("fault", ["down", "slow"])
+def test_a_first_version_is_that_of_a_study_with_no_fault(simulated, fault):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        await net.analyst.until(calm := await net.analyst.submit("calm"))
+        site = net.sites["unlike"]
+        site.stop() if fault == "down" else setattr(site, "took_s", 20)
+        await waiting_in_score(net, study := await net.analyst.submit("k"), "unlike")
+        site.start()
+        status = await net.analyst.until(study)
+        assert (status.versions, status.missed_planning) == (1, ())
+        assert await net.analyst.result(study) == await net.analyst.result(calm)
+
+
+def test_a_study_waits_for_a_site_that_has_gone_rather_than_publish_a_misfit(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        net.sites["unlike"].stop()
+        await waiting_in_score(net, study := await net.analyst.submit("k"), "unlike")
+        net.sites["s2"].stop()
+        net.sites["unlike"].start()
+        await waiting_in_score(net, study, "s2")
+        net.sites["s2"].start()
+        assert (await net.analyst.until(study)).missed_planning == ("s2",)
+
+
+@pytest.mark.parametrize("away_s", [0, 30])
+def test_a_later_version_is_that_of_a_study_with_no_fault_and_leaves_no_working_files(simulated, away_s):
+    @simulated
+    async def _(net):
+        study = await published_without_it(net)
+        first = await net.analyst.result(study)
+        await asyncio.sleep(away_s)
+        net.sites["unlike"].start()
+        status = await net.analyst.until(study, is_closed)
+        assert (status.versions, status.missed_planning, status.reason) == (2, (), None)
+        await asyncio.sleep(30)
+        stages = records.stages_of(await net.driver_of(study).run.ledger.view(), study)
+        requests = {stage.working.round.request for stage in stages if not stage.working.round.final}
+        assert not any(requests & machine.files.keys() for machine in net.world.machines.values())
+        assert await steps_received(net, "unlike") == ["score", "profile", "fit", "score"]
+        assert await net.analyst.result(study, 1) == first
+
+        async def missed_by_first(coordinator):
+            return coordinator.studies.status(await coordinator.studies.find(study, 1)).missed_planning
+
+        assert await net.analyst.call(missed_by_first) == ("unlike",)
+        await net.analyst.until(calm := await net.analyst.submit("calm"))
+        assert await net.analyst.result(study) == await net.analyst.result(calm)
+
+
+def test_a_published_study_is_planned_again_for_a_site_whose_values_have_no_place(simulated):
+    @simulated
+    async def _(net):
+        study, site = await published_without_it(net), net.sites["unlike"]
+        (task,) = (await site.work()).tasks
+        refusal = Refusal(status="not_estimable", reason=UNFORESEEN)
+        await site.call(lambda c: c.sites.refuse("unlike", key_of(task), refusal, "pin"))
+        site.start()
+        await net.analyst.until(study, is_closed)
+        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
+
+
+def test_a_revision_outlasts_a_restart_and_keeps_every_earlier_site(simulated):
+    @simulated
+    async def _(net):
+        study = await revision_waiting_for_s2(net)
+        for machine in net.world.machines.values():
+            machine.crash()
+            machine.boot()
+        net.sites["s2"].start()
+        assert (await net.analyst.until(study, is_closed)).versions == 2
+        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
+
+
+def test_a_revision_goes_on_without_a_site_that_withdraws(simulated):
+    @simulated
+    async def _(net):
+        study = await revision_waiting_for_s2(net)
+        await withdraw(net, "s2")
+        assert (await net.analyst.until(study, is_closed)).versions == 2
+        assert statuses(await net.analyst.result(study)) == {"s2": "declined"}
+
+
+@pytest.mark.parametrize("ending", ["closed", "fails", "expires"])
+def test_the_first_version_stands_if_a_revision_ends_early(simulated, monkeypatch, ending):
+    async def failing(*arguments):
+        raise ComputeError("singular")
+
+    monkeypatch.setattr("fedeffect.coordinator.scheduling.revisions.CLOCK_DOUBT_S", 100)
+
+    @simulated(replicas=1)
+    async def _(net):
+        study = await revision_waiting_for_s2(net, late_days=100 / 86_400 if ending == "expires" else 7)
+        first = await net.analyst.result(study)
+        with monkeypatch.context() as patch:
+            if ending == "closed":
+                await net.analyst.call(lambda c: c.studies.close(Identity("analyst", "ann"), study))
+            elif ending == "fails":
+                patch.setattr(ToyCompute, "next", failing)
+                net.sites["s2"].start()
+            status = await net.analyst.until(study, is_closed)
+        assert (status.state, status.versions, bool(status.reason)) == ("published", 1, ending != "closed")
+        assert await net.analyst.result(study) == first
+        assert not (await net.sites["s2"].work()).tasks
+        assert await steps_received(net, "s5") == ["profile", "fit", "score"]
+
+
+def test_a_study_that_cannot_be_planned_without_a_silent_site_waits_for_it(simulated, monkeypatch):
+    async def needing(self, round, summaries, opening, following=ToyCompute.next):
+        if round.step == "profile" and "s3" not in summaries:
+            raise StudyError("Too few patients differ in the outcome.")
+        return await following(self, round, summaries, opening)
+
+    monkeypatch.setattr(ToyCompute, "next", needing)
+
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        net.sites["s3"].stop()
+        study = await net.analyst.submit("k")
+        await asyncio.sleep(30)
+        net.sites["s3"].start()
+        assert (await net.analyst.until(study)).state == "published"
