@@ -7,3 +7,4 @@ The case `form_composite_misnamed`.
 - **Cause.** The widened set kept its name.
 - **Fix.** The new set is named for all its parts, or ends in "or others" if that is too long.
 - **Test.** `tests/console/test_editing.py`, in a browser: `test_a_widened_set_is_named_for_all_of_it_and_changes_no_criterion`.
+  `test_chosen_concepts_make_sets_and_a_replaced_one_goes` had pinned the old name, and now expects the new one.

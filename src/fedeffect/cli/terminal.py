@@ -34,7 +34,7 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
     for heading in headings:
         whole = heading.startswith((">", "<"))
         side: JustifyMethod = "right" if heading.startswith(">") else "left"
-        made.add_column(heading.lstrip("<>"), justify=side, no_wrap=whole, overflow="fold")
+        made.add_column(heading[whole:], justify=side, no_wrap=whole, overflow="fold")
     for row in rows:
         made.add_row(*(text(cell) if isinstance(cell, str) else cell for cell in row))
     return made

@@ -277,7 +277,7 @@ def _variants(design: str) -> Field:
         Field("restrict", "Only patients with", "A condition, such as age >= 65.", is_formula=True),
         Field("follow_up.horizon", "Another horizon", "The length of follow-up."),
         Field("estimand", "Another population", labels=_ESTIMAND.labels),
-        Field("trim", "Propensities to keep"),
+        Field("trim", "Propensities to keep", "Such as 0.05 to 0.95."),
         Field("add_covariates", "Also adjust for", among=offered),
         Field("drop_covariates", "Drop these covariates", among="adjusted"),
         _WITHOUT_SITES,

@@ -64,7 +64,15 @@ class Paper:
         trimmed = ", after trimming" if self.estimate.trimming else ""
         return f"The effect of {self.treated} versus {self.control} on {self.endpoint}, {whom}{trimmed}"
 
+    @property
+    def is_risk_unknown(self) -> bool:
+        """Whether follow-up stops so far short of the horizon that the estimate only bounds the risk."""
+        checks = self.estimate.diagnostics
+        return any(check.name == "follow_up" and "is unknown" in check.sentence for check in checks)
+
     def answer(self) -> str:
+        if self.is_risk_unknown:
+            return self._answer_without_risks()
         effect = self.estimate.effect
         arms = (self.estimate.arms.treated.outcome, self.estimate.arms.control.outcome)
         treated, control = (self.level.text(arm).partition(" (")[0] for arm in arms)
@@ -79,11 +87,25 @@ class Paper:
             f"a difference of {difference}.{doubt}"
         )
 
+    def _answer_without_risks(self) -> str:
+        answer = (
+            f"In {self.setting}, the risk of {self.endpoint} is unknown, since too few were followed so long."
+        )
+        if ratio := self.main.hazard_ratio:
+            answer += (
+                f" While they were followed, the hazard ratio of {self.treated} to {self.control} was "
+                f"{wording.ratio(ratio)}."
+            )
+        return answer
+
     def key_figures(self) -> Iterator[tuple[str, str]]:
         """Those beside the headline. Face value and the like appear only where they differ from it."""
         estimate = self.estimate
-        yield f"{self.level.heading}, {self.treated}", self.level.text(estimate.arms.treated.outcome)
-        yield f"{self.level.heading}, {self.control}", self.level.text(estimate.arms.control.outcome)
+        for name, arm in ((self.treated, estimate.arms.treated), (self.control, estimate.arms.control)):
+            yield (
+                f"{self.level.heading}, {name}",
+                "unknown" if self.is_risk_unknown else self.level.text(arm.outcome),
+            )
         for field in ("risk_ratio", "hazard_ratio", f"calibrated_{self.ratio}"):
             if value := getattr(self.main, field):
                 yield RATIOS[field].name, wording.ratio(value)

@@ -102,6 +102,13 @@ def outcomes(paper: Paper) -> TextTable:
     records = [each for _, each in found]
     table = _counted(paper, "Outcomes", "Outcome", [(name, each.arms) for name, each in found])
     table = with_columns(table, records, {"effect": paper.difference, paper.ratio: RATIOS[paper.ratio]})
+    expected = "hazard_ratio" if paper.estimate.survival and paper.estimate.rates else paper.ratio
+    if paper.is_risk and any(each.effect and not getattr(each, expected) for each in records):
+        note = (
+            f"A {RATIOS[expected].name.lower()} is not estimable if, after weighting and the privacy noise, "
+            "an arm's events cannot be told from none."
+        )
+        table = replace(table, notes=[*table.notes, note])
     if len(found) == 1:
         return replace(table, title="Outcome")
     plotted = paper.ratio if any(getattr(each, paper.ratio) for each in records) else "effect"
@@ -178,7 +185,7 @@ def _other_measures(paper: Paper) -> Iterator[tuple[str, str]]:
             yield scale.heading, scale.text(value)
     widths = {
         "Standard error of the difference": estimate.standard_error,
-        "Allowance for bias": estimate.bias_allowance,
+        "All allowances for bias and the unobserved": estimate.bias_allowance,
     }
     for name, width in widths.items():
         yield paper.level._replace(name=name).heading, number(width * paper.level.factor)

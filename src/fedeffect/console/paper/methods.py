@@ -73,8 +73,13 @@ def _design(paper: Paper, study: Study, cite: References) -> Iterator[str]:
         yield f"The hospitals' OMOP vocabulary was {some_of(versions, 20)}."
     used = (paper.publication.extract_dates.get(s.site) for s in estimate.sites if s.status in CONTRIBUTED)
     if dates := sorted(set(filter(None, used))):
-        when = f"between {dates[0]} and {dates[-1]}" if len(dates) > 1 else f"on {dates[0]}"
-        yield f"The hospitals' tables were extracted {when}."
+        when = f"between {dates[0]} and {dates[-1]}" if len(dates) > 1 else dates[0]
+        yield (
+            f"The hospitals' tables are dated {when}. Where a hospital stated no date of extraction, that is "
+            "when its files last changed or its database was read."
+        )
+    if releases := sorted({each.release for each in (estimate.omop or {}).values() if each.release}):
+        yield f"The tables give their own release as {some_of(releases, 20)}."
     yield "A missing covariate was adjusted for as a value of its own, and nothing was imputed."
     if bounds := estimate.outcome_bounds:
         yield (

@@ -24,7 +24,7 @@ WEIGHTS = {
 _BROKEN_RULES = {
     None: "Other criteria, with too few at any site to place",
     columns.ONE_DRUG: "Started both drugs on day 0",
-    columns.OBSERVED: "Too little prior observation",
+    columns.OBSERVED: "Not alive and under observation on day 0, or too little prior observation",
     columns.IN_PERIOD: "Outside the study period",
     columns.NO_PRIOR_OUTCOME: "Had the outcome before",
 }
@@ -222,7 +222,7 @@ def common_history(paper: Paper) -> TextTable | None:
 
 
 def _in_window(flag: t.NamedBalance) -> str:
-    return f"{flag.name}, days {flag.days[0]} to {flag.days[1]}"
+    return f"{flag.name or f'Concept {flag.concept}'}, days {flag.days[0]} to {flag.days[1]}"
 
 
 def preference(paper: Paper) -> Chart | None:

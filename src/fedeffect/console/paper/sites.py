@@ -51,6 +51,9 @@ def effects(paper: Paper) -> TextTable:
         notes.append(estimate.whole_network_assumes)
     legend = {"own": "Own patients alone", "main": "After borrowing"}
     headings = ["Site", f"{paper.row.title()}s", *legend.values(), "Extracted"]
+    notes.append(
+        "Where a hospital stated no date of extraction, that of its files or their reading is shown."
+    )
     forest = Forest.of(lines, scale, estimate.effect, **legend)
     return TextTable(f"{scale.heading}, by hospital", headings, lines, notes, forest)
 

@@ -35,6 +35,8 @@ def check_design_columns(question: Question) -> None:
             raise StudyError(f"{column!r} counts from the start of `study_period`, so give the design one.")
         if column not in known:
             choices = [*design.demographics, *design.concepts, *design.lookbacks, *(question.derived or ())]
+            if column in ("gender", *columns.SEXES):
+                raise StudyError(f"{unknown('name', column, ())} Write sex = 'female' or sex = 'male'.")
             raise StudyError(f"{unknown('name', column, choices)} Define it under [concepts] or [lookbacks].")
     catalog = {name: [Offer("number")] for name in known}
     catalog[columns.SEX] = [Offer("text", columns.SEXES, complete=True)]

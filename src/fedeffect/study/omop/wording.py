@@ -81,7 +81,7 @@ def _follow_up(design: Design) -> Iterator[str]:
             f"days{switch}."
         )
     if design.concepts[design.outcomes[0]].death is not True:
-        yield "A death that is not the outcome is a competing event."
+        yield "Where a hospital records deaths, one that is not the outcome is a competing event."
 
 
 def _qualifications(design: Design, name: str) -> Iterator[str]:
