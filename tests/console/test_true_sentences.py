@@ -1,5 +1,7 @@
 """What a report says of an odd result agrees with its figures."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,7 @@ from fedeffect.cli.results import finish
 from fedeffect.client import StudyError
 from fedeffect.combining.estimate import types as t
 from fedeffect.combining.estimate.omop import OmopSource
+from fedeffect.combining.totals.controls import Controls
 from fedeffect.console.form.values import to_document, to_texts
 from fedeffect.console.paper import patients
 from fedeffect.study.model import Terms
@@ -88,6 +91,16 @@ def test_a_risk_that_is_unknown_is_not_stated(cut_short):
         "is unknown" in made.answer() and "hazard ratio" in made.answer() and "per 1,000" not in made.answer()
     )
     assert [text for _, text in made.key_figures()][:2] == ["unknown"] * 2
+
+
+def test_nobody_followed_to_the_horizon_is_not_called_at_least_none(cut_short):
+    assert "next to none of those with no event were followed" in words(cut_short)
+
+
+def test_an_empty_control_in_omop_tables_points_to_the_outcome_washout():
+    of_omop = SimpleNamespace(request=SimpleNamespace(question=parse_study(OMOP)))
+    (warning,) = Controls(of_omop, {"sinusitis": None}, {}).warnings()
+    assert "sinusitis" in warning and "`outcome_washout_days`" in warning
 
 
 @pytest.mark.xfail(strict=True, reason="P33: a label that holds a hospital's name by chance is hidden too")

@@ -69,9 +69,15 @@ class Controls:
 
     def warnings(self) -> Iterator[str]:
         if empty := [name for name in self.measures if name not in self.contrasts]:
+            remedy = "Check how they are coded."
+            if self.network.request.question.is_omop:
+                remedy = (
+                    "A patient who had one before day 0 is left out of it. If that is most of them, set "
+                    "`outcome_washout_days`; if not, check the concepts."
+                )
             yield (
                 "These negative controls can show no bias, since next to no patients have them, or next to "
-                f"all: {some_of(empty, _MOST_EMPTY_NAMED)}. Check how they are coded."
+                f"all: {some_of(empty, _MOST_EMPTY_NAMED)}. {remedy}"
             )
 
     def diagnostic(self) -> Diagnostic:

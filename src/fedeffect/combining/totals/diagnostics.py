@@ -228,6 +228,8 @@ def _follow_up(reading: Reading, followed: Noisy) -> Diagnostic:
     shares = counts[sealed.REACHED] / event_free
     could_be = shares + _SURE * np.sqrt(followed.variances[sealed.REACHED]) / event_free
     had_events = event_free < FEW_EVENT_FREE * reading.rows
+    least = f"{shares.min():.0%}"
+    how_many = "In at least one arm, next to none" if least == "0%" else f"In each arm, at least {least}"
     consequence = "The risk late in follow-up rests on very few patients."
     if reading.stops_short:
         consequence = "So the risk by then is unknown, though the hazard ratio and the earlier risks stand."
@@ -235,7 +237,7 @@ def _follow_up(reading: Reading, followed: Noisy) -> Diagnostic:
         "follow_up",
         shares.min(),
         not reading.stops_short and bool((had_events | (could_be >= LEAST_FOLLOWED)).all()),
-        f"In each arm, at least {shares.min():.0%} of those with no event were followed to the horizon.",
+        f"{how_many} of those with no event were followed to the horizon.",
         f"{consequence} Choose an earlier horizon.",
     )
 
