@@ -32,9 +32,9 @@ def count(
     arms = sum((total.patients for total in totals if total.sums), further.values)
     control, treated = (max(round(arm), 0) for arm in arms.tolist())
     rows = control + treated
-    *dropped, unknown = shown(lost.values, lost.variances).tolist()
+    *dropped, unknown = shown(lost.values, lost.variances, lost.min_cell).tolist()
     attrition = steps(rows, [*dropped, min(unknown, rows)])
-    by_criteria = shown(excluded.values, excluded.variances)
+    by_criteria = shown(excluded.values, excluded.variances, excluded.min_cell)
     warnings = omop.describe(question, summaries)[1] if question.is_omop else []
     by_site = {site: summaries[site].arrays["rows"].tolist() for site in sorted(summaries)}
     for arm, in_arm in enumerate((control, treated) if further.sites else ()):
@@ -49,9 +49,11 @@ def count(
         rows=rows,
         treated=treated,
         control=control,
-        events=shown_events(round(float(events.values.sum())), rows, float(events.variances.sum())),
+        events=shown_events(
+            round(float(events.values.sum())), rows, float(events.variances.sum()), events.min_cell
+        ),
         attrition=attrition,
-        criteria=by_criterion(question, attrition, by_criteria, float(lost.variances[0])),
+        criteria=by_criterion(question, attrition, by_criteria, float(lost.variances[0]), lost.min_cell),
         warnings=tuple(warnings) if question.is_omop else UNSET,
     )
 

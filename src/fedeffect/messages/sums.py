@@ -215,3 +215,5 @@ class Total:
     sums: Mapping[str, Floats]
     variances: Mapping[str, Floats]
     """Of the noise on each entry of `sums`."""
+    min_cell: int = 0
+    """The highest that its sites ask for."""

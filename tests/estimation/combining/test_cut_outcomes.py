@@ -12,7 +12,7 @@ def allowance(in_all, in_far_bin):
     counts = np.zeros(CUT_COUNTS)
     counts[[0, 12]] = in_all, in_far_bin
     outcome = Outcome(0.0, 1.0, bounds=(-4.0, 4.0), bounds_from="profile")
-    return Cut(outcome, counts, 25.0).allowance(np.array([5000.0, 5000.0]))
+    return Cut(outcome, counts, 25.0, 11).allowance(np.array([5000.0, 5000.0]))
 
 
 @pytest.mark.parametrize("in_all", [0.0, 40.0])

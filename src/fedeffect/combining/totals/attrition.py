@@ -20,7 +20,11 @@ _LANDMARK = 2  # the index in STEPS of the step that is shown only if it loses r
 
 
 def by_criterion(
-    question: Question, lost_at: Sequence[Attrition], excluded: NDArray[np.int64], variance: float
+    question: Question,
+    lost_at: Sequence[Attrition],
+    excluded: NDArray[np.int64],
+    variance: float,
+    min_cell: int,
 ) -> tuple[Criterion, ...]:
     """The first step of attrition, split by the cohort's criteria so that the counts add up to it.
 
@@ -35,7 +39,7 @@ def by_criterion(
     lost = outside.lost or 0
     noise = variance * (int(np.count_nonzero(excluded)) + 1)
     unplaced = lost - int(counts.sum())
-    for at in np.argsort(-counts, kind="stable") if unplaced < least_shown(noise) else ():
+    for at in np.argsort(-counts, kind="stable") if unplaced < least_shown(noise, min_cell) else ():
         moved = max(unplaced, -int(counts[at])) if counts[at] else 0
         counts[at] += moved
         unplaced -= moved
@@ -71,10 +75,12 @@ def attrition(reading: Reading) -> tuple[Attrition, ...]:
     counts = np.append(lost.values, total(followed.values[sealed.UNKNOWN]))
     noise = np.append(lost.variances, total(followed.variances[sealed.UNKNOWN]))
     rows = sum(round(each) for each in reading.rows.tolist())
-    *dropped, unknown = shown(counts, noise).tolist()
+    *dropped, unknown = shown(counts, noise, lost.min_cell).tolist()
     *before, last = steps(rows, [*dropped, min(unknown, rows)])
     if trimmed := reading.totals.part("trimmed rows"):
-        removed = int(shown(total(trimmed.values.ravel()), total(trimmed.variances.ravel())))
+        removed = int(
+            shown(total(trimmed.values.ravel()), total(trimmed.variances.ravel()), trimmed.min_cell)
+        )
         *before, _ = steps(rows + removed, [*dropped, 0])
         before.append(Attrition("trimmed by propensity", removed, rows))
     return (*before, last)
@@ -85,7 +91,7 @@ def unassigned(reading: Reading) -> float:
     lost = reading.totals.part("lost")
     if lost is None:
         return 0.0
-    blank = shown(lost.values, lost.variances)[STEPS.index("treatment unknown")]
+    blank = shown(lost.values, lost.variances, lost.min_cell)[STEPS.index("treatment unknown")]
     return float(blank / (blank + total(reading.rows)))
 
 
@@ -93,5 +99,7 @@ def exclusions(question: Question, reading: Reading) -> tuple[Criterion, ...]:
     excluded = reading.totals.part("excluded")
     if excluded is None or not excluded.values.size:
         return ()
-    counts = shown(excluded.values, excluded.variances)
-    return by_criterion(question, attrition(reading), counts, float(excluded.variances.max()))
+    counts = shown(excluded.values, excluded.variances, excluded.min_cell)
+    return by_criterion(
+        question, attrition(reading), counts, float(excluded.variances.max()), excluded.min_cell
+    )

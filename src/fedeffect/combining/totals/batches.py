@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from fedeffect.exact.maths import Floats, total
+from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.messages.sums import Total
 
 
@@ -17,6 +18,11 @@ class Noisy:
     @property
     def sites(self) -> set[str]:
         return {site for batch in self.batches for site in batch.sites}
+
+    @property
+    def min_cell(self) -> int:
+        """The strictest site's, since all the patients in a small count may be that site's."""
+        return max(SMALLEST_CELL, *(batch.min_cell for batch in self.batches))
 
 
 def added(batches: Sequence[Total], *names: str) -> list[Noisy] | None:

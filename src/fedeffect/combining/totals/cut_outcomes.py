@@ -11,11 +11,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.combining.estimate.types import OutcomeBounds
+from fedeffect.combining.totals.counts import least_shown
 from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, total
 from fedeffect.messages.cohort.distances import FAR_EDGES, FAR_STEP
 from fedeffect.messages.cohort.encoding import Outcome
+from fedeffect.messages.protocol import SMALLEST_CELL
 
 _TO_SHOW, _TO_ALLOW = 2.0, 3.0
 _TO_ALLOW_FAR = np.minimum(4 + np.arange(len(FAR_EDGES)) / 2, 6.0)
@@ -31,6 +33,7 @@ class Cut:
     outcome: Outcome
     counts: Floats
     variance: float
+    min_cell: int
 
     def allowance(self, rows: Floats) -> float:
         """How far cutting could move the mean of either arm, in standardised units.
@@ -49,8 +52,11 @@ class Cut:
 
     def bounds(self) -> OutcomeBounds:
         most = max(round(self.counts[0]), 0) + math.ceil(Z_95 * math.sqrt(self.variance))
+        most = max(most, self.min_cell - 1) if self.min_cell > SMALLEST_CELL else most
         shown = round(self._sure(_TO_SHOW)[0])
-        return OutcomeBounds(*self.outcome.bounds, self.outcome.bounds_from, shown or None, most)
+        return OutcomeBounds(
+            *self.outcome.bounds, self.outcome.bounds_from, shown if self._may_show(shown) else None, most
+        )
 
     def warnings(self, name: str, *, is_main: bool = True) -> Iterator[str]:
         patients = max(self._sure(_TO_ALLOW)[0], total(self._far()))
@@ -63,10 +69,14 @@ class Cut:
             meaning = (
                 f"The intervals allow for that. To narrow them, {where} `outcome_bounds = [lowest, highest]`."
             )
+        how_many = f"about {patients:,.0f}" if self._may_show(patients) else "a few"
         yield (
-            f"For about {patients:,.0f} patients, {name!r} lies outside {low:g} to {high:g} and counts as "
+            f"For {how_many} patients, {name!r} lies outside {low:g} to {high:g} and counts as "
             f"the nearer bound. {meaning}"
         )
+
+    def _may_show(self, patients: float | Floats) -> bool:
+        return bool(patients >= least_shown(self.variance, self.min_cell))
 
     def _far(self) -> Floats:
         """The far bins' counts. Those that continue a sure tail need little evidence. Any other's patients

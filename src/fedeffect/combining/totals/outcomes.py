@@ -40,7 +40,9 @@ def arms(network: Network, measure: Measure) -> Arms | None:
     def describe(arm: int) -> Arm:
         shown = None
         if events is not None:
-            shown = shown_events(round(events.values[arm]), rows[arm], float(events.variances[arm]))
+            shown = shown_events(
+                round(events.values[arm]), rows[arm], float(events.variances[arm]), events.min_cell
+            )
         return Arm(network.of_measure(measure, partial(stating.Contrast.arm, arm=arm)), rows[arm], shown)
 
     return Arms(treated=describe(TREATED), control=describe(CONTROL))

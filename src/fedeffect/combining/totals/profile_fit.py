@@ -65,7 +65,7 @@ class ProfileSums:
             float(variance),
             reading.totals.plan.outcomes[0].spread,
         )
-        is_seen = counts.values >= least_shown(float(counts.variances[0]))
+        is_seen = counts.values >= least_shown(float(counts.variances[0]), counts.min_cell)
         seen = frozenset(each for each, has in zip(features.counted, is_seen, strict=True) if has)
         return cls(reading, headline, features, scores, seen)
 

@@ -79,7 +79,7 @@ class Reading:
         if counted is None or outcome >= len(counted.values):
             return None
         scaling = (self.encoding.outcome, *self.encoding.others)[outcome]
-        return Cut(scaling, counted.values[outcome], float(counted.variances[outcome, 0]))
+        return Cut(scaling, counted.values[outcome], float(counted.variances[outcome, 0]), counted.min_cell)
 
     def course(self, measure: Measure) -> Course | None:
         return self.totals.course(measure) if measure.has_hazards else None

@@ -64,7 +64,9 @@ def _at_risk(reading: Reading) -> list[AtRisk]:
     noise = last_seen.variances.max() * passed * (len(counts) - passed) / len(counts)
     found = []
     for by_arm, variance in zip(left.tolist(), noise.tolist(), strict=True):
-        control, treated = (round(each) if each >= least_shown(variance) else None for each in by_arm)
+        control, treated = (
+            round(each) if each >= least_shown(variance, last_seen.min_cell) else None for each in by_arm
+        )
         found.append(AtRisk(treated, control))
     return found
 

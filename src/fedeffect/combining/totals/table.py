@@ -33,9 +33,10 @@ class _Sum:
 
     values: Floats
     noise: Floats
+    min_cell: int
 
     def less(self, other: "_Sum") -> "_Sum":
-        return _Sum(self.values - other.values, self.noise + other.noise)
+        return _Sum(self.values - other.values, self.noise + other.noise, self.min_cell)
 
 
 def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
@@ -43,7 +44,9 @@ def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
     part = reading.totals.part("table")
     if part is None:
         return None
-    lines = characteristics(reading, np.add.accumulate(part.values), np.add.accumulate(part.variances), odd)
+    lines = characteristics(
+        reading, np.add.accumulate(part.values), np.add.accumulate(part.variances), part.min_cell, odd
+    )
     control, treated = (round(each) for each in reading.rows.tolist())
     whom = "the cohort that trimming left" if reading.totals.plan.trim else "the whole cohort"
     sentence = f"The table describes {whom} at the contributing sites, {control + treated:,} rows."
@@ -51,10 +54,10 @@ def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
 
 
 def characteristics(
-    reading: Reading, values: Floats, noise: Floats, odd: Container[str] = ()
+    reading: Reading, values: Floats, noise: Floats, min_cell: int, odd: Container[str] = ()
 ) -> list[Characteristic]:
     """From the terms' sums and their noise, (before and after weighting, the two groups compared, terms)."""
-    terms = [_Sum(values[..., at], noise[..., at]) for at in range(values.shape[-1])]
+    terms = [_Sum(values[..., at], noise[..., at], min_cell) for at in range(values.shape[-1])]
     reach = sealed.table_reach(reading.totals.plan)
     lines: list[Characteristic] = []
     for each in table_columns(reading.encoding):
@@ -86,7 +89,7 @@ def _lines(
 
 def _least(count: _Sum) -> Floats:
     """In each arm, the smallest count that is shown."""
-    return np.array([least_shown(variance) for variance in count.noise[0].tolist()])
+    return np.array([least_shown(variance, count.min_cell) for variance in count.noise[0].tolist()])
 
 
 def _number(column: Number, values: _Sum, squares: _Sum, filled: _Sum) -> tuple[Comparison, Comparison]:
@@ -151,7 +154,7 @@ def overlap(reading: Reading) -> Overlap | None:
     part = reading.totals.part("propensities")
     if part is None:
         return None
-    control, treated = shown(part.values, part.variances).tolist()
+    control, treated = shown(part.values, part.variances, part.min_cell).tolist()
     # The bins are even in the preference score, so that a rare arm does not put everyone in the first.
     sizes = reading.totals.plan.populations[0].rows
     edges = (edge * sizes[1] / (edge * sizes[1] + (BINS - edge) * sizes[0]) for edge in range(BINS + 1))

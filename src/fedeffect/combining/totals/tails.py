@@ -33,7 +33,9 @@ def distinctions(reading: Reading, arm: int) -> tuple[Distinction, ...]:
     values = [total(table.values[0], 0) - inside * tail.values, tail.values]
     noise = [total(table.variances[0], 0) + inside * tail.variances, tail.variances]
     found = []
-    for line in characteristics(reading, np.array([values, values]), np.array([noise, noise])):
+    for line in characteristics(
+        reading, np.array([values, values]), np.array([noise, noise]), table.min_cell
+    ):
         difference = _difference(line.before)
         if abs(difference) > BALANCE_LIMIT + _SURE * (line.before.margin or _MARGIN_OF_A_RANGE):
             figures = line.before.treated, line.before.control, difference
@@ -93,8 +95,14 @@ def trimming(reading: Reading) -> tuple[Trimmed, ...]:
             continue
         rows = counted.values[arm]
         noise = float(counted.variances[arm, 0])
-        control, treated = (round(each) if each >= least_shown(noise) else None for each in rows.tolist())
-        in_all = f"about {total(rows):,.0f}" if total(rows) >= least_shown(2 * noise) else "few or no"
+        control, treated = (
+            round(each) if each >= least_shown(noise, counted.min_cell) else None for each in rows.tolist()
+        )
+        in_all = (
+            f"about {total(rows):,.0f}"
+            if total(rows) >= least_shown(2 * noise, counted.min_cell)
+            else "few or no"
+        )
         whom = f"{in_all} rows with a propensity {'below' if arm == TREATED else 'above'} {bound:g}"
         sentence = f"Trimming removed {whom}, and no figure speaks for such patients."
         if differences := distinctions(reading, arm):

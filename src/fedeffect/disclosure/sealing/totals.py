@@ -5,7 +5,7 @@ them, and holds no envelope.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import msgspec
@@ -86,9 +86,10 @@ def totals(
             raise BadSummary(f"The opening leaves out {site}.")
         protection = sealed.protection_in(summary)
         own = unsealed(summary) if unsealed else layout
-        found.append(
-            own.read(sealed.vector_of(layout, summary), (site,), protection.min_cell, protection.noise_scale)
+        total = own.read(
+            sealed.vector_of(layout, summary), (site,), protection.min_cell, protection.noise_scale
         )
+        found.append(replace(total, min_cell=protection.min_cell))
     return sorted(found, key=lambda total: total.sites)
 
 
@@ -113,4 +114,5 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
             f"The sealed sums of {some_of(batch.sites, _MOST_NAMED)} open to no possible total. One of those "
             "sites, or a coordinator, is faulty."
         )
-    return layout.read(noisy, batch.sites, protection.floors(layout), protection.noise_scale)
+    total = layout.read(noisy, batch.sites, protection.floors(layout), protection.noise_scale)
+    return replace(total, min_cell=protection.min_cell)
