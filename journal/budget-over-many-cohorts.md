@@ -1,0 +1,38 @@
+# Why the budget held ordinary OMOP work
+
+R8 and `budget_holds_ordinary_screen`. A screen of 15 pairs was held at hospitals of 1,500 patients, and a small hospital held a study after about ten that shared a drug.
+The case blamed `noise`, which a series raises for variants and not for pairs. Raising it would have widened every interval, so we printed each column's exposure instead. Every study here is charged as a small one, which is the dearest.
+
+## Three faults of accounting
+
+| Fault | Fix | Worst exposure, of a budget of 4 |
+|---|---|---|
+| `treated` was one fact in every study, though it names other drugs in each. Being in the cohort of A and C gives away the arm in A against B. The budget took such patients for a kind that never varies, and so left next to nobody to hide the rest | Two studies' arms are one fact only if both drugs overlap, in either order. Membership is still charged across all designs | A screen at 1,500 people: from 21.7 to 2.0 |
+| An earlier study's sums were cut down to the new cohort's patients. The few who switched drugs then seemed to be all that two pairs differed by, where hundreds do | Up to 256 of each earlier cohort's other patients count as cover. They do not count in the passes that look for padding | At 300 people: from 9.3 to 2.0. At 150 it is 2.6, and at 800, 1.5 |
+| With several outcomes, the models and the other outcomes cover patients who have had the main one. They were charged as if they did not, so two studies seemed to differ in far more sums than they do | `Cost.modelled` and `Sums.modelled_cohort` | All analysts together, after a week at 8,000 people: from 28.8 to 20.5, of 8 |
+
+Of five campaigns against one patient in `tests/omop/test_budget.py`, four are held within four studies, as in 0.5.0. The one with new comparators is held after five, where it was four. Its fifth study has no partner to be subtracted from yet.
+A flat study's `stop` and `switch` columns were never charged, and now are.
+
+## What is left: a week is still held
+
+We replayed the benchmark's week at one synthetic hospital of 8,000 people: 200 studies and their dry runs, by 300 analysts, with three secondary outcomes each. Every held study was then approved.
+
+| | Held, of 252 | The first |
+|---|--:|--:|
+| 0.5.0 | 128 | 29th |
+| Now | 101 | 50th |
+
+The rest seems to be no fault of accounting. That hospital has about 130 patients in a cohort, so one alone has often had the main outcome before. The week studies that outcome for three estimands and two
+protocols, beside dozens of studies that include her. That is a campaign of cohorts with and without one patient, whatever was meant, and the site cannot tell it from one whose outcome was chosen to leave her out.
+`test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand` is its expected failure, and the campaign "a washout" is its twin, which must be held. So the studies themselves have to tell less. None of these was built:
+
+| Way | What stands against it |
+|---|---|
+| Leave out ten secret decoys with her | Attrition would be wrong by up to ten patients a site, and a site with 30 would lose a third of them |
+| Stop using a patient whose own budget is spent | It is her absence that singles her out |
+| Raise the site's noise when it would otherwise hold | A total takes its noisiest site's scale, so every interval in the batch widens |
+| Make half of the noise's variance the same for every study of one cohort | The most promising. Repeats would then add up to twice one study, however many. It needs such draws in the sealed protocol |
+| In a large study, let the noise on counts grow with their sampling error | It helps the brief's network and no small one, and counts would no longer be good to three patients |
+
+The replay overstates the holds in a large network, whose studies cost less. We did not measure by how much.
