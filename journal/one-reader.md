@@ -24,9 +24,12 @@ Copies count against `disk_mb` while a cohort is built.
 
 ## Zones
 
-A date is compared on its own clock, and two instants must subtract to the time that passed. Keeping each value's offset beside it would do both exactly, but every
-reader of a table would have to carry it. Instead a row's instants are put on one of its local clocks when the snapshot is made. Such a table is read twice, and a time that
-lies across a change of summer time from the row's first column moves by an hour.
+A date is compared on its own clock, and two instants must subtract to the time that passed. The first design put a row's instants on one clock when the snapshot was made. It needed no change to any reader of
+a table, but a tester showed that an unused column then moved summer midnights to the day before: 2,246 rows for 4,081. Now the snapshot keeps each instant's offset beside it, and formulas apply them.
+Such a table is read twice. `predict` and the privacy budget still subtract clock times.
+
+An OMOP date at one fixed hour in UTC may be a midnight further east. The first design assumed so, and moved dates that were stamped 09:00 in New York. Now they must be some real zone's midnights through
+its changes of summer time. Where there is no such change, the hospital is asked for its `time_zone`. `journal/paths/one_clock_a_row.patch` brings back both first designs.
 
 ## Versions
 

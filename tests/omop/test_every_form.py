@@ -16,7 +16,7 @@ from fedeffect.data.sources.source import Source, TableError, Unreadable
 from tests.omop import hospitals
 from tests.omop import records as cdm
 
-ZONES = ("Europe/Berlin", "Europe/London", "Asia/Kolkata", "Pacific/Auckland", "America/Denver")
+ZONES = ("Europe/Berlin", "Europe/London", "Australia/Adelaide", "Pacific/Auckland", "America/Denver")
 CONDITIONS = "condition_occurrence"
 
 
@@ -228,3 +228,21 @@ def test_a_damaged_page_is_no_passing_fault(tmp_path, folder, database):
     file.write_bytes(content[:4] + b"\xff" * 200 + content[204:])
     with pytest.raises(Unreadable):
         cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("zone", "hour", "is_plain"),
+    [("America/New_York", 9, True), ("Asia/Tokyo", 0, False), ("UTC", 15, False)],
+)
+def test_one_hour_in_utc_moves_no_date_by_a_guess(tmp_path, folder, database, clean, zone, hour, is_plain):
+    rows = database.table(CONDITIONS)
+    stamped = pc.assume_timezone(
+        pc.add(rows[2].cast(pa.timestamp("us")), datetime.timedelta(hours=hour)), zone
+    )
+    rows = rows.set_column(2, "condition_start_date", stamped.cast(pa.timestamp("us", "UTC")))
+    pq.write_table(rows, folder / f"{CONDITIONS}.parquet")
+    if not is_plain:
+        with pytest.raises(Unreadable, match=r"condition_start_date .* `time_zone`"):
+            cdm.compiled(folder, tmp_path)
+    source = Source(path=str(folder), time_zone=None if is_plain else zone)
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version

@@ -152,3 +152,15 @@ def test_an_outage_of_another_outcome_leaves_the_main_cohort_alone(tmp_path):
     table = cdm.compiled(database, tmp_path, document)
     assert len(followed(table, database)[0]) == 2000
     assert [loss.concept_set for loss in table.provenance.losses] == ["dead"]
+
+
+def test_a_feed_that_was_added_later_costs_no_patient_and_counts_as_lacking(tmp_path):
+    database = busy(lambda concept, day: concept != cdm.SCAN or day > 1500, others=[(cdm.SCAN, 8)])
+    table = cdm.compiled(database, tmp_path)
+    assert len(followed(table, database)[0]) == 2000 and "procedure" not in table.provenance.domains
+
+
+def test_a_stray_record_brings_in_no_other_table_s_outage(tmp_path):
+    database = busy(lambda concept, day: concept != cdm.SMOKER or day < 900, others=[(cdm.SMOKER, 8)])
+    database.rows["observation"].append((1, cdm.GUT_BLEED, 5))
+    assert not cdm.compiled(database, tmp_path).provenance.has_outage

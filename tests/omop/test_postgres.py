@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 import tomli_w
+from msgspec.structs import replace
 from pyarrow import csv
 
 from fedeffect.data.omop import compiler
@@ -177,6 +178,7 @@ def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tm
         "ALTER TABLE odd.drug_exposure ALTER drug_exposure_start_date TYPE timestamptz "
         "USING drug_exposure_start_date::timestamp AT TIME ZONE 'Europe/Berlin'",
     )
+    source = replace(source, time_zone="Europe/Berlin")
     assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)
 
 

@@ -44,6 +44,11 @@ _CHOOSING: dict[str, Callable[[Any, Any], Any]] = {
 }
 
 
+def offsets_of(column: str, table: Table, start: int, stop: int) -> Any:
+    """The minutes by which each date's clock is ahead of UTC, or None where all dates are on one clock."""
+    return table.offsets(column, start, stop) if hasattr(table, "offsets") else None
+
+
 class Typed(NamedTuple):
     """A formula's kind, and a function from (table, start, stop) to its values.
 
@@ -52,13 +57,18 @@ class Typed(NamedTuple):
 
     kind: Kind
     values: Callable[[Table, int, int], Any]
+    offsets: Callable[[Table, int, int], Any] = lambda *_: None
 
 
 def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
     """Raises ColumnMismatch for an operation that its columns' kinds do not allow."""
     match formula:
         case ColumnReference(name):
-            return Typed(kind_of(name), functools.partial(_operand, name, kind_of(name)))
+            return Typed(
+                kind_of(name),
+                functools.partial(_operand, name, kind_of(name)),
+                functools.partial(offsets_of, name),
+            )
         case Condition():
             return Typed("number", functools.partial(_truth_values, formula))
         case Operation():
@@ -105,6 +115,10 @@ class WithDerived:
         """A derived column as another formula takes it, so that naming a part changes nothing."""
         derived = None if column in self._flags else self._derived.get(column)
         return self._computed(derived, start, stop) if derived else None
+
+    def offsets(self, column: str, start: int, stop: int) -> Any:
+        derived = self._derived.get(column)
+        return derived.offsets(self, start, stop) if derived else offsets_of(column, self._table, start, stop)
 
     def _computed(self, derived: Typed, start: int, stop: int) -> Floats:
         with np.errstate(all="ignore"):
@@ -159,7 +173,24 @@ def _operation(operation: Operation, operands: Sequence[Typed]) -> Typed:
         held = (f"{spelt(each)} is {_A[kind]}" for each, kind in zip(operation.operands, kinds, strict=False))
         raise ColumnMismatch(f"Cannot work out {spelt(operation)}: {', and '.join(held)}.")
     kind, compute = rule
-    return Typed(kind, lambda *rows: _finite(compute(*(each.values(*rows) for each in operands))))
+
+    def values(*rows: Any) -> Floats:
+        given = [each.values(*rows) for each in operands]
+        if kinds == ("date", "date") and kind == "number":  # two instants are set on one clock
+            first, second = (each.offsets(*rows) for each in operands)
+            if first is not None and second is not None:
+                given[1] = given[1] + np.nan_to_num(first - second) / 1440
+        return _finite(compute(*given))
+
+    def offsets(*rows: Any) -> Any:
+        found = None
+        for each in reversed(operands):
+            if (own := each.offsets(*rows)) is not None:
+                is_taken = operator not in _CHOOSING or each.values(*rows) == values(*rows)
+                found = np.where(is_taken, own, np.nan if found is None else found)
+        return found
+
+    return Typed(kind, values, offsets) if kind == "date" else Typed(kind, values)
 
 
 def _rule(operator: str, kinds: tuple[Kind, ...]) -> tuple[Kind, Callable[..., Any]] | None:

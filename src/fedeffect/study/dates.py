@@ -6,6 +6,9 @@ from typing import Any
 
 import numpy as np
 
+AS_OFFSETS = "\1"
+"""Prefixes the name under which a column of instants has the minutes by which each is ahead of UTC."""
+
 _DATE = re.compile(r"\d{4}-\d\d-\d\d([ t]\d\d:\d\d(:\d\d(\.\d+)?)?)?")
 _TIME = re.compile(r"\d\d?:\d\d(:\d\d(\.\d+)?)?")
 _ORIGIN = datetime.datetime(1970, 1, 1)

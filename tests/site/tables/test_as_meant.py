@@ -100,8 +100,8 @@ def test_a_time_with_no_zone_is_set_against_utc_only_on_the_hospital_s_word(tmp_
     admitted, dosed = instants()
     table = saved(tmp_path, {"admitted": admitted.tz_localize(None), "dosed": dosed})
     with pytest.raises(NotEstimable, match="'admitted' states no time zone"):
-        vetted(table, cohort="dosed - admitted < 1")
-    vetted(table, {"admitted": {"checked": True}}, cohort="dosed - admitted < 1")
+        vetted(table, cohort="dosed - admitted < 0.5")
+    vetted(table, {"admitted": {"checked": True}}, cohort="dosed - admitted < 0.5")
     vetted(table, cohort="admitted > '2024-01-01' AND dosed > '2024-01-01'")
 
 
@@ -203,3 +203,27 @@ def test_a_second_export_to_one_folder_is_refused_but_new_rows_are_not(tmp_path,
             snapshot_of(tmp_path / "t")
     else:
         assert snapshot_of(tmp_path / "t").rows == len(ROWS)
+
+
+def test_another_column_s_zone_moves_no_date(tmp_path):
+    operated = pd.Timestamp("2021-07-01", tz="Europe/Berlin") + pd.to_timedelta(ROWS % 2 * 9, "h")
+    table = saved(
+        tmp_path, {"operated": operated, "created": pd.Timestamp("2022-01-01 03:00", tz="Europe/Berlin")}
+    )
+    hours = {"hours": "(created - coalesce(operated + 184, created)) * 24"}
+    read = vetted(table, derived=hours, cohort="hours < 99")
+    assert matches(read, "operated >= '2021-07-01' AND hours IN (4, -5)") == len(ROWS)
+
+
+def test_a_zone_that_could_change_no_row_is_not_asked_about(tmp_path):
+    admitted = instants()[0]
+    table = saved(
+        tmp_path, {"admitted": admitted, "born": admitted.tz_localize(None) - pd.Timedelta(days=9000)}
+    )
+    vetted(table, cohort="(admitted - born) / 365.25 >= 18")
+
+
+@pytest.mark.parametrize("first", ["2000-01-01", "2002-06-01"])
+def test_the_day_on_which_records_begin_is_no_filler(tmp_path, first):
+    enrolled = np.datetime64(first) + 3 * ROWS * (ROWS % 3 > 0)
+    vetted(saved(tmp_path, {"enrolled": enrolled}), cohort="enrolled < '2020-01-01'")

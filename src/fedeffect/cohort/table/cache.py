@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
+from fedeffect.study.computing import offsets_of
 from fedeffect.study.table import Listed, Table, Values
 from fedeffect.support import checked
 
@@ -67,6 +68,9 @@ class CachedTable:
 
     def read(self, column: str, start: int, stop: int) -> Values:
         return self._table.read(column, start, stop)
+
+    def offsets(self, column: str, start: int, stop: int) -> Any:
+        return offsets_of(column, self._table, start, stop)
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return self._table.flag(column, start, stop)

@@ -1,5 +1,8 @@
 """Asks about dates that can be read in two ways, where the study would differ between them."""
 
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,7 +22,11 @@ from fedeffect.study.table import Listed, Table, Values, read_columns
 _DAYS_ZERO = np.array(["1970-01-01", "1960-01-01", "1904-01-01", "2000-01-01"], "datetime64[D]").astype(float)
 """Of Unix, of SAS and Stata, of older spreadsheets, and of PostgreSQL."""
 _STANDS_OUT = 3  # times as many rows as any other date has
-_APART_DAYS = 3653
+_APART_DAYS = 730
+_STRAY = 0.01  # of a column's dates
+_SLIGHT = 0.01  # of a measure's usual size
+
+_Reading = Callable[[Floats], Floats]
 
 
 def check(inquiry: Inquiry) -> None:
@@ -34,42 +41,57 @@ def _check_clocks(inquiry: Inquiry) -> None:
     for name in (name for role, name in reads(inquiry.question) if role not in ADJUSTED and name in derived):
         unchecked = (column for column in behind(name, derived) if not inquiry.entry(column).checked)
         clocks = {origin_of(inquiry.stored, column).clock: column for column in unchecked}
-        if "UTC" in clocks and "unstated" in clocks:
+        if "UTC" in clocks and "unstated" in clocks and _may_a_zone_matter(inquiry, clocks["unstated"]):
             finding = f"states no time zone, and is set against {clocks['UTC']!r}, which is in UTC"
             remedy = "If its times are local ones, export both columns with their zones, or both without."
             raise asking(clocks["unstated"], finding, remedy, "checked", True)
+
+
+def _may_a_zone_matter(inquiry: Inquiry, column: str) -> bool:
+    moves = (partial(np.add, days) for days in (-0.5, 0.5))
+    return any(_would_differ(inquiry, column, move, "zone") for move in moves)
 
 
 def _check_filler(inquiry: Inquiry, column: str) -> None:
     dates = np.asarray(inquiry.leading(column))
     if (filler := _filler(dates[~np.isnan(dates)])) is None:
         return
-    question = inquiry.question
-    blanked = WithBlanks(_Without(inquiry.table, column, filler), question)
-    misread = inquiry.leading_patients(
-        _misread(inquiry, blanked, column, is_last=filler > np.nanmedian(dates[dates != filler]))
-    )
-    least = MOST_MISREAD * inquiry.leading_patients(_inside(inquiry, blanked))
-    asked = [spelt(condition) for _, condition in conditions(question)], [*measures(question)]
-    if inquiry.is_enough(misread, "filler", column, asked, least=least):
+    is_last = filler > np.nanmedian(dates[dates != filler])
+    if _would_differ(inquiry, column, lambda held: np.where(held == filler, np.nan, held), "filler", is_last):
         finding = "seems to hold one date that stands for 'unknown' or 'never', which would be read as a date"
         remedy = "If it does, list it under `missing` in the site's mapping."
         raise asking(column, finding, remedy, "checked", True)
 
 
 def _filler(dates: Floats) -> float | None:
-    """Much the commonest date, if it is some program's day zero in any zone, or lies far from all others."""
+    """Much the commonest date, if next to none lie near it, or it is a day zero in the midst of the others.
+
+    One at their very edge is the day on which records begin or end.
+    """
     distinct, counts = np.unique(dates, return_counts=True)
     if len(distinct) < 2:
         return None
     at = counts.argmax()
-    is_zero = (np.abs(_DAYS_ZERO - distinct[at]) <= 1).any()
-    is_apart = np.median(np.abs(np.delete(distinct, at) - distinct[at])) > _APART_DAYS
+    after = dates[dates != distinct[at]] - distinct[at]
+    is_zero = (np.abs(_DAYS_ZERO - distinct[at]) <= 1).any() and _STRAY < np.mean(after > 0) < 1 - _STRAY
+    is_apart = np.mean(np.abs(after) < _APART_DAYS) < _STRAY
     stands_out = counts[at] > _STANDS_OUT * np.delete(counts, at).max()
     return float(distinct[at]) if stands_out and (is_zero or is_apart) else None
 
 
-def _misread(inquiry: Inquiry, blanked: Table, column: str, *, is_last: bool) -> Mask:
+def _would_differ(
+    inquiry: Inquiry, column: str, reading: _Reading, doubt: str, is_last: bool = False
+) -> bool:
+    """Whether the study would, for enough patients, with that other reading of the column."""
+    question = inquiry.question
+    other = WithBlanks(_ReadAs(inquiry.table, column, reading), question)
+    misread = inquiry.leading_patients(_misread(inquiry, other, column, is_last=is_last))
+    least = MOST_MISREAD * inquiry.leading_patients(_inside(inquiry, other))
+    asked = [spelt(condition) for _, condition in conditions(question)], [*measures(question)]
+    return inquiry.is_enough(misread, doubt, column, asked, least=least)
+
+
+def _misread(inquiry: Inquiry, reread: Table, column: str, *, is_last: bool) -> Mask:
     """A date after all others already reads as never, unless the study looks for a blank or measures it."""
     question, table = inquiry.question, inquiry.table
     differs = np.zeros(min(table.rows, CHECKED_PATIENTS), bool)
@@ -77,37 +99,36 @@ def _misread(inquiry: Inquiry, blanked: Table, column: str, *, is_last: bool) ->
     for _, condition in conditions(question):
         one, other = (
             condition.evaluate(read_columns(each, condition.columns(), 0, len(differs)))
-            for each in (table, blanked)
+            for each in (table, reread)
         )
         differs |= (one.holds != other.holds) & (other.known | (seeks_blank or not is_last))
     for role, name in measures(question):
-        held, meant = (np.asarray(each.read(name, 0, len(differs))) for each in (table, blanked))
+        held, meant = (np.asarray(each.read(name, 0, len(differs))) for each in (table, reread))
         is_never = is_last and role == "follow_up"
-        differs |= (held != meant) & ~np.isnan(meant if is_never else held)
-    return differs & _inside(inquiry, blanked)
+        slight = _SLIGHT * np.median(np.abs(np.nan_to_num(meant)))
+        differs |= ~(np.abs(held - meant) <= slight) & ~np.isnan(meant if is_never else held)
+    return differs & _inside(inquiry, reread)
 
 
-def _inside(inquiry: Inquiry, blanked: Table) -> NDArray[np.bool_]:
+def _inside(inquiry: Inquiry, reread: Table) -> NDArray[np.bool_]:
     """The leading rows that are in the cohort by either reading."""
-    inside = np.ones(min(blanked.rows, CHECKED_PATIENTS), bool)
+    inside = np.ones(min(reread.rows, CHECKED_PATIENTS), bool)
     for role, cohort in conditions(inquiry.question):
         if role == "cohort":
-            read = (read_columns(each, cohort.columns(), 0, len(inside)) for each in (inquiry.table, blanked))
+            read = (read_columns(each, cohort.columns(), 0, len(inside)) for each in (inquiry.table, reread))
             inside = np.logical_or.reduce([cohort.evaluate(columns).holds for columns in read])
     return inside
 
 
-class _Without(CachedTable):
-    def __init__(self, table: Table, column: str, date: float) -> None:
+class _ReadAs(CachedTable):
+    def __init__(self, table: Table, column: str, reading: _Reading) -> None:
         super().__init__(table, None)
         self._column = column
-        self._date = date
+        self._reading = reading
 
     def read(self, column: str, start: int, stop: int) -> Values:
         values = super().read(column, start, stop)
-        return (
-            np.where(values == self._date, np.nan, np.asarray(values)) if column == self._column else values
-        )
+        return self._reading(np.asarray(values)) if column == self._column else values
 
     def listed(self, column: str) -> Listed | None:
         return None

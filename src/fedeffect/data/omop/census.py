@@ -13,12 +13,14 @@ from fedeffect.study.omop.events import DOMAINS, Domain
 
 DEATHS = -1
 """The place at which the table of deaths is counted."""
+_STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
 
 
 class Tally(NamedTuple):
     """In patients. One who has sound records too counts by the share of theirs that have the fault."""
 
     domains: tuple[Domain, ...] = ()  # that hold any record, the one with most patients last
+    homes: tuple[Domain, ...] = ()  # those of them that hold more than strays
     patients: int = 0  # who are in `person`
     dated: int = 0  # those of them with any date
     undated: int = 0
@@ -64,12 +66,12 @@ def _counted(
                 JOIN ({members}) USING (concept) GROUP BY place, person""",
             domain=DOMAINS.index(domain),
         )
-    held: dict[int, list[Domain]] = {place: [] for place in places}
-    for place, at in engine.rows(
-        """SELECT place, domain FROM tallied WHERE domain IS NOT NULL GROUP BY place, domain
+    held: dict[int, dict[Domain, int]] = {place: {} for place in places}
+    for place, at, patients in engine.rows(
+        """SELECT place, domain, count(*) FROM tallied WHERE domain IS NOT NULL GROUP BY place, domain
         ORDER BY count(*) FILTER (dates > 0), domain"""
     ):
-        held[place].append(DOMAINS[at])
+        held[place][DOMAINS[at]] = patients
     tallies = engine.rows(
         f"""SELECT place, count(known), count(known) FILTER (dates > 0),
             sum(undated) FILTER (known) // 1000, sum(resultless) FILTER (known) // 1000,
@@ -83,4 +85,12 @@ def _counted(
         GROUP BY place"""
     )
     engine.run("DROP TABLE tallied")
-    return {place: Tally(tuple(held[place]), *(each or 0 for each in rest)) for place, *rest in tallies}
+    return {
+        place: Tally(tuple(held[place]), _homes(held[place]), *(each or 0 for each in rest))
+        for place, *rest in tallies
+    }
+
+
+def _homes(patients: Mapping[Domain, int]) -> tuple[Domain, ...]:
+    strays = max(_STRAY_SHARE * sum(patients.values()), _STRAY_PATIENTS)
+    return tuple(domain for domain, count in patients.items() if count > strays)

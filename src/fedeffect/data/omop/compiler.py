@@ -48,7 +48,7 @@ def compile_cohort(
             if name in resolved.problems:
                 raise Unusable(resolved.problems[name])
         find_matches(engine, tables, design, resolved)
-        keys, dense, has_outage, gaps = find_patients(engine, tables, design, resolved, access)
+        keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
         losses = tuple(find_losses(engine, design, resolved, gaps, source.accept))
         for used in ("starts", "persons", "deaths", "periods", "observed"):
             engine.run(f"DROP TABLE {used}")
@@ -67,7 +67,9 @@ def compile_cohort(
             unmapped=records.unmapped(engine),
             people=records.people(engine, tables),
             outcomes=records.outcome_patients(engine, tables, design, resolved),
-            domains=tuple(each for each in access.domains if tables.has_rows(cdm.EVENTS[each])),
+            domains=tuple(
+                each for each in access.domains if tables.has_rows(cdm.EVENTS[each]) and each not in unseen
+            ),
             has_deaths=tables.has_rows(cdm.DEATH),
             has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),

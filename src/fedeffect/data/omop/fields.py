@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from fedeffect.data.omop.cdm import CdmTable, Field
 from fedeffect.data.sources import cells as reading
-from fedeffect.data.sources import datetimes
+from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, Unreadable
 from fedeffect.data.sources.texts import as_text
 from fedeffect.study.table import USUAL_BLANKS
@@ -34,12 +34,19 @@ class Spelling(NamedTuple):
     encoding: str
     separator: str | None
     skip_lines: int | None
+    time_zone: str | None
 
     @classmethod
     def of(cls, source: Source) -> "Spelling":
         missing = frozenset(source.missing).difference(USUAL_BLANKS)
         return cls(
-            missing, source.decimal, source.date_order, source.encoding, source.separator, source.skip_lines
+            missing,
+            source.decimal,
+            source.date_order,
+            source.encoding,
+            source.separator,
+            source.skip_lines,
+            source.time_zone,
         )
 
 
@@ -50,6 +57,18 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
                 f"{where} does not name the column {field.column}.",
                 reason=f"The site's table {table.name}, or a part of it, has no column {field.column}.",
             )
+
+
+def is_moved(table: CdmTable, column: str, head: Any, spelling: Spelling, where: object) -> bool:
+    """Whether a column of dates, by its first cells, holds the midnights of a zone further east."""
+    verdict = not spelling.time_zone and zones.are_eastern_midnights(head)
+    if verdict is None:
+        fault = (
+            f"{table.name}.{column} has all its times at one hour in UTC, which is the next day's midnight "
+            "further east. Give the source the hospital's `time_zone`."
+        )
+        raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}")
+    return verdict
 
 
 def typed(
@@ -110,6 +129,8 @@ def _converted(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> 
             as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
         )
     dates = reading.as_dates(cells, spelling.date_order)
+    if spelling.time_zone:
+        dates = zones.in_zone(dates, cells, spelling.time_zone)
     days = datetimes.as_days(pc.add(dates, datetimes.FURTHEST_EAST) if is_moved else dates)
     blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
     return pc.if_else(pc.is_in(days, blanks), None, days)

@@ -63,6 +63,8 @@ class Part:
         if is_text(self.path) or self._keys or self._spelling.missing or self._moved:
             return None
         types = {name: column.type for name, column in next(self._stored()).items()}
+        if self._spelling.time_zone and any(getattr(stored, "tz", None) for stored in types.values()):
+            return None
         kinds = {field.column: field.kind for field in self._table.fields.values()}
         doubted = [name for name, stored in types.items() if not _is_exact(kinds[name], stored)]
         if not all(kinds[name] == "id" and _is_exact("number", types[name]) for name in doubted):
@@ -87,7 +89,7 @@ class Part:
         return frozenset(
             name
             for name, head in self._head().items()
-            if name in dated and datetimes.are_eastern_midnights(cells.instants_among(head))
+            if name in dated and fields.is_moved(self._table, name, head, self._spelling, self.path)
         )
 
     def _head(self) -> dict[str, Any]:

@@ -6,7 +6,6 @@ and `exposed (person)` of all who have a record that could be a day 0, with thei
 """
 
 import datetime
-from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,9 +15,10 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.interruptions import Interruptions, note_outages
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.matches import in_sets
-from fedeffect.data.omop.outages import LEAST_DAYS, WITNESSES, Outage, Witnesses, find_outages
+from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import merged, observe
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
@@ -26,7 +26,6 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import HISTORY_DOMAINS
 from fedeffect.study.omop.sections import Entry, OnTreatment
 
 _EPOCH = datetime.date(1970, 1, 1)
@@ -46,7 +45,7 @@ class Patients(NamedTuple):
     keys: Keys  # in rising order
     dense: Dense
     has_outage: bool
-    gaps: dict[str, list[Outage]]  # by outcome, the outages that end nobody's follow-up
+    interruptions: Interruptions
 
 
 def find_patients(
@@ -56,7 +55,7 @@ def find_patients(
     observe(engine, tables, EXPOSED, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
     engine.put("outages", {"paused": (), "resumed": (), "hides_past": (), "ends_follow_up": ()})
     keys, found = _placed(engine, design)
-    gaps = _note_outages(engine, tables, design, resolved, access, _witnesses(design, found))
+    left = note_outages(engine, tables, design, resolved, access, _witnesses(design, found), EXPOSED)
     [(has_outage,)] = engine.rows("SELECT count(*) > 0 FROM outages")
     if has_outage:
         keys, found = _placed(engine, design)
@@ -68,7 +67,7 @@ def find_patients(
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
     engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
     dense = {name: values.astype(np.float32) for name, values in found.items()}
-    return Patients(keys, dense, has_outage, gaps)
+    return Patients(keys, dense, has_outage, left)
 
 
 def _study_period(design: Design) -> tuple[int, int]:
@@ -93,48 +92,6 @@ def _placed(engine: Engine, design: Design) -> tuple[Keys, _Found]:
     found = _followed(engine, design)
     engine.run("DROP TABLE exposures; DROP TABLE ends")
     return _in_order(found)
-
-
-def _note_outages(
-    engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access, witnesses: Witnesses
-) -> dict[str, list[Outage]]:
-    """Fills the table `outages`, and gives those that bear on other outcomes alone.
-
-    So the main outcome's cohort is the same whatever other outcomes the study has.
-    """
-
-    def tables_of(names: Iterable[str]) -> set[str]:
-        sets = design.with_settings(names)
-        found = {cdm.EVENTS[domain].name for domain in resolved.domains_of(sets)}
-        return found | {cdm.DEATH.name for name in sets if design.concepts[name].death}
-
-    main, *others = design.outcomes
-    follows_arms = design.entry or (design.new_users and design.new_users.on_treatment)
-    after = tables_of([main, *design.censoring, *(design.arms if follows_arms else ())])
-    idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
-    before = tables_of(design.concepts.keys() - idle) - {cdm.DEATH.name}
-    before |= {cdm.EVENTS[domain].name for domain in HISTORY_DOMAINS if domain in access.domains}
-    of_others = {name: tables_of([name]) - after for name in others}
-    gaps: dict[str, list[Outage]] = {name: [] for name in others}
-    for table in (each for each in cdm.TABLES if each.name in before.union(after, *of_others.values())):
-        studied = "concept IN (SELECT concept FROM members)" if "concept" in table.fields else "true"
-        for outage in find_outages(engine, tables, table, witnesses, EXPOSED, studied):
-            hides_past = table.name in before and _hides_past(outage, witnesses)
-            ends_follow_up = (
-                table.name in after and witnesses._replace(first_day=witnesses.day0).days_in(outage).any()
-            )
-            if hides_past or ends_follow_up:
-                engine.run(f"INSERT INTO outages VALUES {(*outage, int(hides_past), int(ends_follow_up))}")
-            for name in (name for name in others if table.name in of_others[name]):
-                gaps[name].append(outage)
-    return gaps
-
-
-def _hides_past(outage: Outage, witnesses: Witnesses) -> bool:
-    """A table may begin or end some weeks apart from the rest."""
-    return bool(
-        min(outage.resumed, witnesses.day0.max()) - max(outage.paused, witnesses.first_day.min()) > LEAST_DAYS
-    )
 
 
 def _seen_from(day: str) -> str:

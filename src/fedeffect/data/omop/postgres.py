@@ -50,6 +50,9 @@ class SchemaStore:
         cursor.execute("SET LOCAL DateStyle = ISO")
         self.state = sources.schema_state(cursor, source)
         self._moment = source.postgres, source.schema, self._spelling, self.state or object()
+        if source.time_zone:
+            cursor.execute("SELECT set_config('TimeZone', $1, true)", (source.time_zone,))
+            cursor.fetchall()
         assert source.schema is not None
         self._list(source.schema, [table for table in cdm.TABLES if not table.is_vocabulary])
         self._list(
@@ -105,9 +108,12 @@ class SchemaStore:
     def _is_moved(self, table: cdm.CdmTable, column: _Column) -> bool:
         if column.kind != "timestamptz":
             return False
-        query = f"SELECT {column.copied} AS head FROM {self._names[table.name]} LIMIT {_HEAD_ROWS}"
+        query = f"SELECT {column.name}::text AS head FROM {self._names[table.name]} LIMIT {_HEAD_ROWS}"
         self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
-        return datetimes.are_eastern_midnights(self._cursor.fetch_arrow_table()["head"].combine_chunks())
+        head = self._cursor.fetch_arrow_table()["head"].combine_chunks()
+        return fields.is_moved(
+            table, column.name.strip('"').lower(), head, self._spelling, self._names[table.name]
+        )
 
     def has_rows(self, table: cdm.CdmTable) -> bool:
         self.looked_at.add(table.name)

@@ -86,12 +86,3 @@ def as_dates(cells: Any, order: str | None) -> Any:
     if moments.type != datetimes.DATE:
         raise pa.ArrowInvalid
     return moments
-
-
-def instants_among(cells: Any) -> Any:
-    """Those that state their zone, on its clock."""
-    if is_string(cells.type):
-        with suppress(*UNREADABLE):
-            texts = as_text(pc.unique(cells.cast(pa.string())))
-            return as_dates(texts.filter(pc.match_substring_regex(texts, datetimes.ZONED)), None)
-    return as_dates(cells, None) if getattr(cells.type, "tz", None) else pa.array([], datetimes.DATE)

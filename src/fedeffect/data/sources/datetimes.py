@@ -23,7 +23,6 @@ WITHIN_TIME = (
 FURTHEST_EAST = pa.scalar(13 * 3600, pa.duration("s"))
 
 _TICKS = {"s": 1, "ms": 10**3, "us": 10**6}  # in a second
-_HOUR = 3600 * _TICKS["us"]
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _MONTH = rf"(?:{'|'.join(_MONTHS)})[a-z]*\.?"
 _CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m)?"
@@ -94,16 +93,6 @@ def with_ends_of_time(texts: Any) -> Any:
 def as_days(dates: Any) -> Any:
     """Whole days from 1970."""
     return pc.floor_temporal(dates, unit="day").cast(pa.date32()).view(pa.int32())
-
-
-def are_eastern_midnights(instants: Any) -> bool:
-    """Whether they are dates, saved as the midnights of a zone to the east of the one that they state.
-
-    Spark and DuckDB save Berlin's dates so: as 22:00 or 23:00 in UTC on the day before. Noon is left alone.
-    """
-    left = np.unique(-instants.drop_null().view(pa.int64()).to_numpy() % (24 * _HOUR))
-    is_one_zone = len(left) and not (left % (_HOUR // 4)).any() and np.ptp(left) <= 2 * _HOUR
-    return bool(is_one_zone and 0 < left[-1] <= 13 * _HOUR and left.tolist() != [12 * _HOUR])
 
 
 def from_text(texts: Any, order: str | None) -> Any:

@@ -21,6 +21,7 @@ from fedeffect.data.sources.texts import as_text, count_rounded, without_trailin
 from fedeffect.data.sources.unusable import is_bytes, problem_of
 from fedeffect.dictionary.origins import Origin
 from fedeffect.study.computing import as_written
+from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold, to_precision
@@ -39,10 +40,17 @@ MappedColumns = Mapping[str, Iterator[Any]]
 
 
 class MappedSource:
-    def __init__(self, source: Source, coded: Collection[str] = (), expected: Collection[str] = ()) -> None:
+    def __init__(
+        self,
+        source: Source,
+        coded: Collection[str] = (),
+        expected: Collection[str] = (),
+        keeps_zones: bool = False,
+    ) -> None:
         """The `coded` columns are read as if they were under `text`, but need not be there.
 
         A text file's first row is its header if it has one of the `expected` names, whatever lies below.
+        If it `keeps_zones`, instants that are on several clocks each get a column of their offsets.
         """
         self._source, self._coded = source, set(coded)
         self._expected = {*expected, *map(fold, source.header)}
@@ -57,8 +65,9 @@ class MappedSource:
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
         self._untyped: set[str] = set()
+        self._keeps_zones = keeps_zones
         self._clocks: dict[str, zones.ClockTally] = {}
-        self._aligned: list[str] = []
+        self._instants: list[str] = []
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
         self.identifying: set[str] = set()
@@ -79,8 +88,8 @@ class MappedSource:
         self._clocks = {
             name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)
         }
-        self._aligned = zones.to_align(self._clocks)
-        if self._aligned or (worded & self._converted) - self.problems.keys():
+        self._instants = zones.on_several_clocks(self._clocks)
+        if self._instants or (worded & self._converted) - self.problems.keys():
             self._text |= worded
             return consume(self._parts(keep_blank_rows))
         return result
@@ -89,7 +98,7 @@ class MappedSource:
         """Once the table has been read."""
         found = {name: Origin(scale=float(factor)) for name, factor in self._scale.items()}
         for name, tally in self._clocks.items():
-            if tally.has_times and tally.stated <= {0} and name not in self._aligned:
+            if tally.has_times and tally.stated <= {0}:
                 found[name] = Origin(clock="UTC" if tally.stated else "unstated")
         return dict(sorted(found.items()))
 
@@ -107,9 +116,11 @@ class MappedSource:
                 inferred = positions.keys() - self._text - self._codes.keys()
                 self._tallies = self._tallies or {name: self._tally(name) for name in inferred}
             blank = np.zeros(0, np.intp) if keep_blank_rows else self._blank_rows(part, positions)
-            instants = [part.column(positions[name]) for name in self._aligned]
-            clock = zones.rows_offsets(instants) if instants else None
-            yield {name: self._column(name, part.column(at), blank, clock) for name, at in positions.items()}
+            columns = {name: self._column(name, part.column(at), blank) for name, at in positions.items()}
+            yield columns | {
+                AS_OFFSETS + name: self._column(AS_OFFSETS + name, part.column(positions[name]), blank)
+                for name in self._instants
+            }
 
     def _tally(self, name: str) -> TypeTally:
         source = self._source
@@ -133,15 +144,11 @@ class MappedSource:
         assert suspects is not None
         return suspects
 
-    def _column(
-        self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp], clock: Any
-    ) -> Iterator[Any]:
+    def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
         for start, given in _with_starts(pieces):
             cells = self._clean(name, given, self._tallies.get(name))
-            if cells.type == datetimes.DATE and clock is None:
+            if cells.type == datetimes.DATE and self._keeps_zones and not self._instants:
                 self._clocks.setdefault(name, zones.ClockTally()).add(cells, given)
-            elif cells.type == datetimes.DATE and name in self._aligned:
-                cells = zones.on_clock(cells, given, clock[start : start + len(cells)])
             if len(blank_rows):
                 cells = cells.filter(~np.isin(np.arange(start, start + len(cells)), blank_rows))
             yield cells
@@ -183,6 +190,8 @@ class MappedSource:
     def _clean(self, name: str, cells: Any, tally: TypeTally | None, recode: bool = True) -> Any:
         if name.startswith(AS_IDENTIFIER):
             return self._identifiers(cells, name in self._untyped)
+        if name.startswith(AS_OFFSETS):
+            return zones.offsets(cells)
         if problem := problem_of(cells.type):
             return self._set_aside(name, problem, cells)
         try:

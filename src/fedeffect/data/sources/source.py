@@ -5,6 +5,7 @@ import importlib
 from pathlib import Path
 from types import ModuleType
 from typing import Literal
+from zoneinfo import ZoneInfo
 
 from msgspec import Struct, field
 
@@ -73,6 +74,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     vocabulary_schema: str | None = None
     accept: tuple[LossKind, ...] = ()
     """The faults of OMOP tables that the hospital has looked into, and says are harmless."""
+    time_zone: str | None = None
+    """The hospital's, on whose clock OMOP timestamps that state a zone give their dates."""
     extract_date: datetime.date | None = None
 
     encoding: str = "utf-8"
@@ -104,6 +107,11 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
             )
         if self.vocabulary_schema and not self.schema:
             raise ValueError("`vocabulary_schema` needs `schema`")
+        if self.time_zone is not None:
+            try:
+                ZoneInfo(self.time_zone)
+            except (KeyError, ValueError, OSError):
+                raise ValueError('`time_zone` must name a zone, such as "Asia/Tokyo" or "UTC"') from None
         if self.decimal not in (".", ","):
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:

@@ -1,19 +1,22 @@
-"""Keeps the instants of one row on one clock, so that their differences are the time that passed."""
+"""The time zones that stored dates state."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import UTC, datetime, time
 from typing import Any
+from zoneinfo import ZoneInfo, available_timezones
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedeffect.data.sources import datetimes
-from fedeffect.data.sources.cells import is_string
+from fedeffect.data.sources.cells import UNREADABLE, as_dates, is_string
 from fedeffect.data.sources.texts import as_text
 
 _OFFSET = r"(?P<sign>[-+])(?P<hours>\d\d):?(?P<minutes>\d\d)?$"
 _MINUTE = 60_000_000
+_FEWEST_DATES = 5  # that could not share an hour by chance
 
 
 def offsets(cells: Any) -> Any:
@@ -47,20 +50,37 @@ class ClockTally:
         self.stated.update(pc.unique(offsets(stored).filter(dates.is_valid())).drop_null().to_pylist())
 
 
-def to_align(clocks: Mapping[str, ClockTally]) -> list[str]:
-    """The columns of instants, unless all are on one clock. Those in local time come first."""
+def on_several_clocks(clocks: Mapping[str, ClockTally]) -> list[str]:
+    """The columns of instants, unless all are on one clock."""
     instants = {name: each.stated for name, each in clocks.items() if each.stated and each.has_times}
-    if len(instants) < 2 or len(set[int]().union(*instants.values())) < 2:
-        return []
-    return sorted(instants, key=lambda name: (instants[name] == {0}, name))
+    return sorted(instants) if len(instants) > 1 and len(set[int]().union(*instants.values())) > 1 else []
 
 
-def rows_offsets(columns: Iterable[Iterable[Any]]) -> Any:
-    """For each row, the offset of the first of these stored columns that has one."""
-    found = (pa.concat_arrays([pa.array(np.zeros(0, np.int16)), *map(offsets, each)]) for each in columns)
-    return pc.coalesce(*found)
+def in_zone(dates: Any, stored: Any, zone: str) -> Any:
+    """Those whose stored cells state a zone, on the clock of another."""
+    ahead = pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME)
+    return pc.coalesce(datetimes.from_typed(pc.subtract(dates, ahead).view(pa.timestamp("us", zone))), dates)
 
 
-def on_clock(dates: Any, stored: Any, wanted: Any) -> Any:
-    minutes = pc.subtract(wanted, offsets(stored)).fill_null(0).cast(pa.int64())
-    return pc.add(dates, pc.multiply(minutes, _MINUTE).cast(datetimes.TIME))
+def are_eastern_midnights(stored: Any) -> bool | None:
+    """Whether they are the midnights of a zone to the east, saved in UTC. None if they may be.
+
+    Spark saves Berlin's so, at 22:00 or 23:00 on the day before. Only summer time tells such midnights from
+    dates that were all given one hour.
+    """
+    try:
+        in_utc = as_dates(stored.filter(pc.equal(offsets(stored), 0)), None)
+    except UNREADABLE:
+        return False
+    ticks = np.unique(in_utc.view(pa.int64()).to_numpy())
+    ticks = ticks[(ticks > 0) & (ticks < 2**31 * 1_000_000)]  # which leaves out dates that stand for never
+    minutes = np.unique(-ticks % (1440 * _MINUTE)) / _MINUTE
+    if len(ticks) < _FEWEST_DATES or len(minutes) > 4 or not 0 < minutes[-1] <= 13 * 60:
+        return False
+    if minutes.tolist() == [12 * 60]:  # the usual way to keep a date in every zone
+        return False
+    moments = [datetime.fromtimestamp(tick // 1_000_000, UTC) for tick in ticks.tolist()]
+    for zone in map(ZoneInfo, available_timezones()):
+        if all(moment.astimezone(zone).time() == time() for moment in moments):
+            return True if len(minutes) > 1 else None
+    return False

@@ -37,6 +37,9 @@ class Permitted:
             raise ColumnMismatch("The request reads a column that its question does not name.")
         return self._snapshot.read(column, start, stop)
 
+    def offsets(self, column: str, start: int, stop: int) -> Values | None:
+        return self._snapshot.offsets(column, start, stop) if column in self.kinds else None
+
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return self._snapshot.flag(column, start, stop) if fold(column) in self.kinds else None
 

@@ -28,6 +28,7 @@ from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, 
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
+from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import Kind, Listed, Values, fold
 from fedeffect.support.checked import Checksums, Damaged, FixedWidthFile
@@ -80,7 +81,7 @@ class Snapshot:
         usable = {
             name: column.kind
             for name, column in self.manifest.columns.items()
-            if not name.startswith(FINGERPRINTS)
+            if not name.startswith((FINGERPRINTS, AS_OFFSETS))
         }
         self.kinds: Mapping[str, Kind] = usable | dict.fromkeys(self.problems, "blank")
 
@@ -105,6 +106,10 @@ class Snapshot:
             counts,
             FixedWidthFile(*self._files[kept.file], self.rows),
         )
+
+    def offsets(self, column: str, start: int, stop: int) -> Values | None:
+        kept = self.manifest.columns.get(AS_OFFSETS + column)
+        return kept.decode(self.stored(kept, start, stop)) if kept else None
 
     def fingerprints(self, column: str, start: int, stop: int) -> NDArray[np.float64] | None:
         """Of text that has too many values for any study, if rows may repeat patients by it."""

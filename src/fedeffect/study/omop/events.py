@@ -77,7 +77,7 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     outcomes: dict[str, tuple[int, Domain | None]]
     """The people in the whole database with a record of each, and the domain that holds most of them."""
     domains: tuple[Domain, ...]
-    """Those that the policy allows, and whose table has a row."""
+    """Those that the policy allows, and whose table has rows for nearly all of the cohort's time."""
     has_deaths: bool
     """Whether their table has a row."""
     has_outage: bool
