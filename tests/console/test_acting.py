@@ -205,6 +205,26 @@ def test_a_kind_of_patient_is_asked_for_the_columns_behind_a_subgroups_arithmeti
         assert page.inner_text(".answer") == wording.RISK_DIFFERENCE.text(Span(*expected.iloc[1:4]))
 
 
+def empty_count(page, network):
+    upload(page, network.console, **{"s.toml": tomli_w.dumps(STUDY | {"cohort": "age > 200"}).encode()})
+    press(page, "Count the patients")
+    page.get_by_role("alert").first.wait_for()
+
+
+def test_an_empty_cohort_is_not_offered_for_submission(network):
+    with browser() as page:
+        empty_count(page, network)
+        assert "These figures leave out" in page.inner_text("main")
+        assert not page.get_by_role("button", name="Submit the study").count()
+
+
+@pytest.mark.xfail(strict=True, reason="P36: a site with an empty cohort releases no counts by criterion")
+def test_a_count_names_the_criterion_that_emptied_the_cohort(network):
+    with browser() as page:
+        empty_count(page, network)
+        assert "Did not meet age > 200" in page.inner_text("main")
+
+
 def test_a_file_opens_in_the_form_and_is_saved_as_it_was(network):
     wide = STUDY | {"covariates": ["age", *(f"flag_{number}" for number in range(1999))], "seed": 3}
     exported = b'{"items": [{"concept": {"CONCEPT_ID": 7}, "includeDescendants": true}]}'
@@ -264,6 +284,15 @@ def test_another_user_of_the_machine_is_refused_even_with_the_address(network):
     for user, status in ((0, b"200"), (65534, b"403")):
         command = ["bash", "-c", script, str(address.port), address.path]
         assert status in subprocess.run(command, user=user, cwd="/", capture_output=True).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="P35: a series' status does not say whom it waits for")
+def test_a_pending_series_names_the_hospital_that_it_waits_for(tmp_path):
+    with running(tmp_path, 1) as network, console(network.home) as address, browser() as page:
+        network.kill("north")
+        series = network.client.series.submit(STUDY | {"variants": {"older": {"restrict": "age > 50"}}})
+        page.goto(f"{address}series?id={series.id}")
+        page.locator("section", has_text="Waiting for 1 site").get_by_text("north").wait_for(timeout=20_000)
 
 
 def test_an_outage_is_explained_and_loses_nothing_that_was_typed(tmp_path):

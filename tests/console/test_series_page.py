@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from fedeffect.combining.estimate import types as t
 from fedeffect.console import pages
+from fedeffect.console.series import comparisons
 from fedeffect.wire import study_api
 from fedeffect.wire.shown import Shown
 from tests.console.results import STUDY, estimate, shown
@@ -31,6 +32,11 @@ def test_a_ratio_has_two_digits_at_least_and_reads_alike_on_both_pages(ends, tex
     ratio = study_api.Span(**dict(zip(("estimate", "low", "high"), ends, strict=True)))
     html = pages.series_page(series(member(figures=figures(risk_ratio=ratio))))
     assert text in html.replace("\N{NO-BREAK SPACE}", " ")
+
+
+def test_nothing_is_plotted_before_there_is_an_estimate():
+    assert comparisons(series(member(state="pending")))[0].forest is None
+    assert comparisons(series(member(state="pending"), member("b", figures=figures())))[0].forest
 
 
 def test_a_comparison_gives_each_hazard_ratio():

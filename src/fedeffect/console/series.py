@@ -45,7 +45,7 @@ def _comparison(members: Sequence[Member], dry_run: bool, linked: bool) -> TextT
         ["Study", "Rows", "Sites", "Effect (95% CI)"],
         lines,
         [_CAUTION] * bool(first),
-        Forest.of(lines, scale, first),
+        Forest.of(lines, scale, first) if any(line.marks for line in lines) else None,
     )
     return with_columns(table, everyone, wording.RATIOS)
 
