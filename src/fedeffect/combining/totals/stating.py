@@ -61,7 +61,9 @@ class Contrast:
         """Either arm may hold all of the bias."""
         errors = self._errors_at_ends(UPPER_95)[arm]
         allowances = floats(self.allowances if arm else self.allowances[::-1])
-        ends = _ends(float(self.arms.values[arm]), errors, self.arms.arm_degrees[arm], allowances, UPPER_95)
+        # The models or the noise may take a risk past its bound, which is no evidence that it is near that.
+        values = np.clip(self.arms.values, 0.0, 1.0) if self.is_risk else self.arms.values
+        ends = _ends(float(values[arm]), errors, self.arms.arm_degrees[arm], allowances, UPPER_95)
         ends[0] += self.correction * DIFFERENCE[arm] / 2
         found = Interval(*(self.scaling.centre + self.scaling.scale * ends).tolist())
         return within(found, 0.0, 1.0) if self.is_risk else found
