@@ -20,6 +20,7 @@ from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.support.caching import cached_property
 
+_NEARLY_ALL = 3.0  # a usual log odds, which is a risk of 95%
 _LOOSER = 10  # balancing allows a site's own effects this many times their fitted variance
 
 
@@ -74,7 +75,14 @@ class Balancing:
 
     @cached_property
     def _slopes(self) -> Floats:
-        return self.predictions.slopes / self.design.models.dispersions[OUTCOME]
+        """If nearly everyone has the event, its slopes would leave most weights free to go anywhere.
+
+        Hazard ratios and further outcomes rest on those weights, so all rows then count alike.
+        """
+        models = self.design.models
+        if models.links[OUTCOME] == "logistic" and models.centres[OUTCOME] > _NEARLY_ALL:
+            return np.full_like(self.predictions.slopes, models.information[OUTCOME])
+        return self.predictions.slopes / models.dispersions[OUTCOME]
 
     @cached_property
     def _factor(self) -> Floats:

@@ -29,6 +29,7 @@ _SLOPE_PRECISION = 0.25
 _LEAST_CHANCE = 1e-6
 _LEAVING_PRECISION = 10.0
 _SAME_TIME = 0.002  # of the horizon, which allows for rounding
+_LEAST_SEEN = 0.25  # of an outcome's losses, for another's model of loss to serve it
 _ENDS_COMPARED = 4  # the latest, so that the work is linear in the outcomes
 
 
@@ -120,6 +121,7 @@ class _End:
         self.followed = followed
         self.places: list[int] = []
         self._comparable = comparable
+        self._lost = at_risk.ending == Ending.CENSORED
         self._unlisted = self._disagreeing(at_risk, slice(None))
 
     @classmethod
@@ -133,7 +135,14 @@ class _End:
         apart = self._unlisted.copy()
         apart[other.rows] = self._disagreeing(other.follow_up, other.rows)
         apart[other.missing] = False
-        return bool(np.count_nonzero(apart) <= _FEW_BLANK * len(apart))
+        # An outcome that nearly everyone soon has can say little of who is lost later.
+        lost = self._lost.copy()
+        lost[other.rows] = other.follow_up.ending == Ending.CENSORED
+        lost[other.missing] = False
+        seen = np.count_nonzero(lost & ((self.followed.ending == Ending.CENSORED) | ~self._comparable))
+        return bool(
+            np.count_nonzero(apart) <= _FEW_BLANK * len(apart) and seen >= _LEAST_SEEN * lost.sum() - 1
+        )
 
     def _disagreeing(self, other: FollowUp, rows: Places | slice) -> Mask:
         """Whether one is censored while the other is still followed, or `other` is censored at this event."""
