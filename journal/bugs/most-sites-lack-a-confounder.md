@@ -14,6 +14,11 @@ Only a foreseen bias excused a site from the vote. The same happened when the si
 2. If the models saw next to no values of a covariate, they foresee nothing, and the broad guess for OMOP histories is used.
 3. Whatever is foreseen, sites that lack a covariate have no vote against one that has it. It lies apart, and intervals span the result without it and the result without them. The vote stands if other sites with that covariate side with the majority.
 
+Other forms of the script found two more faults.
+
+- **A U-shaped confounder.** The site was distrusted for its multiple of the shared predictor, which holds its own terms, so that is not compared either. And the made-up patients had a lab's plain scale as a line in its normal score, so that the two terms of the U cancelled.
+- **A column that is filled for an eighth of the patients.** Only a sixteenth counted as lacking, and three such sites of ten gave 0.026 (0.020 to 0.031) for 0. About a quarter now counts, if it divides the sites' effects beyond chance. A fuller column still does not, since sites send their shares only to a factor of two.
+
 The nine are now set aside, so under the default coverage rule the study fails and names lactate, as in 0.4.0.
 
 **Tests:** `tests/estimation/pipeline/test_outranking.py`.

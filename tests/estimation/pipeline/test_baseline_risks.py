@@ -101,6 +101,12 @@ def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
         assert found.modifiers["male"][1].effect.estimate == pytest.approx(truth, abs=0.005)
 
 
+def test_a_replaced_site_keeps_a_risk_that_is_seven_times_the_others():
+    sites = hospitals((0.35, *ONE_RISKIER[1:]), "odds ratio")
+    found = estimate(sites | {"site_0": swapped(sites["site_0"])})
+    assert found.effect.estimate == pytest.approx(joined(sites)["effect"].mean(), abs=0.005)
+
+
 def with_costs(prices):
     """The treatment saves a fifth of every cost."""
     sites = {}

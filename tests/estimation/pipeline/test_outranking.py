@@ -13,26 +13,37 @@ from tests.estimation.pipeline.wards import BINARY, covers, entry, run
 ROWS = 15_000
 
 
-def hospital(seed, *, has_lactate):
+def hospital(seed, *, has_lactate, is_u_shaped=False):
     """Lactate confounds, and the treatment does nothing."""
     random = np.random.default_rng([7, seed])
     age, shock = random.normal(size=(2, ROWS))
+    ill = 0.7 * (np.minimum(shock * shock, 5) - 1) if is_u_shaped else shock
     diabetes = 1.0 * (random.random(ROWS) < 0.3)
     return {
         "age": np.rint(65 + 11 * age),
         "diabetes": diabetes,
-        "treated": 1.0 * (random.random(ROWS) < expit(0.9 * shock + 0.3 * diabetes - 0.3)),
-        "died": 1.0 * (random.random(ROWS) < expit(0.7 * shock + 0.2 * age - 1.5)),
+        "treated": 1.0 * (random.random(ROWS) < expit(0.9 * ill + 0.3 * diabetes - 0.3)),
+        "died": 1.0 * (random.random(ROWS) < expit(0.7 * ill + 0.2 * age - 1.5)),
     } | ({"lactate": np.exp(0.35 * shock).round(2)} if has_lactate else {})
 
 
-@pytest.mark.parametrize("late", [[], ["site_0"]], ids=["in time", "only for Score"])
-def test_the_headline_follows_the_one_site_of_ten_that_has_a_confounder(late):
-    sites = {f"site_{at}": hospital(at, has_lactate=at == 0) for at in range(10)}
+@pytest.mark.parametrize(
+    ("late", "is_u_shaped"), [([], False), (["site_0"], False), ([], True)], ids=["plain", "late", "U-shaped"]
+)
+def test_the_headline_follows_the_one_site_of_ten_that_has_a_confounder(late, is_u_shaped):
+    sites = {f"site_{at}": hospital(at, has_lactate=at == 0, is_u_shaped=is_u_shaped) for at in range(10)}
     done = run(sites, {"late": late}, **BINARY, covariates=["age", "lactate", "diabetes"])
     assert SharedModels.of(done.request).rows == pytest.approx((10 - len(late)) * ROWS, rel=0.01)
     assert entry(done.estimate, "site_0").status == "included"
     assert set_aside(done.estimate) == list(sites)[1:] and covers(done.estimate.effect, 0.0)
+
+
+@pytest.mark.parametrize("lacking", [2, 5])
+def test_sites_that_record_a_confounder_for_an_eighth_of_their_patients_lack_it_too(lacking):
+    sites = {f"site_{at}": hospital(at, has_lactate=True) for at in range(6)}
+    for columns in [*sites.values()][:lacking]:
+        columns["lactate"][np.arange(ROWS) % 8 > 0] = np.nan
+    assert covers(run(sites, **BINARY, covariates=["age", "lactate", "diabetes"]).estimate.effect, 0.0)
 
 
 def with_a_swapped_site(lacking):

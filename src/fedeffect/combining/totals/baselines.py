@@ -78,7 +78,7 @@ class Baselines:
         is_doubtful = unusual > np.square(log(_USUAL_FACTOR))
         times = factors(baselines, by_mix, is_risk=is_risk)
         by_arm = possible(arms.T, errors / 2, is_risk=is_risk) / by_mix
-        credit = _in_both_arms(log(by_arm.T), says) * ~is_doubtful
+        credit = _in_both_arms(log(by_arm.T), says) * ~(is_doubtful & (baselines > 0.5))  # as if reversed
         if not is_risk:
             times[:, is_doubtful] = 1.0  # other units excuse nothing
             is_priced = 3 * _over_usual(deviations / by_mix, says) * higher > higher * higher

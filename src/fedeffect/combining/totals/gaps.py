@@ -1,18 +1,21 @@
 """Which covariates each site lacks, and which of those sites are opened apart so that a bias can show."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import compress
 
 import numpy as np
 
 from fedeffect.combining.totals.carrying import Scale, baseline, factors
 from fedeffect.combining.totals.omitted_bias import Foreseen, foreseen_biases, unfitted
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.totals.unseen_history import unseen_history
+from fedeffect.combining.totals.unseen_history import Divides, unseen_history
+from fedeffect.combining.transfer.apart import division
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
-from fedeffect.exact.maths import floats, total
+from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.gaps import Gap, gaps_of, shares_of
@@ -28,6 +31,8 @@ outcome's standard deviation. Both are judgements."""
 _HARMLESS_SWAY = 4.0
 """Over the root of the rows. Chance gives a useless covariate up to this much, which is not worth the noise
 of a further batch."""
+_SCARCER = 4.0  # times. Shares are sent to within a factor of two, so a smaller ratio may be none
+_FALSE_GAP = 0.02  # a bound on the chance that some scarce column divides the effects by luck
 _MOST_NAMED = 5
 _LEAST_ARM_ROWS = 60  # that a batch must expect, or it may stay under the floor
 
@@ -55,14 +60,15 @@ class Gaps:
         """`own` has the effect of each site that gives one."""
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
+        divides = partial(_divides, own)
         if request.question.is_omop:  # a measurement that its tables lack was never made
-            unseen = unseen_history(request.question, summaries, own)
+            unseen = unseen_history(request.question, summaries, divides)
             return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
         filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()])
         covariates = {}
         unmeasured = {}
         with_gap = Counter[Gap]()
-        for site, gap in zip(summaries, gaps_of(filled), strict=True):
+        for site, gap in zip(summaries, _with_partial_gaps([*summaries], filled, divides), strict=True):
             if never := tuple(at for at in gap if _is_never_measured(request, site, at)):
                 unmeasured[site] = never
             if others := tuple(at for at in gap if at not in never):
@@ -112,7 +118,7 @@ class Gaps:
         columns = sorted(sources(names, formulas(question)))[:_MOST_NAMED]
         lines = add(*(site_line(column, site, "never measured") for column in columns))
         return (
-            f"It has next to no values of {some_of(map(repr, names), _MOST_NAMED)}. {shown} Map the "
+            f"It has few or no values of {some_of(map(repr, names), _MOST_NAMED)}. {shown} Map the "
             f"column at this site. If nobody there knows it, {lines}."
         )
 
@@ -131,6 +137,27 @@ class Gaps:
         if not is_allowed.any():
             return []
         return ranked[: int(np.argmax(is_allowed * excess * excess / (above * below))) + 1]
+
+
+def _divides(own: Mapping[str, Contrast], sites: set[str]) -> float:
+    effects = floats([each.estimate for each in own.values()])
+    precision = 1 / np.square([each.standard_error for each in own.values()])
+    return division(effects, precision, np.array([site in sites for site in own], bool))
+
+
+def _with_partial_gaps(sites: Sequence[str], filled: Floats, divides: Divides) -> list[Gap]:
+    """Each site's gap, with the columns that it fills far less often than the best site does.
+
+    Many a hospital simply orders a test less often. So those count only where they divide the sites' effects.
+    """
+    is_scarce = _SCARCER * filled <= filled.max(axis=0)
+    tried = np.flatnonzero((is_scarce & (filled > 0)).any(axis=0)).tolist()
+    by_chance = 2 * float(log(max(len(tried), 1) / _FALSE_GAP))
+    shown = [at for at in tried if divides({*compress(sites, is_scarce[:, at])}) > by_chance]
+    return [
+        tuple(sorted({*gap, *(at for at in shown if row[at])}))
+        for gap, row in zip(gaps_of(filled), is_scarce, strict=True)
+    ]
 
 
 def _at_own_risk(usual: Foreseen, own: Contrast | None) -> Foreseen:

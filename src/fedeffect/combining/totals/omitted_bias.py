@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedeffect.exact import lines
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
@@ -103,10 +104,12 @@ def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, 
     columns = table_columns(encoding)
     codes = [_drawn(each, shares[each.terms], lacked[at], stream) for at, each in enumerate(columns)]
     blanks = list(map(_blank, encoding.columns))
-    lines = len(encoding.plain) - encoding.seasons - encoding.tails
+    straight = len(encoding.plain) - encoding.seasons - encoding.tails
     for place, source in enumerate(encoding.plain):
-        slope = encoding.plain_line(place)[1][-1] / CODE_UNIT * (place < lines)
-        codes.append(np.where(codes[source] == BLANK, 0.0, codes[source] * slope))
+        column = encoding.columns[source]
+        assert isinstance(column, Number)
+        on_own_scale = lines.encode(column.decode(codes[source]), *encoding.plain_line(place))
+        codes.append(floats(on_own_scale * (codes[source] != BLANK) * (place < straight)))
     codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in encoding.crowded]
     scores = request.history.scores if request.history else 0
     codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in range(scores)]

@@ -1,21 +1,19 @@
 """What a site of OMOP tables cannot see of the history that other sites adjust for."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
-import numpy as np
-
-from fedeffect.combining.totals.stating import Contrast
-from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import read_provenance
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import HISTORY_DOMAINS
 
+Divides = Callable[[set[str]], float]
+"""How clearly the effects of some sites differ from those of the rest, as a squared z score."""
+
 
 def unseen_history(
-    question: Question, summaries: Mapping[str, Message], own: Mapping[str, Contrast]
+    question: Question, summaries: Mapping[str, Message], divides: Divides
 ) -> dict[str, tuple[str, ...]]:
     """In words, for each site that misses anything. What no site can see sets none apart."""
     sites = {site: read_provenance(question, summaries[site]) for site in sorted(summaries)}
@@ -27,7 +25,7 @@ def unseen_history(
         if {*design.columns_of(name)} & {*question.covariates}
         and any(name in its.recorded_sets for its in sites.values())
     ]
-    barring = _barring({site: its.barred for site, its in sites.items()}, own)
+    barring = _barring({site: its.barred for site, its in sites.items()}, divides)
     unseen = {}
     for site, its in sites.items():
         parts = [f"{domain} records" for domain in used if domain not in its.domains]
@@ -39,7 +37,7 @@ def unseen_history(
     return unseen
 
 
-def _barring(barred: Mapping[str, frozenset[int]], own: Mapping[str, Contrast]) -> set[str]:
+def _barring(barred: Mapping[str, frozenset[int]], divides: Divides) -> set[str]:
     """The sites that bar what others see.
 
     If that is all of them, none could show the others' bias. They are then those that bar the one concept
@@ -49,15 +47,4 @@ def _barring(barred: Mapping[str, frozenset[int]], own: Mapping[str, Contrast]) 
     barring = {site for site, its in barred.items() if its & marks}
     if len(barring) < len(barred):
         return barring
-    effects = floats([each.estimate for each in own.values()])
-    precision = 1 / np.square([each.standard_error for each in own.values()])
-
-    def statistic(sites: set[str]) -> float:
-        inside = precision * [site in sites for site in own]
-        sides = floats([inside, precision - inside])
-        if not sides.any(axis=1).all():
-            return 0.0
-        first, second = dot(sides, effects) / total(sides)
-        return float(np.square(first - second) / total(1 / total(sides)))
-
-    return max(({site for site in barred if mark in barred[site]} for mark in sorted(marks)), key=statistic)
+    return max(({site for site in barred if mark in barred[site]} for mark in sorted(marks)), key=divides)

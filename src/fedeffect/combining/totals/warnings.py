@@ -130,7 +130,7 @@ def lacking_check(network: Network) -> list[Diagnostic]:
     if network.lacking is None:
         return []
     gaps = network.agreement.gaps
-    finding = f"There are next to no values of {_described(network, gaps.covariates)}."
+    finding = f"There are few or no values of {_described(network, gaps.covariates)}."
     if gaps.unseen:
         listed = (
             f"{site!r} ({', '.join(gaps.unseen[site])})" for site in network.sites if site in gaps.unseen

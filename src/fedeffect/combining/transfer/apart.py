@@ -96,6 +96,17 @@ def between_sites(level: Floats, precision: Floats) -> float:
     return within_groups([(level, precision)])
 
 
+def division(level: Floats, precision: Floats, is_inside: Flags) -> float:
+    """The squared z score of the gap between two groups of sites, given the spread within them."""
+    if is_inside.all() or not is_inside.any():
+        return 0.0
+    sides = np.array([is_inside, ~is_inside])
+    between = within_groups((level[side], precision[side]) for side in sides)
+    weights = sides / (1 / precision + between)
+    first, second = dot(weights, level) / total(weights)
+    return float(np.square(first - second) / total(1 / total(weights)))
+
+
 def within_groups(groups: Iterable[tuple[Floats, Floats]]) -> float:
     """The same about each group's own mean, from the groups' levels and precisions."""
     excess = 0.0

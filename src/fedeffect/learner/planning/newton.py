@@ -110,8 +110,9 @@ def vetted(models: SharedModels, groups: Groups) -> Groups:
         groups = groups.doubting(
             agreement(at, gradients, curvatures, ridges + _precisions(models, m), groups.allowed)
         )
-        is_compared = ~unshared_terms(curvatures)[:, models.varied] & (models.varied != INTERCEPT)
-        of_predictor = np.ones(len(is_compared), bool)
+        is_unshared = unshared_terms(curvatures)[:, models.varied] & (models.varied != INTERCEPT)
+        is_compared = ~is_unshared & (models.varied != INTERCEPT)
+        of_predictor = ~is_unshared.any(axis=1)  # since the predictor holds those terms
         groups = groups.with_usual_effects(m, np.column_stack([is_compared, of_predictor]))
     return groups
 
