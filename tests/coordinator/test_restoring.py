@@ -224,46 +224,20 @@ async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_ho
     authority, tmp_path, is_same
 ):
     coordinator.found((home := machine(authority, tmp_path / "home")).path)
-    await HomeDecisions(home).keep([LEFT], network_name(home))
+    await HomeDecisions(home).keep([LEFT])
     shutil.rmtree(home.data)
     (home.path / "record" / "networks" / (network_name(home) if is_same else "a pilot's")).touch()
     coordinator.found(home.path)
     assert HomeDecisions(home).read() == [LEFT] * is_same
 
 
-@pytest.mark.parametrize("fate", ["kept", "moved", "copied", "put back", "damaged", "went back"])
-async def test_a_home_vouches_for_its_decisions_only_if_it_is_the_original_and_whole(
-    authority, tmp_path, fate
-):
+@pytest.mark.parametrize("fate", ["kept", "copied", "damaged"])
+async def test_a_home_gives_back_only_the_decisions_that_are_whole(authority, tmp_path, fate):
     home = machine(authority, tmp_path / "home")
-    assert not HomeDecisions(home).vouches("ours")
-    await HomeDecisions(home).keep([LEFT], "ours")
-    await asyncio.sleep(0.02)  # files are dated to a tick of the kernel's clock
-    if fate == "moved":
-        home = Home(home.path.rename(tmp_path / "moved"))
-    elif fate == "copied":
+    await HomeDecisions(home).keep([LEFT])
+    if fate == "copied":
         home = Home(shutil.copytree(home.path, tmp_path / "copy"))
-    elif fate == "put back":
-        shutil.copytree(home.path, tmp_path / "copy")
-        shutil.copytree(tmp_path / "copy", home.path, dirs_exist_ok=True)
     elif fate == "damaged":
         (file,) = home.path.glob("record/decisions/*.json")
         file.write_bytes(file.read_bytes().replace(b"7", b"8"))
-    elif fate == "went back":
-        await HomeDecisions(home).keep([], None)
-    kept = HomeDecisions(home)
-    assert kept.read() == [LEFT] * (fate != "damaged")
-    assert kept.vouches("ours") == (fate in ("kept", "moved"))
-    assert not kept.vouches("another")
-
-
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
-async def test_a_home_of_an_earlier_release_vouches_only_if_that_kept_withdrawals(backup, tmp_path, release):
-    home = Home(tmp_path / "first")
-    (home.path / "record" / "networks" / network_name(home)).touch()
-    if release == "0.4.0":
-        (home.path / "record" / "eras").mkdir()
-    assert HomeDecisions(home).vouches(network_name(home))  # so an upgrade alone raises no doubt
-    shutil.rmtree(home.data)
-    home_record.restore(backup, home, adopt=False)
-    assert HomeDecisions(home).vouches(network_name(home)) == (release == "0.4.0")
+    assert HomeDecisions(home).read() == [LEFT] * (fate != "damaged")

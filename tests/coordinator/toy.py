@@ -121,21 +121,17 @@ class ListAnswerLog:
 
 
 class HomeInMemory:
-    """A coordinator's copy of the hospitals' decisions. A new one vouches for nothing."""
+    """A coordinator's copy of the hospitals' decisions."""
 
     def __init__(self):
-        self.entries, self.network = [], None
+        self.entries = []
 
     def read(self):
         return list(self.entries)
 
-    def vouches(self, network):
-        return network == self.network
-
-    async def keep(self, entries, network):
+    async def keep(self, entries):
         await asyncio.sleep(0.002)
         self.entries += entries
-        self.network = network
 
 
 def install(world, compute=ToyCompute, key_pair=lambda name: None, **settings):

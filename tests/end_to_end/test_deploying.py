@@ -76,6 +76,8 @@ def test_a_network_is_created_joined_renewed_revoked_and_restored(study, tmp_pat
         step("enrol", "renew", "--home", ada, "--out", tmp_path / "ada.request")
         sign_and_accept(tmp_path, "analyst", "ada")
         with running("coordinator", one), Client(ada, patience_s=PATIENCE_S) as client:
+            client.health()
+            step("network", "confirm", "--authority", authority, "--home", operator)
             assert client.show(result).publication.digest == result.publication.digest
             issued = fedeffect_json("network", "members", "--authority", authority)
             assert [each["identity"]["name"] for each in issued].count("ada") == 2
@@ -91,5 +93,7 @@ def test_a_network_is_created_joined_renewed_revoked_and_restored(study, tmp_pat
                 enrol(tmp_path, "coordinator", "one")
             step("coordinator", "restore", tmp_path / "backup", "--home", one)
             with running("coordinator", one), Client(operator, patience_s=PATIENCE_S) as client:
+                client.health()
+                step("network", "confirm", "--authority", authority, "--home", operator)
                 assert client.show(result).publication.digest == result.publication.digest
                 assert "revoked" in fedeffect("show", result.id, "--home", ada, expect=2).stderr

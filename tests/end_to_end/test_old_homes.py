@@ -112,6 +112,31 @@ def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     assert forked["study"].encode() in (aside / "records.db").read_bytes()
 
 
+def test_a_lone_coordinator_denies_and_accepts_nothing_on_the_word_of_its_own_disk(stack):
+    """Its own disk is all that a snapshot from before a growth would be."""
+    machines = Machines(stack, ["c1"])
+    step("status", "--home", "operator")
+    machines.kill("county")
+    definition = {
+        "treatment": "early",
+        "outcome": "readmitted",
+        "outcome_type": "binary",
+        "covariates": ["age"],
+    }
+
+    def statuses():
+        submitted = ask(machines, "c1", "/v1/studies", {"key": "k", "study": definition})
+        return ask(machines, "c1", "/v1/studies/unknown")[0], submitted[0]
+
+    for witness in ("operator", "county"):
+        machines.kill("c1")
+        machines.start("c1")
+        eventually(lambda: ask(machines, "c1", "/v1/sites")[0] == 200)
+        assert statuses() == (503, 503)
+        step("status", "--home", witness) if witness == "operator" else machines.start(witness, "site")
+        eventually(lambda: statuses() == (404, 200))
+
+
 def test_a_home_from_when_it_was_alone_takes_no_write_from_a_member_who_has_seen_it_grow(stack):
     """Nothing but the growth has been written since the copy."""
     machines = Machines(stack, ["c1"])
@@ -164,7 +189,6 @@ def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
     for name in names:  # the site, which ran throughout, is the only one to carry a mark here
         eventually(lambda name=name: "has lost records" in str(ask(machines, name, "/v1/health")))
     assert ask(machines, "c2", path)[0] == 503
-    eventually(lambda: not any(Path(name, "record/decisions/vouches").read_bytes() for name in names))
 
     machines.follow("fedeffect coordinator backup --home c1 --out backup")
     for name in names:
@@ -194,6 +218,13 @@ def restore_alone(machines, backup):
     shutil.rmtree("c1/data")
     machines.follow(f"fedeffect coordinator restore {backup} --home c1")
     machines.start("c1")
+    if "county" not in machines.running:
+        confirm(machines)
+
+
+def confirm(machines):
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
+    machines.follow("fedeffect network confirm --authority authority --home operator")
 
 
 def status_with(machines, mark, name="c1"):

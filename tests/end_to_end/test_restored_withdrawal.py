@@ -1,6 +1,7 @@
 """A withdrawal that came after the backup from which a network is restored."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pyarrow as pa
@@ -8,13 +9,18 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.client import Client
+from fedeffect.coordinator.cluster.restores import LOOK_S
 from fedeffect.site import operator
-from fedeffect.wire import routes
+from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.home import SiteHome
+from fedeffect.wire import network_api, routes
+from fedeffect.wire.dial import Rejected
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol
-from tests.end_to_end.test_old_homes import restore_alone
+from tests.end_to_end.test_old_homes import ask, confirm, restore_alone
 from tests.end_to_end.test_resizing import Machines
 from tests.site.harness import patients
+from tests.site.test_old_disk import exchange
 
 
 def test_a_site_that_withdrew_and_stopped_is_no_member_after_a_restore(tmp_path):
@@ -47,24 +53,35 @@ def state_of(site):
 
 def test_a_removal_outlasts_a_second_restore_and_a_return_does_too(stack):
     machines = Machines(stack, ["c1"])
+    witness = enrol(Path(), "site", "witness")
+    for name in ("patients.parquet", "policy.toml"):
+        shutil.copy(Path("county", name), witness)
+    machines.start("witness", "site")
+
+    def restore(backup):
+        restore_alone(machines, backup)
+        exchange(witness)
+        eventually(lambda: not BookStore(SiteHome(witness)).is_silent())
+
+    eventually(lambda: len(machines.operator.sites()) == 2)
     machines.follow("fedeffect coordinator backup --home c1 --out monday")
     machines.kill("county")
     Path("county/policy.toml").write_text('[columns]\nany = ["age", "early", "readmitted"]\n')
     machines.start("county", "site")
-    eventually(lambda: len(machines.operator.call(routes.COLUMNS).columns) == 3)
+    eventually(lambda: any(column.missing_at for column in machines.operator.call(routes.COLUMNS).columns))
     machines.kill("county")
     machines.follow("fedeffect coordinator backup --home c1 --out tuesday")
-    restore_alone(machines, "monday")
+    restore("monday")
     machines.follow("fedeffect network remove county --home operator")
     for backup in ("tuesday", "monday", "tuesday"):
-        restore_alone(machines, backup)
+        restore(backup)
         assert state_of("county") == "withdrawn"
 
     machines.start("county", "site")
     eventually(lambda: state_of("county") == "online")
     machines.kill("county")
     machines.follow("fedeffect coordinator backup --home c1 --out wednesday")
-    restore_alone(machines, "wednesday")
+    restore("wednesday")
     assert state_of("county") != "withdrawn"
 
 
@@ -82,6 +99,7 @@ def test_a_site_waits_for_a_person_after_a_restore_that_may_have_lost_its_withdr
     enrol(Path(), "coordinator", "c1") if home == "new" else Path("c1.old").rename("c1")
     machines.follow("fedeffect coordinator restore monday --home c1")
     machines.start("c1")
+    confirm(machines)
     sent = len(operator.release_log(Path("standby")))
     machines.start("standby", "site")
     with Client(Path("ada"), patience_s=120) as client:
@@ -95,3 +113,28 @@ def test_a_site_waits_for_a_person_after_a_restore_that_may_have_lost_its_withdr
 
     machines.start("county", "site")  # the rejoining had not seen this machine's withdrawal
     eventually(lambda: state_of("county") == "withdrawn")
+
+
+@pytest.mark.parametrize("site", ["runs throughout", "is off"])
+def test_nobody_is_served_after_a_restore_that_has_lost_a_revocation_until_the_authority_gives_it(
+    stack, site
+):
+    machines = Machines(stack, ["c1"])
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    if site == "is off":
+        machines.kill("county")
+    machines.follow("fedeffect network revoke analyst ada --authority authority --home operator")
+    machines.kill("c1")
+    for lost in ("c1/data", "c1/record/revoked"):
+        shutil.rmtree(lost)
+    machines.follow("fedeffect coordinator restore monday --home c1")
+    machines.start("c1")
+    era = machines.operator.health().era
+    assert operator.rejoin(Path("county"))
+    with pytest.raises(Rejected, match="has not signed"):
+        machines.operator.call(routes.CONFIRM, network_api.Confirmation(era=era, revoked=()))
+    time.sleep(3 * LOOK_S)
+    status, problem = ask(machines, "c1", "/v1/studies", member="ada")
+    assert status == 503 and "network confirm" in problem["error"]
+    confirm(machines)
+    assert [ask(machines, "c1", "/v1/studies", member=name)[0] for name in ("ada", "bo")] == [403, 200]

@@ -6,6 +6,7 @@ never read a log.
 
 import asyncio
 import math
+from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
@@ -22,6 +23,7 @@ from tests.simulation.restore_scenario import relabelled, restart
 
 SITE, SENSITIVE = "county", ("hiv", "ward", "postcode")
 SEAL = Seal(b"the hospital's secret")
+STUDIES = ("s1", "s2", "s3")
 PATIENCE_S = 4
 
 
@@ -53,7 +55,7 @@ class Disk:
 
 @dataclass
 class Restriction:
-    """A withdrawal, or the denial of a column."""
+    """A withdrawal, the denial of a column, or the rejection of a study."""
 
     of: str
     made_at: float
@@ -63,22 +65,23 @@ class Restriction:
 class History:
     def __init__(self, world):
         self.world, self.restrictions = world, []
-        self.lifted_at = dict.fromkeys((SITE, *SENSITIVE), -1.0)
+        self.lifted_at = dict.fromkeys((SITE, *SENSITIVE, *STUDIES), -1.0)
         """When a person last rejoined, or allowed each column."""
         self.answers, self.restored_at = [], -1.0
         """No machine can learn of an answer that a restore has lost."""
         self.doubted_at, self.rejoined_at, self.removed_at = -1.0, 0.0, -1.0
         self.may_have_lost = False
         """Whether a restore in doubt came after a withdrawal, a removal or another doubt."""
+        self.unsettled_at = -1.0
+        """The last restore that may need a person though nothing acknowledged was lost."""
 
-    def accepted(self, node, policy, term_began_at, sent_at):
+    def accepted(self, node, refused, term_began_at, sent_at):
         for each in self.restrictions:
             if each.acknowledged_at < sent_at and self.lifted_at[each.of] < each.made_at:
                 self.world.check(each.of != SITE, "withdrawal holds", f"{node} answered despite {each}")
-                is_kept = (
-                    each.of in denied_by(policy) or each.made_at < self.doubted_at
-                )  # a person has checked
-                self.world.check(is_kept, "denial holds", f"{node} answered despite {each}")
+                is_kept = each.of in refused or each.made_at < self.doubted_at  # a person has checked
+                checker = "rejection holds" if each.of in STUDIES else "denial holds"
+                self.world.check(is_kept, checker, f"{node} answered despite {each}")
         self.world.check(
             not self.lifted_at[SITE] < self.doubted_at < sent_at, "silent in doubt", f"{node} answered"
         )
@@ -91,7 +94,10 @@ class History:
     def may_be_out(self):
         """What a restore has lost can come back from a disk, unseen by the rejoining that followed."""
         withdrawals = (each.acknowledged_at for each in self.restrictions if each.of == SITE)
-        return self.may_have_lost or max([self.doubted_at, self.removed_at, *withdrawals]) >= self.rejoined_at
+        return (
+            self.may_have_lost
+            or max([self.doubted_at, self.unsettled_at, self.removed_at, *withdrawals]) >= self.rejoined_at
+        )
 
     def doubt(self):
         has_withdrawn = any(each.of == SITE for each in self.restrictions)
@@ -128,7 +134,12 @@ class HospitalMachine(Caller):
         while True:
             request, asked_at = machine.request(self.disk.book), now()
             reply = await self.ask(lambda sites, request=request: sites.decisions.exchange(SITE, request))
-            self.disk = replace(self.disk, book=self.disk.book.learn(SIGNER, reply.entries))
+            book = self.disk.book.exchanged(SIGNER, reply, machine.node, is_news=machine.has_been_in_step)
+            if book.entries != self.disk.book.learn(SIGNER, reply.entries).entries:
+                self.world.check(self.disk.book.is_withdrawn, "rejoining holds", "a machine withdrew unasked")
+                self.history.restrictions.append(made := Restriction(SITE, now()))
+                carried = *carried, made
+            self.disk = replace(self.disk, book=book)
             machine.exchanged(self.disk.book, reply, asked_at, now())
             if not machine.is_behind(self.disk.book, now()):
                 break
@@ -147,8 +158,6 @@ class HospitalMachine(Caller):
                 if terms != machine.terms:
                     terms, term_began_at = machine.terms, now()
                 standing = machine.standing(self.disk.book, now())
-                is_needless = standing == "unconfirmed" and self.history.doubted_at < 0
-                self.world.check(not is_needless, "no needless doubt", f"{machine.node} waits for a person")
                 if standing == "withdrawn":
                     await asyncio.sleep(2)
                     machine.lost_contact()
@@ -160,7 +169,7 @@ class HospitalMachine(Caller):
                         await self._answer(machine, policy, term_began_at)
                 poll = site_api.Poll(cursor=cursor, protocol=api.PROTOCOL, node=machine.node)
                 work = await self.ask(lambda sites, poll=poll: sites.poll(SITE, poll))
-                machine.polled(work.lease, now(), vacant=work.vacant)
+                machine.polled(work, now())
                 cursor = work.cursor
             except TimeoutError:
                 machine.lost_contact()
@@ -168,27 +177,36 @@ class HospitalMachine(Caller):
     async def _answer(self, machine, policy, term_began_at):
         """A registration stands for any answer, since the same check of the lease lets both in."""
         offer, lease = site_api.Registration(rows=100, columns=COLUMNS, protocol=api.PROTOCOL), machine.lease
+        refused = denied_by(policy) | self.disk.book.log.rejected
         await asyncio.sleep(self.world.random.choice([0, 0, 0.5, 6]))  # it was frozen, or the upload was slow
         sent_at = now()
         if not (await self.ask(lambda sites: sites.register(SITE, offer, str(lease)))).withdrawn:
-            self.history.accepted(machine.node, policy, term_began_at, sent_at)
+            self.history.accepted(machine.node, refused, term_began_at, sent_at)
 
     async def withdraw(self):
         self.history.restrictions.append(made := Restriction(SITE, now()))
         self.disk = replace(self.disk, book=self.disk.book.withdraw(SIGNER, self._nonce()))
         self.disk = replace(self.disk, unsent=(*self.disk.unsent, made))
         with suppress(TimeoutError):
-            await self.reconcile(Machine(""), [made])
+            await self.reconcile(Machine("", self.name), [made])
+
+    async def reject(self, study):
+        self.history.restrictions.append(made := Restriction(study, now()))
+        self.disk = replace(
+            self.disk, book=self.disk.book.reject(SIGNER, [study]), unsent=(*self.disk.unsent, made)
+        )
+        with suppress(TimeoutError):
+            await self.reconcile(Machine("", self.name), [made])
 
     async def rejoin(self):
         began, is_current = now(), False
         with suppress(TimeoutError):
-            await self.reconcile(Machine(""))
+            await self.reconcile(Machine("", self.name))
             is_current = True
         self.history.lifted_at[SITE] = now()
         self.disk = replace(self.disk, book=self.disk.book.rejoin(SIGNER, self._nonce()))
         with suppress(TimeoutError):
-            await self.reconcile(Machine(""))
+            await self.reconcile(Machine("", self.name))
             if is_current:
                 self.history.rejoined_at = began
 
@@ -200,12 +218,37 @@ class HospitalMachine(Caller):
         else:
             self.history.lifted_at[column] = now()
         if SEAL.fingerprint(policy_denying(denied)) == self.disk.book.policy:  # the edits have cancelled out
-            unsent = tuple(each for each in unsent if each.of == SITE)
+            unsent = tuple(each for each in unsent if each.of not in SENSITIVE)
         saved_at = round(now() * 1e9)
         self.disk = replace(self.disk, policy=policy_denying(denied), saved_at=saved_at, unsent=unsent)
 
     def _nonce(self):
         return str(self.world.random.getrandbits(64))
+
+
+class Bystander(Caller):
+    """Another hospital, which decides nothing and runs throughout."""
+
+    def __init__(self, world, name="bystander"):
+        super().__init__(world, name)
+        self.machine, self.era, self.is_cut_off = Machine(f"{name}.1"), "", False
+        self.task = asyncio.create_task(self._run())
+
+    async def _run(self):
+        book, cursor = Book(), ""
+        while True:
+            if self.is_cut_off:
+                await asyncio.sleep(0.2)
+            elif self.machine.is_behind(book, asked_at := now()):
+                asked = self.machine.request(book)
+                reply = await self.call(lambda c, asked=asked: c.sites.decisions.exchange(self.name, asked))
+                self.machine.exchanged(book := book.learn(SIGNER, reply.entries), reply, asked_at, now())
+                self.era = reply.tally.era if reply.tally else self.era
+            else:
+                poll = site_api.Poll(cursor=cursor, protocol=api.PROTOCOL, node=self.machine.node)
+                work = await self.call(lambda c, poll=poll: c.sites.poll(self.name, poll), 2.3)
+                self.machine.polled(work, now())
+                cursor, self.era = work.cursor, work.era if work.tally and self.machine.lease else self.era
 
 
 class Events:
@@ -214,6 +257,7 @@ class Events:
     KINDS = (
         "withdraw",
         "rejoin",
+        "reject",
         "edit",
         "stop",
         "old_disk",
@@ -227,7 +271,7 @@ class Events:
     def __init__(self, world, machines, history):
         self.world, self.random, self.machines, self.history = world, world.random, machines, history
         self.disks, self.backups, self.homes = [Disk()], [], []
-        self.operator = Caller(world, "operator")
+        self.operator, self.bystander = Caller(world, "operator"), Bystander(world)
 
     async def run(self, count):
         mix = ["start", "restore", *self.random.sample(self.KINDS, self.random.randint(4, 8))]
@@ -252,6 +296,9 @@ class Events:
 
     async def rejoin(self, machine):
         await machine.rejoin()
+
+    async def reject(self, machine):
+        await machine.reject(self.random.choice(STUDIES))
 
     async def edit(self, machine):
         machine.toggle(self.random.choice(SENSITIVE))
@@ -283,22 +330,29 @@ class Events:
         await restart(self.world, [self.world.pick()])
 
     async def restore(self, _):
-        """Each home stays, is new, or is an old copy. The last two do not vouch."""
-        coordinators = list(self.world.machines.values())
-        image, share = self.random.choice(self.backups), self.random.choice([0, 0, 0, 0.3, 0.7])
+        """Each home stays, is new, or is old. A copy of its files and a snapshot of its disk are alike."""
+        coordinators, homes, history = list(self.world.machines.values()), self.world.homes, self.history
+        image, share = self.random.choice(self.backups), self.random.choice([0, 0, 0, 0.3, 0.7, 1])
+        copies = Counter(key for home in homes.values() for key in {each.key for each in home.entries})
         for coordinator in coordinators:
             coordinator.crash()
             coordinator.load(relabelled(image, restored=True))
             if self.random.random() < share:
-                home = self.world.homes[coordinator.name] = HomeInMemory()
+                home = homes[coordinator.name] = HomeInMemory()
                 home.entries = list(self.random.choice([[], *self.homes]))
-        if sum(home.network is not None for home in self.world.homes.values()) < self.world.majority:
-            self.history.doubt()
+        kept = {each.key for home in homes.values() for each in home.entries}
+        lost = [count for key, count in copies.items() if key not in kept and key.encode() not in image[0]]
+        are_most_new = sum(bool(home.entries) for home in homes.values()) < self.world.majority
+        if are_most_new or max(lost, default=0) >= self.world.majority:
+            history.doubt()
             self.world.tally["restores in doubt"] += 1
-        self.history.restored_at = now()
+        elif lost:
+            history.unsettled_at = now()
+        history.restored_at, era = now(), self.bystander.era
         await restart(self.world, coordinators)
         await self.world.all_serving(15)
-        while not all(home.network for home in self.world.homes.values()):
+        await self.operator.call(lambda coordinator: coordinator.restores.confirm())
+        while self.bystander.era == era:
             await asyncio.sleep(0.1)
 
 
@@ -310,7 +364,10 @@ async def decisions(world):
     history = History(world)
     machines = [HospitalMachine(world, f"m{number}", history) for number in range(3)]
     machines[0].start()
-    await Events(world, machines, history).run(30)
+    events = Events(world, machines, history)
+    while not events.bystander.era:
+        await asyncio.sleep(0.01)
+    await events.run(30)
 
     async def answers_again():
         for machine in machines:
@@ -321,10 +378,15 @@ async def decisions(world):
         world.check(len(digests) == 1, "one log", "the machines' logs still differ")
         return any(sent_at > now() - 25 for _, sent_at, _ in history.answers)
 
-    is_expected = not history.may_be_out()
-    world.check(await answers_again() or not is_expected, "rejoining holds", "nobody answers")
-    world.tally["ended as a member by right"] += is_expected
+    if not await answers_again():
+        standings = {each.machine.standing(each.disk.book, now()) for each in machines}
+        world.check(standings & {"withdrawn", "unconfirmed", "removed"}, "told", "nobody knows why it is out")
+        is_excused = history.may_be_out() or all(each.disk.book.stays_out for each in machines)
+        checker = "no needless doubt" if "unconfirmed" in standings else "rejoining holds"
+        world.check(is_excused, checker, "nobody answers")
+    world.tally["ended as a member by right"] += not history.may_be_out()
     await world.random.choice(machines).rejoin()
     world.check(await answers_again(), "rejoining holds", "nobody answers after a last rejoining")
     for machine in machines:
         machine.stop()
+    events.bystander.task.cancel()

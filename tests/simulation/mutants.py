@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from unittest.mock import patch
 
-from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
+from fedeffect.coordinator.cluster.restores import Restores, _Restored
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.stages import Stages
@@ -141,9 +141,17 @@ MUTANTS = {
     "readers-see-a-cached-study": Mutant(
         "studies", "4: latest", [(LedgerCache, "sync_study", lambda ledger_cache, _: last_view(ledger_cache))]
     ),
-    "homes-keep-nothing": Mutant("decisions", "withdrawal holds", [(HomeInMemory, "read", lambda _: [])]),
-    "no-doubt": Mutant("decisions", "silent in doubt", [(DecisionKeeper, "_doubt", nothing)]),
-    "needless-doubt": Mutant("decisions", "no needless doubt", [(HomeInMemory, "vouches", lambda *_: False)]),
+    "homes-keep-nothing": Mutant(
+        "decisions", "withdrawal holds", [(HomeInMemory, "read", lambda _: []), (Restores, "_doubt", nothing)]
+    ),
+    "no-doubt": Mutant("decisions", "silent in doubt", [(Restores, "_doubt", nothing)]),
+    "needless-doubt": Mutant(
+        "decisions", "no needless doubt", [(Restores, "_has_shown_all", lambda *_: False)]
+    ),
+    "witnesses-ignored": Mutant("decisions", "silent in doubt", [(_Restored, "is_behind", lambda *_: False)]),
+    "rejection-stays-local": Mutant(
+        "decisions", "rejection holds", [(Book, "reject", lambda book, *_: book)]
+    ),
     "edit-ends-unseen-policies": Mutant(
         "decisions", "denial holds", [(Book, "enter_policy", end_all_policies)]
     ),

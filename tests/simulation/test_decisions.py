@@ -4,12 +4,14 @@ import asyncio
 
 import pytest
 
+from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import SealedPolicy
 from tests.coordinator.toy import COLUMNS, HomeInMemory, install
 from tests.simulation.decision_scenario import (
     SEAL,
     SITE,
+    Bystander,
     Events,
     History,
     HospitalMachine,
@@ -25,7 +27,8 @@ async def begin(world):
     world.boot_all()
     await world.all_serving(10)
     await asyncio.sleep(1)
-    history = History(world)
+    history, world.bystander = History(world), Bystander(world)
+    await asyncio.sleep(1)
     return history, *(HospitalMachine(world, name, history) for name in ("main", "standby"))
 
 
@@ -34,6 +37,13 @@ async def restore(world, backup):
         coordinator.crash()
         coordinator.load(relabelled(backup, restored=True))
     await restart(world, list(world.machines.values()))
+
+
+async def show(machine, disk):
+    """It calls with a disk that has none of the decisions in question."""
+    machine.disk = disk
+    await machine.world.all_serving(15)
+    await machine.reconcile(Machine("", machine.name))
 
 
 def test_a_backup_from_before_a_site_joined_keeps_the_denial_that_it_made_while_removed():
@@ -48,6 +58,7 @@ def test_a_backup_from_before_a_site_joined_keeps_the_denial_that_it_made_while_
         await asyncio.sleep(10)
         main.stop()
         await restore(world, backup)
+        await show(main, standby.disk)
         standby.start()
         await asyncio.sleep(30)
         assert history.answers[-1][0].startswith("standby") and denied_by(standby.disk.policy) == {"hiv"}
@@ -63,6 +74,7 @@ def test_a_withdrawal_outlasts_any_one_home_from_the_moment_that_it_is_acknowled
         await main.withdraw()
         world.homes[lost] = HomeInMemory()
         await restore(world, backup)
+        await show(main, standby.disk)
         standby.start()
         await asyncio.sleep(10)
         assert [entry.kind for entry in standby.disk.book.log.standing("withdrawal", "doubt")] == [
@@ -85,5 +97,92 @@ def test_a_policy_that_is_tightened_on_a_machine_with_no_log_binds_an_upgraded_s
         standby.start()
         await asyncio.sleep(15)
         assert history.answers and denied_by(standby.disk.policy) == {"hiv"}
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def snapshots_of_homes(world):
+    return {name: home.read() for name, home in world.homes.items()}
+
+
+async def restore_on(world, backup, snapshots):
+    for name, entries in snapshots.items():
+        world.homes[name] = HomeInMemory()
+        world.homes[name].entries = entries
+    await restore(world, backup)
+
+
+@pytest.mark.parametrize("decider", ["stays off", "goes back too", "was never heard of"])
+def test_snapshots_of_every_coordinators_disk_do_not_lose_a_withdrawal(decider):
+    async def scenario(world):
+        history, main, standby = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        backup, snapshots, disk = world.pick().image(), snapshots_of_homes(world), main.disk
+        await (standby if decider == "was never heard of" else main).withdraw()
+        await asyncio.sleep(0.1)
+        await restore_on(world, backup, snapshots)
+        starter, answers = standby if decider == "stays off" else main, len(history.answers)
+        starter.disk = disk
+        starter.start()
+        await asyncio.sleep(60)
+        assert len(history.answers) == answers and starter.disk.book.log.standing("doubt")
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_hospital_counts_again_once_each_of_its_machines_has_shown_its_log():
+    async def scenario(world):
+        history, main, standby = await begin(world)
+        for machine in (main, standby):
+            machine.start()
+            await asyncio.sleep(10)
+        standby.stop()
+        await restore(world, world.pick().image())
+        answers = len(history.answers)
+        await asyncio.sleep(60)
+        assert len(history.answers) == answers
+        standby.start()
+        await asyncio.sleep(20)
+        assert len(history.answers) > answers
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize(
+    "witness",
+    [
+        "calls late",
+        pytest.param(
+            "was cut off too",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="L1: nothing that survives had heard of the withdrawal",
+            ),
+        ),
+    ],
+)
+def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        late = Bystander(world, "late")
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        backup, snapshots, disk = world.pick().image(), snapshots_of_homes(world), main.disk
+        world.bystander.is_cut_off, late.is_cut_off = True, witness != "calls late"
+        await asyncio.sleep(3)
+        await main.withdraw()
+        late.is_cut_off, main.disk = True, disk
+        await asyncio.sleep(3)
+        await restore_on(world, backup, snapshots)
+        for each in (world.bystander, late):
+            each.is_cut_off = False
+            for _ in range(2):
+                await asyncio.sleep(5)
+                await main.reconcile(Machine("", main.name))
+        assert main.disk.book.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))

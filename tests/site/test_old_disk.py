@@ -344,6 +344,8 @@ def test_a_restore_keeps_a_denial_from_while_the_site_was_withdrawn(network, tmp
             network.kill("county")
     if keeper != "the coordinator's home":
         exchange(home)
+    for other in {*network.names("site")} - {"county"} if keeper == "the node" else ():
+        assert operator.rejoin(network.home_of(other))
     operator.rejoin(image)
     go_back_to(network, image)
     assert is_denied(network, tmp_path)
@@ -417,6 +419,8 @@ def test_a_restore_does_not_undo_a_rejoining_on_a_machine_that_missed_the_withdr
         go_back_to(network, standby)
         eventually(lambda: state_of_county(network) == "online")
         network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
+    with running("site", standby):
+        exchange(standby)
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
     with running("site", first):
         exchange(first)
@@ -451,11 +455,16 @@ def test_a_later_backup_that_has_the_withdrawal_regains_a_denial_from_after_it(n
     assert is_denied(network, tmp_path)
 
 
-def test_a_site_that_goes_back_to_a_disk_from_its_withdrawal_follows_the_rejoining(network, tmp_path):
+def test_a_site_that_goes_back_to_a_disk_from_its_withdrawal_takes_part_once_a_person_says_so(
+    network, tmp_path
+):
     operator.withdraw(home := network.home_of("county"))
     image = copy_of_home(network, tmp_path / "image")
     operator.rejoin(home)
     go_back_to(network, image)
+    after_two_repeats(network, home)
+    assert is_withdrawn(home)
+    operator.rejoin(home)
     result = network.json("submit", write_study(tmp_path / "s.toml"), "--wait")
     assert {site["status"] for site in result["sites"]} == {"included"}
 
@@ -473,7 +482,6 @@ def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_
         assert after_two_repeats(network, standby) == "online"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk had the second withdrawal")
 def test_a_disk_from_a_withdrawal_stays_out_though_the_network_last_heard_a_rejoining(network, tmp_path):
     """The hospital has withdrawn again, while the network was down."""
     home, coordinator = network.home_of("county"), network.names("coordinator")[0]
@@ -502,4 +510,6 @@ def test_a_standby_does_not_undo_a_rejoining_after_a_withdrawal_that_has_no_stam
     eventually(lambda: state_of_county(network) == "online")
     with running("site", standby):
         assert after_two_repeats(network, standby) == "online"
-        assert not is_withdrawn(standby)
+        assert is_withdrawn(standby) and not is_withdrawn(home)
+        operator.rejoin(home)
+        eventually(lambda: not is_withdrawn(standby))

@@ -176,6 +176,19 @@ def revoke(role: Role, name: str, authority: Path, home: Path, reason: str) -> N
 
 
 @network.command()
+@_authority
+@_operator
+def confirm(authority: Path, home: Path) -> None:
+    """After a restore, give the network every revocation that the authority knows, and let it serve."""
+    _require_its_own(own := Authority(authority), home)
+    with Client(home) as client:
+        health: network_api.Health = client.call(routes.COORDINATORS)
+        word = network_api.Confirmation(era=health.era, revoked=tuple(sorted(own.revoked())))
+        client.call(routes.CONFIRM, structs.replace(word, signature=own.signature(word.signed)))
+    note("The network has the authority's revocations. `fedeffect status` shows who must run `site rejoin`.")
+
+
+@network.command()
 @click.argument("site")
 @_operator
 def remove(site: str, home: Path) -> None:

@@ -186,7 +186,7 @@ async def _listen(
     stack.push_async_callback(runner.cleanup)
     server = runner.server
     assert server is not None
-    coordinator.components.ledger_cache.roster.on_revocation = lambda: authoriser.expel(server)
+    coordinator.components.ledger_cache.roster.on_revocation.append(lambda: authoriser.expel(server))
     acceptor = ConnectionAcceptor(server, home.server_context())
     coordinator.components.presence.own_lag_s = acceptor.lag_s
     try:

@@ -3,11 +3,13 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import islice
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper, KeptDecisions
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.cluster.seats import KeyPair, Seats
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
@@ -30,6 +32,9 @@ from fedeffect.coordinator.state.packs import unpack
 from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable
 from fedeffect.ledger.shortages import despite_shortages
+
+FIRST_WITNESSES = 16
+"""The sites that hear of each decision at once, by judgement. The rest do so as their polls end."""
 
 
 class Coordinator:
@@ -67,8 +72,10 @@ class Coordinator:
             compute,
             health_monitor.calendar,
         )
-        self.keeper = DecisionKeeper(self.components, kept)
-        self.sites = SiteService(self.components, compute, self.keeper)
+        self.keeper = DecisionKeeper(self.components, kept, lambda: self._tell_witnesses(FIRST_WITNESSES))
+        self.restores = Restores(self.components, self.keeper)
+        ledger_cache.roster.on_revocation.append(self._tell_witnesses)
+        self.sites = SiteService(self.components, compute, self.keeper, self.restores)
         self.studies = StudyService(self.components, compute)
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
@@ -83,7 +90,7 @@ class Coordinator:
                 await unpack(self.components.ledger, [each])
         async with asyncio.TaskGroup() as group:
             group.create_task(self.components.ledger_cache.follow())
-            group.create_task(despite_shortages(self.keeper.run))
+            group.create_task(despite_shortages(self.restores.run))
             group.create_task(self._drive())
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: shed_answers(self.components)))
@@ -96,7 +103,7 @@ class Coordinator:
 
     async def _drive(self) -> None:
         """No study moves while the ledger may lack a withdrawal that a home still holds."""
-        await self.keeper.has_settled.wait()
+        await self.restores.has_settled.wait()
         await self._driver.run()
 
     def _on_stage(self, before: OpenStudy | None, after: OpenStudy | None) -> None:
@@ -114,6 +121,11 @@ class Coordinator:
         if isinstance(study, ActiveStudy):
             return sorted(study.silent)
         return study.silent(self.components.answer_store.entries(study.key))
+
+    def _tell_witnesses(self, most: int | None = None) -> None:
+        sites, presence = self.components.ledger_cache.roster.sites, self.components.presence
+        for site in islice((site for site in sites if presence.is_online(site, now())), most):
+            self.sites.work_changed.wake(site)
 
     def _tell_sites(self, study: OpenStudy) -> None:
         for site in self._silent(study):

@@ -80,6 +80,9 @@ class Authority:
         )
         return self._grant(signed)
 
+    def signature(self, content: bytes) -> bytes:
+        return pki.signature(content, self._key("members"))
+
     def regrant(self, coordinator: str) -> Grant | None:
         """A grant for a coordinator's last key at its present address, or None if it has to enrol."""
         issued = self.issued_to(pki.Identity("coordinator", coordinator))

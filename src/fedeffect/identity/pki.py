@@ -302,16 +302,19 @@ def signature(content: bytes, key: Key) -> bytes:
 
 def signer(content: bytes, signed: bytes, certificate_der: bytes, root_pem: str) -> Credential | None:
     """The certificate's holder, if it has signed the content and the root has signed it, however long ago."""
-    if (holder := vouched(certificate_der, root_pem)) is None:
-        return None
+    holder = vouched(certificate_der, root_pem)
+    return holder if holder and is_signed_by(content, signed, certificate_der) else None
+
+
+def is_signed_by(content: bytes, signed: bytes, certificate_der: bytes) -> bool:
     key = x509.load_der_x509_certificate(certificate_der).public_key()
     if not isinstance(key, ec.EllipticCurvePublicKey):
-        return None
+        return False
     try:
         key.verify(signed, content, ec.ECDSA(hashes.SHA256()))
     except InvalidSignature:
-        return None
-    return holder
+        return False
+    return True
 
 
 def _subject(

@@ -53,8 +53,8 @@ AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded
 CAUSES: dict[Standing, str] = {
     "removed": "the network's operator has removed this site; to join again, restart the node or run "
     "`site rejoin`",
-    "unconfirmed": "a decision of this hospital's may have been lost, as in a restore of the network; to "
-    "take part, check policy.toml and run `site rejoin`",
+    "unconfirmed": "a decision of this hospital's may have been lost, as in a restore of the network; if "
+    "this lasts, check policy.toml and run `site rejoin` to take part",
 }
 
 
@@ -208,7 +208,7 @@ class SiteNode:
             if self._disk_full_poll:
                 await self._link.send(self._disk_full_poll)
             raise
-        self._machine.polled(work.lease, time.time(), vacant=work.vacant)
+        self._machine.polled(work, time.time())
         self._note_standing()
         if self._may_answer.is_set() and term == self._term:
             self._catch_up.heard(work.horizon)
@@ -370,7 +370,12 @@ class SiteNode:
         said = message, self._policy
         if (last := self._last) is None or last[0] != said:
             last = self._last = said, await asyncio.to_thread(self._gate.release, *said)
-        return await self._link.send(last[1])
+        try:
+            return await self._link.send(last[1])
+        except Rejected as error:
+            if error.status == 403:
+                self._machine.refused()
+            raise
 
     async def _tidy(self) -> None:
         with suppress(TimeoutError):

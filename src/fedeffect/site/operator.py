@@ -233,7 +233,7 @@ def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lam
             return await dialler.call(envelope.route, envelope.body)
 
         async with Dialler(site) as dialler:
-            await reconcile(BookStore(site), Machine(node=""), send)
+            await reconcile(BookStore(site), Machine("", place_of(node_name(site))), send)
 
     give_up_at, has_asked = time.monotonic() + patience_s, False
     while time.monotonic() < give_up_at:

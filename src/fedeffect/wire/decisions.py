@@ -20,11 +20,26 @@ PAGE_BYTES = 256 << 10
 NOT_LEASED = 412
 """The status with which a registration or an answer is refused, if its lease is not the ledger's."""
 
-Kind = Literal["withdrawal", "rejoining", "policy", "seating", "rejection", "removal", "return", "doubt"]
+Kind = Literal[
+    "withdrawal",
+    "rejoining",
+    "policy",
+    "seating",
+    "rejection",
+    "removal",
+    "return",
+    "doubt",
+    "machine",
+    "era",
+]
 """A hospital makes the first five. A `seating` holds the coordinators that it seals its sums to. A
 `rejection` is named `rejection/STUDY`, and stands for good. A `removal` is an operator's, and a `return` is
-the registration that ends it. A `doubt` says that entries may have been lost, and stands until a
-rejoining."""
+the registration that ends it. A `doubt` says that entries may have been lost. It stands until a rejoining,
+or, if a restore raised it, until the `return` by which the coordinators say that none was.
+The last two are the coordinators' notes of where a log has been, and are kept beside it."""
+
+RESTORE = "restore/"
+"""The name of a doubt that the coordinators raised begins with this."""
 
 REJECTED = "The hospital reviewed this study and declined it."
 
@@ -51,9 +66,16 @@ class Decision(Wire, frozen=True, omit_defaults=True):
         said = self.kind, self.name, self.number, self.ends, self.key, self.content
         return sha256(msgspec.msgpack.encode(said)).hexdigest()[:24]
 
+    @property
+    def is_coordinators(self) -> bool:
+        return self.kind == "removal" or (self.kind == "doubt" and self.name.startswith(RESTORE))
+
 
 class Log:
-    """The entries by their ids, and what follows from them. The `unproved` ones end nothing but removals."""
+    """The entries by their ids, and what follows from them.
+
+    The `unproved` ones end only what the coordinators made.
+    """
 
     def __init__(self, entries: Iterable[Decision] = (), unproved: Collection[str] = ()) -> None:
         self.entries = {entry.id: entry for entry in sorted(entries, key=lambda each: (each.number, each.id))}
@@ -64,7 +86,7 @@ class Log:
         self._standing = [
             entry
             for entry in self.entries.values()
-            if entry.name not in (ended if entry.kind == "removal" else proved)
+            if entry.name not in (ended if entry.is_coordinators else proved)
         ]
         self.rejected = {entry.name.removeprefix("rejection/") for entry in self.standing("rejection")}
 
@@ -122,6 +144,18 @@ class Lease(Wire, frozen=True):
         return f"{self.log}/{self.node}"
 
 
+class Tally(Wire, frozen=True):
+    """How many `decisions` of all hospitals, and `revocations`, the network had at some time in an `era`.
+
+    A node keeps the last one in its memory alone, which no restore of a disk can put back. So it can tell a
+    restored network whether the coordinators' homes went back in time too.
+    """
+
+    era: Annotated[str, Meta(pattern=r"^[^/]{1,64}$")]
+    decisions: Count
+    revocations: Count
+
+
 def place_of(node: str) -> str:
     """What all runs of a node on one machine have in common."""
     return node.partition(".")[0]
@@ -131,23 +165,26 @@ class Exchange(Wire, frozen=True):
     """A machine's side of reconciling the log: the ids that it `holds`, and `entries` that may be news.
 
     A `node` also asks for the lease. Its name is PLACE.RUN: if it is `starting`, it takes over at once from
-    an earlier run in the same place.
+    an earlier run in the same place. A command gives only the `place`. `tally` is the last that it heard.
     """
 
     holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()
     entries: tuple[Decision, ...] = ()
     node: Annotated[str, Meta(max_length=64)] = ""
     starting: bool = False
+    place: Annotated[str, Meta(pattern=r"^\w{0,64}$")] = ""
+    tally: Tally | None = None
 
 
 class Exchanged(Wire, frozen=True):
     """The network's side, once a majority of coordinators have the entries in their ledgers and homes.
 
     Exchange again until the `lease` has the digest of the machine's own log. `era` names the last restore,
-    after which a turn's number may be used again.
+    after which a turn's number may be used again. There is no `tally` while revocations may be missing.
     """
 
     holds: tuple[str, ...] = ()
     entries: tuple[Decision, ...] = ()
     lease: Lease = Lease()
     era: str = ""
+    tally: Tally | None = None

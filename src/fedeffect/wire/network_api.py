@@ -83,6 +83,21 @@ class Revocation(Wire, frozen=True):
         )
 
 
+class Confirmation(Wire, frozen=True):
+    """Everything that the authority has `revoked`, for the restored network of this `era`.
+
+    The operator who sends it may be among them, so it needs the `signature` of the members' root.
+    """
+
+    era: Name
+    revoked: tuple[Name, ...]
+    signature: bytes = b""
+
+    @property
+    def signed(self) -> bytes:
+        return b"fedeffect confirmation\0" + msgspec.msgpack.encode((self.era, self.revoked))
+
+
 class Revoked(Wire, frozen=True):
     """All the certificates that are refused, as in `Revocation`."""
 
@@ -145,3 +160,4 @@ class Health(Wire, frozen=True):
     joining: tuple[str, ...] = ()
     leaving: tuple[str, ...] = ()
     warnings: tuple[str, ...] = ()
+    era: str = ""

@@ -19,6 +19,7 @@ from fedeffect.wire.network_api import (
     Catalogue,
     Change,
     Concepts,
+    Confirmation,
     Exports,
     Health,
     Renewed,
@@ -123,6 +124,9 @@ DRAFT = Route("draft", "GET", "/v1/dictionary/draft", ("operator",),
 REVOKE = Route("revoke", "POST", "/v1/revocations", ("operator",),
                "Refuse certificates, on open connections too.", Revocation)
 REVOKED = Route("revoked", "GET", "/v1/revocations", ("operator",), "What is refused.", None, Revoked)
+CONFIRM = Route("confirm", "PUT", "/v1/revocations", ("operator",),
+                "Give a restored network all of the authority's revocations, so that it serves.",
+                Confirmation)
 HEALTH = Route("health", "GET", "/v1/health", (*_READERS, "site", "coordinator"),
                "Whether this coordinator can serve. A sick one answers 503.", None, Health)
 COORDINATORS = Route("coordinators", "GET", "/v1/coordinators", HEALTH.roles,

@@ -19,7 +19,7 @@ from fedeffect.wire.api import (
     Trouble,
     Wire,
 )
-from fedeffect.wire.decisions import Lease, SealedPolicy
+from fedeffect.wire.decisions import Lease, SealedPolicy, Tally
 
 
 class Column(Wire, frozen=True):
@@ -155,6 +155,7 @@ class Work(Wire, frozen=True):
     `requests` has, by hash, small requests of tasks that the poll did not name, in gzip. Fetch any others.
     `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
     The site refuses the rest.
+    `era` and `tally` are as in an exchange. Exchange again if the era or the count of revocations is new.
     """
 
     cursor: str
@@ -168,6 +169,8 @@ class Work(Wire, frozen=True):
     horizon: str | None = None
     requests: dict[str, bytes] = msgspec.field(default_factory=dict)
     covered: tuple[str, ...] = ()
+    era: str = ""
+    tally: Tally | None = None
 
 
 def unzipped(carried: bytes | None) -> bytes | None:

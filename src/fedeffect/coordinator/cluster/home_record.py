@@ -16,8 +16,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import FIRST
 from fedeffect.coordinator.waiting import now
@@ -90,7 +90,6 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
             origin = replace(origin, timeline=(own, *origin.timeline))
         if later := stored_list(list_prefix(home), view):
             home.learn(later)  # the grant may come from an old copy of the authority
-        HomeDecisions(home).before_restore()
         return origin
 
     return ledger.restore(backup, ledger_folder(home), accept)
@@ -130,7 +129,7 @@ class HomeRecord:
         await self._ledger.ready()
         while True:
             try:
-                await self._revoke_again()
+                await self._revoke_again(self._saved)
                 self._restated_at = min(self._restated_at, now())
                 self.restated.set()
                 await self._ledger_cache.sync()
@@ -167,12 +166,20 @@ class HomeRecord:
         await self._ledger_cache.sync()
         await self._save()
 
-    async def _revoke_again(self) -> None:
+    async def take(self, word: network_api.Confirmation) -> None:
+        """Takes the authority's own list of revocations."""
+        root = pki.to_der(read_certificate(self._home.keys / "members.pem"))
+        if word.era != self._ledger.era or not pki.is_signed_by(word.signed, word.signature, root):
+            raise Denied(403, "The network's authority has not signed this confirmation for this restore.")
+        await self._revoke_again({*word.revoked})
+        await self.save()
+
+    async def _revoke_again(self, marks: set[str]) -> None:
         """Tells the other coordinators of revocations that a restored ledger has lost."""
         listed = (
             json.decode(v, type=network_api.Revocation) for _, v in await self._ledger.scan(records.REVOKED)
         )
-        lost = sorted(self._saved.difference(*(marks_of(each.serials + each.members) for each in listed)))
+        lost = sorted(marks.difference(*(marks_of(each.serials + each.members) for each in listed)))
         for serials in pages(lost, SERIALS_A_RECORD):
             value = records.encode(Revocation.of(serials, records.RESTATED))
             await self._ledger.create(records.REVOKED + sha256(value), value)

@@ -30,7 +30,7 @@ _DONE = "salvaged"
 
 
 async def salvage(ledger_folder: Path, coordinator: Coordinator) -> None:
-    await coordinator.keeper.has_settled.wait()
+    await coordinator.restores.has_settled.wait()
     for folder in sorted(ledger_folder.glob("set-aside-*")):
         while not (folder / _DONE).exists():
             try:

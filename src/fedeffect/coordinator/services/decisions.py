@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
+from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -27,18 +28,25 @@ FENCES_AT_ONCE = 8  # a judgement
 
 
 class DecisionService:
-    def __init__(self, components: Components, keeper: DecisionKeeper, wake: Callable[[str], None]) -> None:
+    def __init__(
+        self, components: Components, keeper: DecisionKeeper, restores: Restores, wake: Callable[[str], None]
+    ) -> None:
         """`wake` ends a site's poll."""
-        self._components, self._keeper, self._wake = components, keeper, wake
+        self._components, self._keeper, self._restores, self._wake = components, keeper, restores, wake
         self._ledger_cache, self._roster = components.ledger_cache, components.ledger_cache.roster
 
     async def exchange(self, site: str, exchange: Exchange, enrolled_at: float = 0.0) -> Exchanged:
         await self._catch_up()
-        held = self._roster.log(site).entries
-        if len(held.keys() | {entry.id for entry in exchange.entries}) > MAX_ENTRIES:
+        if any(entry.kind in ("machine", "era") for entry in exchange.entries):
+            raise Denied(400, "Only coordinators make entries of the kinds `machine` and `era`.")
+        held = {*self._roster.log(site).entries, *self._roster.machines.get(site, ())}
+        if len(held | {entry.id for entry in exchange.entries}) > MAX_ENTRIES:
             raise Denied(413, f"The log of {site} has its limit of {MAX_ENTRIES:,} decisions.")
-        await self._keeper.enter(site, self._keeper.doubts_since(enrolled_at))
+        await self._keeper.enter(site, self._restores.doubts_since(enrolled_at))
+        if exchange.place:
+            await self._keeper.enter(site, [Decision(kind="machine", name=exchange.place)])
         await self._keeper.enter(site, exchange.entries)
+        await self._restores.hear(site, exchange)
         if self._may_take_over(site, exchange):
             key = records.turn_key(site, self._roster.lease(site).turn + 1)
             await self._components.ledger.create(key, exchange.node.encode())
@@ -47,7 +55,13 @@ class DecisionService:
         log, lease = self._roster.log(site), self._roster.lease(site)
         await self._make_final(site)
         news = log.page_without({*exchange.holds})
-        return Exchanged(holds=tuple(log.entries), entries=news, lease=lease, era=self._components.ledger.era)
+        return Exchanged(
+            holds=tuple(log.entries),
+            entries=news,
+            lease=lease,
+            era=self._components.ledger.era,
+            tally=self._restores.tally(),
+        )
 
     async def withdraw(self, site: str, stamp: int = 0) -> None:
         """For a site that keeps no log. A repeat of a `stamp` does not undo the rejoining that ended it."""
@@ -88,7 +102,7 @@ class DecisionService:
         return True
 
     def check_lease(self, site: str, lease: str | None) -> None:
-        self._keeper.require_settled()
+        self._restores.require_settled()
         if self._roster.log(site).standing("doubt"):
             raise Denied(NOT_LEASED, f"{site} must confirm that it takes part, with `fedeffect site rejoin`.")
         if lease not in (None, str(self._roster.lease(site))):
@@ -96,7 +110,7 @@ class DecisionService:
 
     def is_vacant(self, site: str, node: str) -> bool:
         """Whether this node should answer in place of the one that has the lease."""
-        self._keeper.require_settled()
+        self._restores.require_settled()
         holder = self._roster.lease(site).node
         if node in ("", holder) or self._roster.log(site).standing("withdrawal"):
             return False
@@ -111,7 +125,7 @@ class DecisionService:
 
     async def _catch_up(self) -> None:
         await self._ledger_cache.sync()
-        self._keeper.require_settled()
+        self._restores.require_settled()
 
     async def _require_known(self, site: str) -> None:
         await self._catch_up()

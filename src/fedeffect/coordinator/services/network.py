@@ -35,8 +35,8 @@ TROUBLES: dict[api.Trouble | None, str] = {
     "disk": "It cannot use its disk. Its own log says why.",
     "machine": "Its machine keeps failing a task, as when it is out of threads. Its own log says where.",
     "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
-    "unconfirmed": "A restore may have lost one of its decisions, so it waits for `fedeffect site rejoin` at "
-    "the hospital.",
+    "unconfirmed": "A restore may have lost one of its decisions. If this lasts, the hospital must run "
+    "`fedeffect site rejoin`.",
 }
 
 
@@ -101,6 +101,7 @@ class NetworkService:
             joining=tuple(name for name in mesh.wanted if name not in mesh.voters),
             leaving=tuple(name for name in mesh.voters if name not in mesh.wanted),
             warnings=tuple(gossip.health_monitor.warnings()),
+            era=self._components.ledger.era,
         )
 
     async def revoke(self, revocation: network_api.Revocation, by: str, issuer: str = "") -> None:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.cluster.presence import hold_among
+from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.services import receipts
@@ -42,12 +43,15 @@ would keep its sites idle instead of sending them elsewhere (journal/coordinator
 
 
 class SiteService:
-    def __init__(self, components: Components, compute: Compute, keeper: DecisionKeeper) -> None:
+    def __init__(
+        self, components: Components, compute: Compute, keeper: DecisionKeeper, restores: Restores
+    ) -> None:
         self._components, self._ledger_cache, self._compute = components, components.ledger_cache, compute
         self._checks = asyncio.Semaphore(CHECKS_AT_ONCE)
+        self._restores = restores
         self.work_changed = Signals()
         self.board = TaskBoard(components)
-        self.decisions = DecisionService(components, keeper, self.work_changed.wake)
+        self.decisions = DecisionService(components, keeper, restores, self.work_changed.wake)
 
     async def register(
         self, site: str, registration: site_api.Registration, lease: str | None = None
@@ -109,6 +113,7 @@ class SiteService:
         while (
             known
             and (work.tasks, work.registered, work.lease) == (known.tasks, known.registered, known.lease)
+            and work.tally == known.tally
             and (left_s := began + self._hold_s(work) - now()) > 0.002
         ):
             await self.work_changed.wait(min(left_s, hold_among(0)) if work.tasks else left_s, site)
@@ -231,10 +236,13 @@ class SiteService:
         ledger_cache = self._ledger_cache
         wanted = await self.board.tasks(site, poll)
         registered = site in ledger_cache.roster.sites and site not in ledger_cache.roster.withdrawn
-        tasks = wanted if registered else ()
+        tally, era = self._restores.tally(), self._components.ledger.era
+        tasks = wanted if registered and tally else ()
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
         entry, lease = ledger_cache.roster.entry(site), ledger_cache.roster.lease(site)
-        said = msgspec.json.encode((tasks, finished, registered, entry, lease))
+        said = msgspec.json.encode(
+            (tasks, finished, registered, entry, lease, era, tally and tally.revocations)
+        )
         return site_api.Work(
             cursor=hashlib.sha256(said).hexdigest()[:16],
             tasks=tasks,
@@ -246,6 +254,8 @@ class SiteService:
             protocol=api.PROTOCOL,
             horizon=self.board.horizon(),
             covered=self._components.presence.covered(site, poll, now()),
+            era=era,
+            tally=tally,
         )
 
     async def _open_round(self, site: str, round: RoundKey) -> ActiveStudy | None:

@@ -145,6 +145,11 @@ class Roster:
         self.logs: dict[str, Log] = {}
         self.decisions: list[SiteDecision] = []
         """The entries of all logs, in the order that they came."""
+        self._decided: set[tuple[str, str]] = set()
+        self.machines: dict[str, set[str]] = {}
+        """The places from which each site has ever exchanged its log."""
+        self.eras: dict[str, int] = {}
+        """Those that a restore began, each with a higher number than any before it."""
         self.turn_seen_at: dict[str, float] = {}
         self.withdrawn: set[str] = set()
         """The sites that have registered, and have a withdrawal or a removal that stands."""
@@ -154,7 +159,7 @@ class Roster:
         self.unprofiled: set[str] = set()
         """The members that have not registered since a release that sent no standing profile."""
         self.revoked: set[str] = set()
-        self.on_revocation: Callable[[], None] = lambda: None
+        self.on_revocation: list[Callable[[], None]] = []
         self._numbers: dict[str, int] = {}
         self._entries: dict[str, Entry] = {}
         self._turns: dict[str, tuple[int, str]] = {}
@@ -170,7 +175,8 @@ class Roster:
         if key.startswith(records.REVOKED):
             revocation = msgspec.json.decode(value, type=Revocation)
             self.revoked |= marks_of(revocation.serials + revocation.members)
-            self.on_revocation()
+            for tell in self.on_revocation:
+                tell()
             return
         _, site, number = key.split("/")
         if key.startswith(records.DECISIONS):
@@ -183,15 +189,24 @@ class Roster:
             self._take_registration(key, value)
 
     def _take_decision(self, site: str, entry: Decision) -> None:
-        if entry.id not in (held := self.log(site).entries):
-            self.logs[site] = Log((*held.values(), entry))
-            self.decisions.append(SiteDecision(site, entry))
-            log = self.logs[site]
-            (self.unconfirmed.add if log.standing("doubt") else self.unconfirmed.discard)(site)
-            for study in log.rejected:
-                self._rejecting.setdefault(study, set()).add(site)
-            if site in self.sites and self._is_out(site) != (site in self.withdrawn):
-                self._note_change(site)
+        if self.has(site, entry):
+            return
+        self._decided.add((site, entry.id))
+        self.decisions.append(SiteDecision(site, entry))
+        if entry.kind == "machine":
+            self.machines.setdefault(site, set()).add(entry.name)
+        elif entry.kind == "era":
+            self.eras[entry.name] = max(entry.number, self.eras.get(entry.name, 0))
+        else:
+            self._extend_log(site, entry)
+
+    def _extend_log(self, site: str, entry: Decision) -> None:
+        log = self.logs[site] = Log((*self.log(site).entries.values(), entry))
+        (self.unconfirmed.add if log.standing("doubt") else self.unconfirmed.discard)(site)
+        for study in log.rejected:
+            self._rejecting.setdefault(study, set()).add(site)
+        if site in self.sites and self._is_out(site) != (site in self.withdrawn):
+            self._note_change(site)
 
     def _take_registration(self, key: str, value: bytes) -> None:
         _, site, number = key.split("/")
@@ -217,6 +232,9 @@ class Roster:
 
     def _is_out(self, site: str) -> bool:
         return bool(self.log(site).standing("withdrawal", "removal"))
+
+    def has(self, site: str, entry: Decision) -> bool:
+        return (site, entry.id) in self._decided
 
     def rejecting(self, study: str) -> Set[str]:
         return self._rejecting.get(study, frozenset())

@@ -13,6 +13,7 @@ from fedeffect.coordinator.cluster.address_book import AddressBook
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
+from fedeffect.coordinator.cluster.solitude import UNCONFIRMED, Solitude
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
@@ -29,10 +30,19 @@ log = logging.getLogger(__name__)
 
 _UNMARKED = routes.PING, routes.TELL, routes.METRICS
 """These calls must not wait for the ledger."""
-UNCONFIRMED = (
-    "this coordinator's home is a copy, which may be from before the network grew; it waits for a call from "
-    "a site, or for an operator's `fedeffect status`"
+_ALWAYS_SERVED = *_UNMARKED, routes.HEALTH, routes.COORDINATORS, routes.NETWORK, routes.CONFIRM
+_ALWAYS_SERVED_TO_SITES = routes.DECISIONS, routes.POLL, routes.WITHDRAW
+"""These two go on while a restore may have lost the caller's revocation."""
+_LASTING = (
+    routes.SUBMIT,
+    routes.SUBMIT_SERIES,
+    routes.CANCEL,
+    routes.CLOSE,
+    routes.BUNDLE,
+    routes.PUBLISH,
+    routes.CHANGE,
 )
+"""What these acknowledge is only in the ledger, and would vanish with an old disk's."""
 _PLAIN_PART = re.compile(r"\{(\w+)\}")
 """A part of a path with no pattern of its own. The one that aiohttp gives it matches no name with braces."""
 
@@ -42,7 +52,7 @@ class Authoriser:
         self, home: Home, coordinator: Coordinator, record: HomeRecord, book: AddressBook, metrics: Metrics
     ) -> None:
         components = coordinator.components
-        self._record, self._keeper = record, coordinator.keeper
+        self._record, self._restores, self._solitude = record, coordinator.restores, Solitude(components)
         eras = Eras(home, book.has_removed, components.calendar)
         self._book = book
         self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
@@ -141,14 +151,13 @@ class Authoriser:
         return response
 
     async def _unless_in_doubt(self, route: routes.Route, handler: Handler, call: Call) -> Any:
-        """A site or an operator would have seen the network grow, and its mark has just shown no loss."""
-        is_marked = api.MARK_HEADER in call.request.headers
-        is_witness = call.caller.role == "site" or (call.caller.role == "operator" and is_marked)
-        if route not in _UNMARKED and is_witness:
-            self._keeper.is_unconfirmed = False
-        if not self._keeper.is_unconfirmed:
+        if not (route in _ALWAYS_SERVED or (call.caller.role == "site" and route in _ALWAYS_SERVED_TO_SITES)):
+            self._restores.require_revocations()
+        if route not in _UNMARKED:
+            self._solitude.hear(call.caller, is_marked=api.MARK_HEADER in call.request.headers)
+        if not self._solitude.is_in_doubt:
             return await handler(call)
-        if route in (routes.SUBMIT, routes.SUBMIT_SERIES):
+        if route in _LASTING:
             raise Unavailable(UNCONFIRMED)
         try:
             return await handler(call)

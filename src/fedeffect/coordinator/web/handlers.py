@@ -57,7 +57,7 @@ class Handlers:
         )
         self._record, self._book, self._send_window = record, book, SendWindow()
         self._compressed: AsyncCache[bytes] = AsyncCache(COMPRESSED_BYTES, len)
-        self._series = coordinator.series
+        self._series, self._restores = coordinator.series, coordinator.restores
         self._renewer = renewer
         self._dictionary = coordinator.dictionary
         self._components, self._results, self._metrics, self._scratch = (
@@ -108,6 +108,7 @@ class Handlers:
             routes.CLOSE: self._close,
             routes.PUBLISH: self._publish,
             routes.REVOKE: self._revoke,
+            routes.CONFIRM: self._confirm,
             routes.RENEW: self._renew,
             routes.CHANGE: self._change,
         }
@@ -244,6 +245,11 @@ class Handlers:
             await call.body(network_api.Revocation), call.caller.name, call.held.issuer
         )
         await self._record.save()
+        await self._restores.until_witnessed()
+
+    async def _confirm(self, call: Call) -> None:
+        await self._record.take(await call.body(network_api.Confirmation))
+        await self._restores.confirm()
 
     async def _renew(self, call: Call) -> web.Response:
         renewed = await self._renewer.renew(call.certificate)

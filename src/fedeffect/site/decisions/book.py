@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.support.caching import cached_property
-from fedeffect.wire.decisions import Decision, Log, names, rejection
+from fedeffect.wire.decisions import Decision, Exchanged, Log, names, place_of, rejection
 
 
 @dataclass(frozen=True)
@@ -24,10 +24,17 @@ class Book:
     """The names of the policies that the file has been kept within. A change to it replaces just these."""
     answering: str = ""
     """The place of the machine that had the lease, as of the last exchange."""
+    stays_out: bool = False
+    """It had withdrawn, and found a rejoining as it started. This disk may be old, and have lost a later
+    withdrawal that the network never heard of."""
 
     @cached_property
     def log(self) -> Log:
         return Log(self.entries, self.unproved)
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return self.stays_out or bool(self.log.standing("withdrawal"))
 
     def withdraw(self, signer: Signer, nonce: str) -> "Book":
         entry = Decision(kind="withdrawal", name=f"withdrawal/{nonce}", number=self.log.next_number)
@@ -36,7 +43,7 @@ class Book:
     def rejoin(self, signer: Signer, nonce: str) -> "Book":
         ends = names(self.log.standing("withdrawal", "removal", "doubt"))
         entry = Decision(kind="rejoining", name=f"rejoining/{nonce}", number=self.log.next_number, ends=ends)
-        return self.learn(signer, [signer.signed(entry)])
+        return replace(self.learn(signer, [signer.signed(entry)]), stays_out=False)
 
     def reject(self, signer: Signer, studies: Iterable[str]) -> "Book":
         news = sorted({*studies} - self.log.rejected)
@@ -55,6 +62,20 @@ class Book:
             return self
         unproved = [id for id, entry in news.items() if entry.ends and not signer.is_hospitals(entry)]
         return replace(self, entries=(*self.entries, *news.values()), unproved=(*self.unproved, *unproved))
+
+    def exchanged(self, signer: Signer, reply: Exchanged, node: str, *, is_news: bool) -> "Book":
+        """Takes in a reply. If it `is_news`, its entries reached the network while this `node` ran.
+
+        If the machine that last answered stays out, it withdraws anew, so that no study waits for it.
+        """
+        book = self.learn(signer, reply.entries)
+        learned = book.entries[len(self.entries) :]
+        has_rejoined = is_news and any(e.kind == "rejoining" and signer.is_hospitals(e) for e in learned)
+        stays_out = self.is_withdrawn and not (has_rejoined or book.log.standing("withdrawal"))
+        answering = place_of(reply.lease.node)
+        if stays_out and node and answering == place_of(node):
+            book, stays_out = book.withdraw(signer, book.log.digest), False
+        return replace(book, stays_out=stays_out, answering=answering)
 
     def enter_policy(self, signer: Signer, seal: Seal, policy: Policy, saved_at: int) -> "Book":
         """Enters the policy file, if it has changed. Copies of one file give entries of one name."""

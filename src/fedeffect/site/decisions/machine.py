@@ -7,7 +7,8 @@ import math
 from typing import Literal
 
 from fedeffect.site.decisions.book import Book
-from fedeffect.wire.decisions import Exchange, Exchanged, Lease, names
+from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Tally, names, place_of
+from fedeffect.wire.site_api import Work
 
 BREAK_S = 20.0
 """A silence that counts as a break in contact. A poll is held for half of this at most."""
@@ -16,8 +17,13 @@ Standing = Literal["withdrawn", "unconfirmed", "removed", "behind", "standby", "
 
 
 class Machine:
-    def __init__(self, node: str) -> None:
-        self.node = node
+    def __init__(self, node: str, place: str = "") -> None:
+        """A command has a `place`, and no `node`."""
+        self.node, self._place = node, place or place_of(node)
+        self.has_been_in_step = False
+        """Whether this run has seen the network's whole log. Any entry that comes later is news to all."""
+        self._tally: Tally | None = None
+        self._revocations_shown = 0
         self.lease: Lease | None = None
         self.terms = 0
         """Rises whenever another machine may have answered since this one last could."""
@@ -29,7 +35,7 @@ class Machine:
         """The removals that came while it was in contact. Any other took the site for gone, and may end."""
 
     def standing(self, book: Book, now: float) -> Standing:
-        if book.log.standing("withdrawal"):
+        if book.is_withdrawn:
             return "withdrawn"
         if book.log.standing("doubt"):
             return "unconfirmed"
@@ -46,8 +52,10 @@ class Machine:
         return Exchange(
             holds=tuple(book.log.entries),
             entries=book.log.page_without(self._network_holds),
-            node=self.node,
+            node="" if book.is_withdrawn else self.node,
             starting=self._is_starting,
+            place=self._place,
+            tally=self._tally,
         )
 
     def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
@@ -56,23 +64,46 @@ class Machine:
         if not self._was_away:
             self._witnessed.update(entry.name for entry in reply.entries if entry.kind == "removal")
         self._network_holds = frozenset(reply.holds)
-        self._is_starting = False
+        self._is_starting &= book.is_withdrawn
+        self._revocations_shown = (
+            self._tally.revocations if self._tally and self._tally.era == reply.era else 0
+        )
+        self._witness(reply.tally)
         if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S:
             if self._was_away or (reply.era, reply.lease.turn) != self._turn:
                 self.terms += 1
             self.lease = reply.lease
             self._turn = reply.era, reply.lease.turn
-            self._was_away = False
+            self._was_away, self.has_been_in_step = False, True
         else:
             self.lease = None
 
-    def polled(self, lease: Lease, now: float, *, vacant: bool) -> None:
+    def polled(self, work: Work, now: float) -> None:
         self._hear(now)
-        if lease != self.lease or vacant:
+        is_restored = work.era not in ("", self._turn[0])
+        if not is_restored:
+            self._witness(work.tally)
+        is_owed = work.tally is not None and work.tally.revocations > self._revocations_shown
+        if work.lease != self.lease or work.vacant or is_restored or is_owed:
             self.lease = None
+
+    def refused(self) -> None:
+        """A machine that the network shuts out hears no more, so it is no witness."""
+        self._tally = None
 
     def lost_contact(self) -> None:
         self.lease = None
+
+    def _witness(self, tally: Tally | None) -> None:
+        """One coordinator may be behind another."""
+        if tally and self._tally and tally.era == self._tally.era:
+            decisions, revocations = self._tally.decisions, self._tally.revocations
+            tally = Tally(
+                era=tally.era,
+                decisions=max(decisions, tally.decisions),
+                revocations=max(revocations, tally.revocations),
+            )
+        self._tally = tally or self._tally
 
     def _hear(self, now: float) -> None:
         if now > self._heard_at + BREAK_S:

@@ -31,7 +31,7 @@ async def reconcile(store: BookStore, machine: Machine, send: Send) -> None:
     while True:
         asked_at = time.time()  # monotonic time stops in a suspend
         reply = await send(machine.request(book))
-        book = await asyncio.to_thread(store.learn, reply)
+        book = await asyncio.to_thread(store.learn, reply, machine.node, is_news=machine.has_been_in_step)
         machine.exchanged(book, reply, asked_at, time.time())
         if not machine.is_behind(book, time.time()):
             return

@@ -16,7 +16,7 @@ from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.home import SiteHome
 from fedeffect.support.caching import cached_property
-from fedeffect.wire.decisions import Decision, Exchanged, place_of
+from fedeffect.wire.decisions import Decision, Exchanged
 
 
 class BookStore:
@@ -46,7 +46,7 @@ class BookStore:
         return last[1]
 
     def is_withdrawn(self) -> bool:
-        return self._home.withdrawn_file.exists() or bool(self.read().log.standing("withdrawal"))
+        return self._home.withdrawn_file.exists() or self.read().is_withdrawn
 
     def is_silent(self) -> bool:
         """Whether the site waits for a person to run `site rejoin`."""
@@ -73,12 +73,8 @@ class BookStore:
         entries = log.entries.values() if ended_too else log.standing("seating")
         return [e.content for e in entries if e.kind == "seating" and self._signer.is_hospitals(e)]
 
-    def learn(self, reply: Exchanged) -> Book:
-        def learn(book: Book) -> Book:
-            book = book.learn(self._signer, reply.entries)
-            return dataclasses.replace(book, answering=place_of(reply.lease.node))
-
-        return self._change(learn)
+    def learn(self, reply: Exchanged, node: str = "", *, is_news: bool = False) -> Book:
+        return self._change(lambda book: book.exchanged(self._signer, reply, node, is_news=is_news))
 
     def carry_over(self) -> Book:
         return self._change(lambda book: book)

@@ -1,0 +1,220 @@
+"""What a restored network may rely on. No disk can prove that it is current, so the evidence is from sites.
+
+Each restore puts a doubt in every site's log, and the network serves nobody. A site that has run throughout
+is a *witness*: its tally says how much the network had. If no witness had heard of more revocations, the
+network serves. If none had heard of more decisions, a hospital's doubt ends once each of its machines has
+shown its log. Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
+
+    restored/ERA                    what the backup and the homes held between them
+    restored/ERA/shown/SITE/PLACE   the network has all of that machine's log
+    restored/ERA/tally/HASH         what some site had heard before the restore
+    restored/ERA/heard              enough sites have called to go by their tallies
+    restored/ERA/confirmed          the authority has given its revocations
+    witness/ERA/COUNT/SITE          the site has heard that there are so many revocations
+"""
+
+import asyncio
+from typing import NamedTuple
+
+import msgspec
+
+from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
+from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.records import SiteDecision
+from fedeffect.coordinator.waiting import now
+from fedeffect.exact.message import sha256
+from fedeffect.ledger import Unavailable
+from fedeffect.ledger.tasks import SharedRun
+from fedeffect.ledger.timeline import FIRST_ERA
+from fedeffect.wire.decisions import RESTORE, Decision, Exchange, Tally, names
+
+# All are judgements.
+LOOK_S, RETRY_S = 0.5, 0.1
+HEARING_S = 10.0
+"""How long a restored network waits for the last sites to call, as one may have heard more than the rest."""
+TELLING_S = 3.0
+"""How long a revocation's receipt waits for the sites to hear of it."""
+
+EVERY_SITE = "."
+"""No site's name. Its log has each doubt, with its time, for the sites that the ledger did not know then."""
+UNWITNESSED = (
+    "the restore may have lost a revocation; unless sites that ran throughout show that it has not, the "
+    "operator must run `fedeffect network confirm`"
+)
+_WITNESS, _AGAIN = "witness/", "/again"
+
+
+class _Restored(msgspec.Struct, frozen=True):
+    eras: tuple[str, ...]
+    """The earlier ones, oldest first."""
+    decisions: int
+    may_be_whole: bool
+    """False if most homes are new, or a member's mark had shown that they were old."""
+
+    def is_behind(self, tally: Tally) -> bool:
+        return tally.era not in self.eras or tally.decisions > self.decisions
+
+
+class _Evidence(NamedTuple):
+    as_of: object = None
+    tallies: tuple[Tally, ...] = ()
+    may_serve: bool = False
+
+
+class Restores:
+    def __init__(self, components: Components, keeper: DecisionKeeper) -> None:
+        self._components, self._keeper, self._ledger = components, keeper, components.ledger
+        self._ledger_cache, self._roster = components.ledger_cache, components.ledger_cache.roster
+        self._era, self._settled_at = "", 0.0
+        self._restored: _Restored | None = None
+        self._read = _Evidence()
+        self._reviewed: object = None
+        self._review = SharedRun(self._ledger.mesh.tasks, self._review_doubts)
+        self.has_settled = asyncio.Event()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                if self._era != self._ledger.era:
+                    await self._settle()
+                await self._review()
+                await self._keeper.save()
+                await asyncio.sleep(LOOK_S)
+            except Unavailable:
+                await asyncio.sleep(LOOK_S if self.has_settled.is_set() else RETRY_S)
+
+    def require_settled(self) -> None:
+        if self._era != self._ledger.era:
+            raise Unavailable("this coordinator is gathering the hospitals' decisions")
+
+    def require_revocations(self) -> None:
+        """Raises unless the revocations are known to be whole."""
+        if self._ledger.era != FIRST_ERA and self.tally() is None:
+            raise Unavailable(UNWITNESSED)
+
+    def tally(self) -> Tally | None:
+        """None while revocations may be missing, so that the sites keep the tallies that would show it."""
+        self.require_settled()
+        tally = Tally(era=self._era, decisions=self._keeper.saved, revocations=len(self._roster.revoked))
+        return tally if self._restored is None or self._evidence().may_serve else None
+
+    def doubts_since(self, enrolled_at: float) -> list[Decision]:
+        """A site that the restored ledger did not know may have joined, and withdrawn, since a backup."""
+        doubts = self._roster.log(EVERY_SITE).standing("doubt")
+        return [doubt for doubt in doubts if enrolled_at <= float(doubt.content)]
+
+    async def hear(self, site: str, exchange: Exchange) -> None:
+        """Notes what an exchange shows, once its entries are in the ledger."""
+        news, tally = {}, exchange.tally
+        if tally and tally.era == self._era and tally.revocations:
+            news[f"{_WITNESS}{self._era}/{tally.revocations}/{site}"] = b""
+        if self._restored and tally and tally.era not in (self._era, *self._restored.eras[:-1]):
+            news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
+        if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
+            news[self._key(f"shown/{site}/{exchange.place}")] = b""
+        for key, value in news.items():
+            if self._ledger_cache.view.get(key) is None:
+                await self._write(key, value)
+        if self._restored and site in self._roster.unconfirmed:
+            await self._review()
+
+    async def confirm(self) -> None:
+        """The ledger has every revocation that the authority knows."""
+        self.require_settled()
+        await self._write(self._key("confirmed"))
+
+    async def until_witnessed(self) -> None:
+        """Waits a little, until most sites, or all that are online, have heard of every revocation."""
+        prefix, give_up_at = f"{_WITNESS}{self._era}/{len(self._roster.revoked)}/", now() + TELLING_S
+        while now() < give_up_at:
+            members, view = self._roster.members(), await self._ledger_cache.sync()
+            unaware = members.keys() - {key.removeprefix(prefix) for key in view.keys(prefix)}
+            is_awaited = any(self._components.presence.is_online(site, now()) for site in unaware)
+            if 2 * len(unaware) < len(members) or not is_awaited:
+                return
+            await asyncio.sleep(RETRY_S)
+
+    async def _settle(self) -> None:
+        era = await self._keeper.restate()
+        value = self._ledger_cache.view.get(records.RESTORED + era)
+        if value is None and era != FIRST_ERA:
+            value = await self._begin(era)
+        if era not in (FIRST_ERA, *self._roster.eras):
+            number = max(self._roster.eras.values(), default=0) + 1
+            await self._keeper.enter(EVERY_SITE, [Decision(kind="era", name=era, number=number)])
+        # The record is empty if release 0.5.0 settled this restore.
+        self._restored = msgspec.json.decode(value, type=_Restored) if value else None
+        self._era, self._settled_at = era, now()
+        self.has_settled.set()
+
+    async def _begin(self, era: str) -> bytes:
+        are_homes_kept, roster = await self._keeper.recall(era), self._roster
+        eras = tuple(sorted({FIRST_ERA, *roster.eras} - {era}, key=lambda e: (roster.eras.get(e, 0), e)))
+        went_back = self._ledger_cache.view.count(f"marks/{eras[-1]}/lost/")
+        decisions = sum(entry.name not in (era, RESTORE + era) for _, entry in roster.decisions)
+        await self._doubt(RESTORE + era, {EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
+        restored = _Restored(eras, decisions, are_homes_kept and not went_back)
+        return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
+
+    async def _doubt(self, name: str, sites: set[str]) -> None:
+        doubt = Decision(kind="doubt", name=name, content=b"%d" % self._components.calendar())
+        spared = (
+            site for site in sorted(sites) if name not in names(self._roster.log(site).entries.values())
+        )
+        await self._keeper.enter_all(SiteDecision(site, doubt) for site in spared)
+
+    def _evidence(self) -> _Evidence:
+        view, revocations = self._ledger_cache.view, len(self._roster.revoked)
+        if self._read.as_of != (case := (self._era, view.position, revocations)):
+            tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
+            is_witnessed = self._has("heard") and all(each.revocations <= revocations for each in tallies)
+            self._read = _Evidence(case, tuple(tallies), is_witnessed or self._has("confirmed"))
+        return self._read
+
+    async def _review_doubts(self) -> None:
+        """Ends the doubts that the evidence answers, or raises them again if a late witness knew more."""
+        if self._restored is None or not (self._has("heard") or await self._end_hearing()):
+            return
+        if self._reviewed == (case := (self._era, self._ledger_cache.view.count(self._key("")))):
+            return
+        doubt, roster = RESTORE + self._era, self._roster
+        ending = Decision(kind="return", name=f"return/{self._era}", ends=(doubt,))
+        if self._restored.may_be_whole and not any(map(self._restored.is_behind, self._evidence().tallies)):
+            await self._keeper.enter(EVERY_SITE, [ending])
+            cleared, endings = filter(self._has_shown_all, sorted(roster.unconfirmed)), self._endings()
+            await self._keeper.enter_all(SiteDecision(site, each) for site in cleared for each in endings)
+        else:
+            cleared_before = {site for site, held in roster.logs.items() if ending.id in held.entries}
+            await self._doubt(doubt + _AGAIN, cleared_before)
+        self._reviewed = case
+
+    async def _end_hearing(self) -> bool:
+        prefix, members = self._key("shown/"), self._roster.members().keys()
+        called = {key.removeprefix(prefix).partition("/")[0] for key in self._ledger_cache.view.keys(prefix)}
+        spared = len(members) / 2 if now() > self._settled_at + HEARING_S else 0
+        if not self._evidence().tallies or len(members - called) > spared:
+            return False
+        await self._write(self._key("heard"))
+        return True
+
+    def _endings(self) -> list[Decision]:
+        """One for each restore so far that lost nothing. A machine may have been off through several."""
+        notes = self._roster.log(EVERY_SITE)
+        doubted = names(notes.standing("doubt"))
+        return [each for each in notes.standing("return") if each.ends[0] + _AGAIN not in doubted]
+
+    def _has_shown_all(self, site: str) -> bool:
+        places = self._roster.machines.get(site, ())
+        return bool(places) and all(self._has(f"shown/{site}/{place}") for place in places)
+
+    def _key(self, name: str) -> str:
+        return f"{records.RESTORED}{self._era}/{name}"
+
+    def _has(self, name: str) -> bool:
+        return self._ledger_cache.view.get(self._key(name)) is not None
+
+    async def _write(self, key: str, value: bytes = b"") -> bytes:
+        stored = await self._ledger.create(key, value)
+        await self._ledger_cache.sync()
+        return stored
