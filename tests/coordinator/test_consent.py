@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.wire.decisions import REJECTED, Decision, Exchange, rejection
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
 
@@ -48,3 +49,31 @@ def test_the_summaries_of_a_site_in_doubt_are_not_used_until_it_confirms(simulat
         await decide(net, "s1", REJOINING)
         await net.analyst.until(study, lambda status: status.versions > versions)
         assert not (await net.analyst.result(study))["bystanders"]
+
+
+def test_a_machine_of_an_earlier_release_is_not_given_a_withdrawal_to_repeat(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        await decide(net, "s1", Decision(kind="withdrawal", name="withdrawal"))
+        net.sites["s1"].protocol = 4
+        with pytest.raises(Denied, match="once it is upgraded"):
+            await net.sites["s1"].register()
+
+
+def test_a_coordinator_is_sick_while_its_home_cannot_keep_a_decision(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        async def full(_):
+            raise OSError("No space left on device")
+
+        async def sick():
+            await asyncio.sleep(3)
+            return (await net.analyst.call(lambda c: c.network.coordinators())).sick
+
+        await net.start(FIVE)
+        (home := net.world.homes["a"]).keep = full
+        deciding = asyncio.create_task(decide(net, "s1", rejection("study")))
+        assert "No space" in (await sick())["a"] and not deciding.done()
+        del home.keep
+        assert not await sick() and deciding.done()

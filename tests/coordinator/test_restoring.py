@@ -228,7 +228,7 @@ async def test_a_new_network_does_not_inherit_the_withdrawals_of_its_founders_ho
     shutil.rmtree(home.data)
     (home.path / "record" / "networks" / (network_name(home) if is_same else "a pilot's")).touch()
     coordinator.found(home.path)
-    assert HomeDecisions(home).read() == [LEFT] * is_same
+    assert HomeDecisions(home).read(None) == [LEFT] * is_same
 
 
 @pytest.mark.parametrize("fate", ["kept", "copied", "damaged"])
@@ -240,4 +240,4 @@ async def test_a_home_gives_back_only_the_decisions_that_are_whole(authority, tm
     elif fate == "damaged":
         (file,) = home.path.glob("record/decisions/*.json")
         file.write_bytes(file.read_bytes().replace(b"7", b"8"))
-    assert HomeDecisions(home).read() == [LEFT] * (fate != "damaged")
+    assert HomeDecisions(home).read(None) == [LEFT] * (fate != "damaged")

@@ -126,7 +126,7 @@ class HomeInMemory:
     def __init__(self):
         self.entries = []
 
-    def read(self):
+    def read(self, _view=None):
         return list(self.entries)
 
     async def keep(self, entries):

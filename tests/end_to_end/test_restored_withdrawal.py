@@ -138,3 +138,12 @@ def test_nobody_is_served_after_a_restore_that_has_lost_a_revocation_until_the_a
     assert status == 503 and "network confirm" in problem["error"]
     confirm(machines)
     assert [ask(machines, "c1", "/v1/studies", member=name)[0] for name in ("ada", "bo")] == [403, 200]
+
+
+def test_a_revocation_that_the_home_cannot_keep_is_not_acknowledged(stack):
+    machines = Machines(stack, ["c1"])
+    (obstacle := Path("c1/record/revoked")).touch()
+    status, problem = ask(machines, "c1", "/v1/revocations", {"serials": ["a1"]}, member="operator")
+    assert status == 503 and "cannot write to its home" in problem["error"]
+    obstacle.unlink()
+    assert ask(machines, "c1", "/v1/revocations", {"serials": ["a1"]}, member="operator")[0] == 200

@@ -55,7 +55,9 @@ class Coordinator:
         answer_store = AnswerStore(answer_log, self._on_answer)
         ledger_cache = LedgerCache(ledger, answer_store.entries, self._on_stage)
         presence = Presence(lambda: len(ledger_cache.roster.sites), now())
-        health_monitor = HealthMonitor(ledger, calendar, lambda: compute.fault, presence.link)
+        health_monitor = HealthMonitor(
+            ledger, calendar, lambda: compute.fault or self.keeper.fault, presence.link
+        )
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair)
         opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster, self.gossip)
@@ -72,7 +74,9 @@ class Coordinator:
             compute,
             health_monitor.calendar,
         )
-        self.keeper = DecisionKeeper(self.components, kept, lambda: self._tell_witnesses(FIRST_WITNESSES))
+        self.keeper: DecisionKeeper = DecisionKeeper(
+            self.components, kept, lambda: self._tell_witnesses(FIRST_WITNESSES)
+        )
         self.restores = Restores(self.components, self.keeper)
         ledger_cache.roster.on_revocation.append(self._tell_witnesses)
         self.sites = SiteService(self.components, compute, self.keeper, self.restores)

@@ -30,10 +30,13 @@ def home(tmp_path):
     return home
 
 
-def from_ledger(*members):
+def view_of(*members):
     stored = {records.site_key("county", n): msgspec.json.encode(each) for n, each in enumerate(members, 1)}
-    view = SimpleNamespace(keys=lambda _: [*stored], get=stored.get, scan=lambda _: [*stored.items()])
-    return Exchanged(entries=tuple(entry for _, entry in earlier_decisions.in_ledger(view)))
+    return SimpleNamespace(keys=lambda _: [*stored], get=stored.get, scan=lambda _: [*stored.items()])
+
+
+def from_ledger(*members):
+    return Exchanged(entries=tuple(entry for _, entry in earlier_decisions.in_ledger(view_of(*members))))
 
 
 def sealed(home, number, *denied):
@@ -79,7 +82,10 @@ def test_a_coordinators_home_and_its_ledger_carry_one_removal_and_its_policy(hom
     member = {"withdrawn": True, "by_operator": True, "policies": [sealed(home, 1, "ward")]}
     policy, removal = from_ledger(member).entries
     kept = {"county": member | {"number": 1, "follows": [], "digest": removal.name.removeprefix("removal/")}}
-    assert earlier_decisions.in_home(msgspec.json.encode(kept)) == [("county", policy), ("county", removal)]
+    assert earlier_decisions.in_home(msgspec.json.encode(kept), view_of()) == [
+        ("county", policy),
+        ("county", removal),
+    ]
 
 
 @pytest.mark.parametrize(("on_disk", "denied"), [(None, {"ward"}), (1, {"ward"}), (3, set())])
@@ -100,3 +106,10 @@ def test_a_damaged_log_keeps_the_site_silent_until_a_person_confirms(home):
     assert BookStore(home).is_silent()
     store.rejoin()
     assert not BookStore(home).is_silent()
+
+
+def test_a_home_that_missed_a_rejoining_does_not_bring_the_withdrawal_back():
+    kept = {"left_at": 7, "digest": earlier_decisions._digest(*view_of(LEFT).scan("")[0])}
+    content = msgspec.json.encode({"county": kept})
+    assert not earlier_decisions.in_home(content, view_of(LEFT, BACK))
+    assert [entry.name for _, entry in earlier_decisions.in_home(content, view_of({}))] == ["withdrawal/7"]

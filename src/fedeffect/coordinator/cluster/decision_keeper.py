@@ -14,7 +14,7 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import earlier_decisions, records
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.coordinator.waiting import now
-from fedeffect.ledger import Unavailable
+from fedeffect.ledger import Unavailable, View
 from fedeffect.ledger.seams import Request
 from fedeffect.ledger.tasks import SharedRun, for_each
 from fedeffect.wire.decisions import Decision
@@ -31,7 +31,8 @@ RECALL_S = 30.0
 class KeptDecisions(Protocol):
     """What a coordinator holds outside its ledger."""
 
-    def read(self) -> list[SiteDecision]: ...
+    def read(self, view: View) -> list[SiteDecision]:
+        """The ledger's `view` says which of an earlier release's are still wanted."""
 
     async def keep(self, entries: Sequence[SiteDecision]) -> None:
         """Adds these durably. Raises OSError."""
@@ -56,6 +57,7 @@ class DecisionKeeper:
         self.saved = 0
         """How many of the roster's entries this home has."""
         self._restated_era, self._had_entries = "", False
+        self.fault: str | None = None
         self.save = SharedRun(self._mesh.tasks, self._save_news)
         self.secure = SharedRun(self._mesh.tasks, self._secure)
         """Returns once a majority of homes have every entry that the ledger has."""
@@ -77,7 +79,7 @@ class DecisionKeeper:
         if not self._ledger_cache.loaded:
             await self._ledger_cache.changed.wait(LOADING_S)
         view, era = await self._ledger_cache.sync(), self._ledger.era
-        in_home = self._kept.read()
+        in_home = self._kept.read(view)
         self._in_home = {each.key for each in in_home}
         await self.enter_all([*in_home, *earlier_decisions.in_ledger(view)])
         self._restated_era, self._had_entries = era, bool(in_home)
@@ -133,7 +135,9 @@ class DecisionKeeper:
             try:
                 await self._kept.keep(news)
             except OSError as error:
-                raise Unavailable(f"it cannot keep the hospitals' decisions in its home: {error}") from error
+                self.fault = f"it cannot keep the hospitals' decisions in its home: {error}"
+                raise Unavailable(self.fault) from error
+        self.fault = None
         self._in_home.update(each.key for each in news)
         self.saved += len(entries)
         if news:

@@ -164,7 +164,11 @@ class HomeRecord:
 
     async def save(self) -> None:
         await self._ledger_cache.sync()
-        await self._save()
+        if not await self._save():
+            raise ledger.Unavailable(
+                "the revocation is in force, but a restore would lose it, since this coordinator cannot "
+                "write to its home; free room there, and give the command again"
+            )
 
     async def take(self, word: network_api.Confirmation) -> None:
         """Takes the authority's own list of revocations."""

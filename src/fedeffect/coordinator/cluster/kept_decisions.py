@@ -18,6 +18,7 @@ from fedeffect.coordinator.state import earlier_decisions
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import Home, write_file
+from fedeffect.ledger import View
 from fedeffect.support.disk import sync_path
 
 log = logging.getLogger(__name__)
@@ -29,11 +30,11 @@ class HomeDecisions:
         self._folder = self._record / "decisions"
         self._earlier = self._record / "withdrawals.json"
 
-    def read(self) -> list[SiteDecision]:
+    def read(self, view: View) -> list[SiteDecision]:
         found: list[SiteDecision] = []
         for path in (*sorted(self._folder.glob("*.json")), self._earlier):
             try:
-                found += self._entries_in(path)
+                found += self._entries_in(path, view)
             except FileNotFoundError:
                 pass
             except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -42,9 +43,9 @@ class HomeDecisions:
                     path.replace(path.with_suffix(".damaged"))
         return found
 
-    def _entries_in(self, path: Path) -> list[SiteDecision]:
+    def _entries_in(self, path: Path, view: View) -> list[SiteDecision]:
         if path == self._earlier:
-            return earlier_decisions.in_home(path.read_bytes())
+            return earlier_decisions.in_home(path.read_bytes(), view)
         if not sha256(content := path.read_bytes()).startswith(path.stem):
             raise msgspec.DecodeError("it does not have the hash that names it")
         return msgspec.json.decode(content, type=list[SiteDecision])

@@ -93,6 +93,8 @@ class DecisionService:
         await self._catch_up()
         log = self._roster.log(site)
         if log.standing("withdrawal"):
+            if protocol < api.PROTOCOL:  # it might repeat the news as a withdrawal of its own, for ever
+                raise Denied(409, f"{site} has withdrawn. It can rejoin once it is upgraded.")
             return False
         self.check_lease(site, lease or ("" if self._roster.lease(site).node else None))
         if removals := log.standing("removal"):

@@ -30,7 +30,7 @@ def in_ledger(view: View) -> list[SiteDecision]:
     found = []
     for site, key in {key.split("/")[1]: key for key in view.keys(records.SITES)}.items():
         last = _decode(value := view.get(key) or b"{}")
-        last.digest = sha256(key.encode() + value)[:16]
+        last.digest = _digest(key, value)
         history = view.scan(f"{records.SITES}{site}/") if last.withdrawn else []
         for earlier in (_decode(record) for _, record in history):
             if not earlier.withdrawn and last.left_at in (earlier.left_at, *earlier.left_before):
@@ -39,12 +39,18 @@ def in_ledger(view: View) -> list[SiteDecision]:
     return found
 
 
-def in_home(content: bytes) -> list[SiteDecision]:
+def in_home(content: bytes, view: View) -> list[SiteDecision]:
+    """Those that the ledger lacks. It knows better what became of the rest: the home may have been down."""
     found = []
     for site, kept in msgspec.json.decode(content, type=dict[str, _Stored]).items():
-        kept.withdrawn = True
-        found += _entries(site, kept)
+        if all(_digest(*record) != kept.digest for record in view.scan(f"{records.SITES}{site}/")):
+            kept.withdrawn = True
+            found += _entries(site, kept)
     return found
+
+
+def _digest(key: str, value: bytes) -> str:
+    return sha256(key.encode() + value)[:16]
 
 
 def _entries(site: str, stored: _Stored) -> list[SiteDecision]:
