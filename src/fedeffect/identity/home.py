@@ -73,6 +73,11 @@ class Home:
     def renewals_file(self) -> Path:
         return self.keys / "renewals.toml"
 
+    @property
+    def granted_file(self) -> Path:
+        """The names of the coordinators in the last grant, which a person has accepted."""
+        return self.keys / "granted-coordinators"
+
     def revoked(self) -> set[str]:
         """The marks of the revoked certificates that this home has been told of."""
         return marks_of(
@@ -141,6 +146,7 @@ class Home:
         if knows_later := own and own.revision > grant.network.revision:
             self.check_generation(granted)
             self._check_host(grant, granted.identity)
+        write_file(self.granted_file, "\n".join(grant.network.by_name).encode())
         if grant.revoked:
             self.keep_revoked(grant.revoked)
         if not knows_later:

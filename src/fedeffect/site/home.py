@@ -132,6 +132,12 @@ class SiteHome(Home):
         source = self.settings().source
         return replace(source, path=source.path and str(self.path.absolute() / source.path))
 
+    def granted_coordinators(self) -> set[str]:
+        """Releases up to 0.5.0 did not note them, so theirs are known only while the list is unchanged."""
+        if not (network := self.network()).revision:
+            return {*network.by_name}
+        return {*self.granted_file.read_text("utf-8").splitlines()} if self.granted_file.exists() else set()
+
     def policy(self) -> Policy:
         return read_policy(self.policy_file)
 

@@ -26,16 +26,18 @@ Kind = Literal[
     "policy",
     "seating",
     "rejection",
+    "endorsement",
     "removal",
     "return",
     "doubt",
     "machine",
     "era",
 ]
-"""A hospital makes the first five. A `seating` holds the coordinators that it seals its sums to. A
-`rejection` is named `rejection/STUDY`, and stands for good. A `removal` is an operator's, and a `return` is
-the registration that ends it. A `doubt` says that entries may have been lost. It stands until a rejoining,
-or, if a restore raised it, until the `return` by which the coordinators say that none was.
+"""A hospital makes the first six. A `seating` holds the coordinators that it seals its sums to. A `rejection`
+is named `rejection/STUDY`, and stands for good. An `endorsement` ends again, under a new authority, what was
+ended under the last. A `removal` is an operator's, and a `return` is the registration that ends it.
+A `doubt` says that entries may have been lost. It stands until a rejoining, or, if a restore raised it, until
+the `return` by which the coordinators say that none was.
 The last two are the coordinators' notes of where a log has been, and are kept beside it."""
 
 RESTORE = "restore/"

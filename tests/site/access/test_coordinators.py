@@ -182,3 +182,45 @@ def test_only_a_policy_that_says_so_seals(tmp_path):
     new = read_policy(path)
     policies = old, Policy(), new.within(old), new, open_policy()
     assert [each.release.limits("v", b"").seals for each in policies] == [False, False, False, True, True]
+
+
+@pytest.mark.parametrize("studied", [False, True])
+def test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital(deployed, tmp_path, studied):
+    authority, site, grown = (
+        Authority(deployed.folder / "authority"),
+        Identity("site", "new"),
+        deployed.home.network(),
+    )
+    write_toml(authority.path / "network.toml", Network("test", grown.coordinators[:1]))
+    (home := SiteHome(authority.enrol(tmp_path / "new", site).path)).configure(
+        Source(path="t.csv"), open_policy()
+    )
+    if studied:
+        assert "fewer than 3" in Coordinators(home).objection(deployed.committee("a"))
+    write_toml(authority.path / "network.toml", home.learn(replace(grown, revision=1)))
+    if not studied:
+        assert "have changed" in Coordinators(home).objection(deployed.committee("abc"))
+
+    for name, entries in (("standby", BookStore(home).read().entries), ("newcomer", ())):
+        later = SiteHome(authority.enrol(tmp_path / name, site).path)
+        later.configure(Source(path="t.csv"), open_policy())
+        BookStore(later).learn(Exchanged(entries=entries))
+        assert bool(Coordinators(later).objection(deployed.committee("abc"))) == (name == "standby")
+
+
+def test_a_damaged_acceptance_is_not_taken_for_none(deployed):
+    assert deployed.objection(deployed.committee("abc")) is None
+    before, mark, after = deployed.home.decisions_file.read_text().partition('"signature": "M')
+    deployed.home.decisions_file.write_text(before + mark.replace("M", "L") + after)
+    assert BookStore(deployed.home).is_silent()
+
+
+def test_what_a_hospital_had_ended_or_accepted_outlasts_a_change_of_authority(deployed, tmp_path):
+    assert deployed.objection(deployed.committee("abc")) is None
+    (store := BookStore(deployed.home)).withdraw()
+    store.rejoin()
+    accepted, new = store.seatings(), Authority.create(tmp_path / "new", deployed.home.network())
+    new.enrol(deployed.home.path, Identity("site", "site"))
+    standby = BookStore(SiteHome(new.enrol(tmp_path / "standby", Identity("site", "site")).path))
+    standby.learn(Exchanged(entries=store.carry_over().entries))
+    assert not standby.is_withdrawn() and standby.seatings() == store.seatings() == accepted

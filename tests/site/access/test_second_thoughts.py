@@ -11,6 +11,7 @@ from fedeffect.cli.site import held, log, reject
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.study.model import Question
+from fedeffect.wire.committee import Committee
 from tests.site.harness import Hospital, question, until
 
 
@@ -125,3 +126,12 @@ async def test_a_study_that_waits_until_the_site_may_seal_is_named(tmp_path):
         await until(lambda: operator.waiting_to_seal(site.home.path))
         said = CliRunner().invoke(held, ["--home", str(site.home.path)]).output
         assert "small" in said and "seal" in said
+
+
+async def test_an_acceptance_on_a_stopped_standby_ends_the_one_that_it_had_not_seen(tmp_path, monkeypatch):
+    monkeypatch.setattr(operator.Coordinators, "_fault", lambda *_: None)
+    async with Hospital(tmp_path) as site:
+        standby = shutil.copytree(site.home.path, tmp_path / "standby")
+        for home in (site.home.path, standby):
+            assert await asyncio.to_thread(operator.accept_coordinators, home, Committee(), [])
+        assert len(site.script.log.entries) == 2 and len(site.script.log.standing("seating")) == 1

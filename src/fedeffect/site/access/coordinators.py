@@ -1,9 +1,9 @@
 """The coordinators that a hospital seals its sums to. A majority of them, acting together, could read those.
 
-The first list is accepted if it has three or more, all certified by the network's authority and all in the
-site's list of addresses. A coordinator may then renew its key. Any other change waits for the hospital, and
-the site protects its own sums meanwhile, if it has the patients for that. Each acceptance is in the
-hospital's log, so a standby keeps to it.
+The first list is accepted if all of it is certified by the network's authority, and it is the list in the
+site's grant. A coordinator may then renew its key. Any other change waits for the hospital, and the site
+protects its own sums meanwhile, if it has the patients for that. Each acceptance is in the hospital's log, so
+a standby keeps to it.
 """
 
 from collections.abc import Collection
@@ -39,7 +39,7 @@ class Coordinators:
 
     def accepted(self) -> Seating | None:
         """The latest, if machines that were out of touch have accepted different ones."""
-        standing = self._seatings(ended_too=False)
+        standing = self._seatings()
         return standing[-1] if standing else None
 
     async def fetch(self) -> Committee:
@@ -59,10 +59,14 @@ class Coordinators:
         """Why the site may not seal to this committee, if it may not."""
         if self._home.settings().local_network:
             return None if committee.seats else "no coordinator has a key yet"
-        if fault := self._fault(committee):
+        fault, given = self._fault(committee), self._home.granted_coordinators()
+        seating, standing = Seating.of(committee), self._seatings()
+        is_first = not self._decisions.read().log.standing("seating")
+        if is_first and 0 < len(given) < LEAST_COORDINATORS:  # so a standby with a later grant asks too
+            self._decisions.accept_seating(msgspec.json.encode(Seating({})))
+        if fault:
             return fault
-        seating, standing = Seating.of(committee), self._seatings(ended_too=False)
-        if not standing and seating.seats.keys() == self._home.network().by_name.keys():
+        if is_first and seating.seats.keys() == given:
             self._decisions.accept_seating(msgspec.json.encode(seating))
         elif not standing or any(each != seating for each in standing):
             return "the coordinators have changed; see `fedeffect site coordinators`"
@@ -71,11 +75,12 @@ class Coordinators:
     def expects_to_seal(self) -> bool:
         """False in a deployed network that has never had enough coordinators."""
         has_enough = len(self._home.network().coordinators) >= LEAST_COORDINATORS
-        return has_enough or self._home.settings().local_network or self.accepted() is not None
+        return (
+            has_enough or self._home.settings().local_network or any(each.seats for each in self._seatings())
+        )
 
-    def _seatings(self, *, ended_too: bool) -> list[Seating]:
-        contents = self._decisions.seatings(ended_too=ended_too)
-        return [msgspec.json.decode(content, type=Seating) for content in contents]
+    def _seatings(self) -> list[Seating]:
+        return [msgspec.json.decode(content, type=Seating) for content in self._decisions.seatings()]
 
     def _fault(self, committee: Committee) -> str | None:
         if len(set(committee.names.values())) < max(LEAST_COORDINATORS, len(committee.seats)):

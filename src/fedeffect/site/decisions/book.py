@@ -27,6 +27,8 @@ class Book:
     stays_out: bool = False
     """It had withdrawn, and found a rejoining as it started. This disk may be old, and have lost a later
     withdrawal that the network never heard of."""
+    root: str = ""
+    """The authority's certificate, against which the entries were last checked."""
 
     @cached_property
     def log(self) -> Log:
@@ -62,6 +64,22 @@ class Book:
             return self
         unproved = [id for id, entry in news.items() if entry.ends and not signer.is_hospitals(entry)]
         return replace(self, entries=(*self.entries, *news.values()), unproved=(*self.unproved, *unproved))
+
+    def under(self, signer: Signer) -> "Book":
+        """Signs again what was proved under an earlier authority, which a new machine could not check."""
+        if self.root == signer.root or not self.entries or not signer.is_whole:
+            return self
+        log, former = self.log, replace(signer, root=self.root or signer.root)
+        old = {id: entry for id, entry in log.entries.items() if not signer.is_hospitals(entry)}
+        book = replace(self, root=signer.root, unproved=tuple(id for id in self.unproved if id in old))
+        if ends := {name for id, entry in old.items() if id not in self.unproved for name in entry.ends}:
+            name = f"endorsement/{log.digest}"
+            entry = Decision(kind="endorsement", name=name, number=log.next_number, ends=tuple(sorted(ends)))
+            book = book.learn(signer, [signer.signed(entry)])
+        match log.standing("seating"):
+            case [seating] if seating.id in old and former.is_hospitals(seating):
+                book = book.accept_seating(signer, log.digest, seating.content)
+        return book
 
     def exchanged(self, signer: Signer, reply: Exchanged, node: str, *, is_news: bool) -> "Book":
         """Takes in a reply. If it `is_news`, its entries reached the network while this `node` ran.

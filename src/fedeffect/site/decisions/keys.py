@@ -23,6 +23,11 @@ class Signer:
     certificate: str
     root: str
 
+    @property
+    def is_whole(self) -> bool:
+        """False while a grant is half installed."""
+        return self.is_hospitals(self.signed(Decision(kind="endorsement", name="trial")))
+
     def signed(self, entry: Decision) -> Decision:
         signature = pki.signature(_PURPOSE + entry.id.encode(), self.key)
         return replace(entry, certificate=pki.to_der(self.certificate), signature=signature)

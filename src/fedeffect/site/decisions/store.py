@@ -9,26 +9,38 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
+from fedeffect.exact.message import sha256
 from fedeffect.identity.home import read_certificate, read_key, write_file
 from fedeffect.site.access.policy import Policy, write_policy
 from fedeffect.site.decisions import earlier
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.home import SiteHome
-from fedeffect.support.caching import cached_property
 from fedeffect.wire.decisions import Decision, Exchanged
+
+
+def _decoded(content: bytes) -> Book:
+    """Release 0.5.0 wrote no checksum."""
+    fields = msgspec.json.decode(content, type=dict[str, object])
+    if fields.pop("checksum", None) not in (None, sha256(msgspec.json.encode(fields))):
+        raise msgspec.DecodeError("it does not match its checksum")
+    return msgspec.json.decode(content, type=Book)
 
 
 class BookStore:
     def __init__(self, home: SiteHome) -> None:
         self._home = home
         self._last: tuple[bytes, Book] | None = None
+        self._known_signer: tuple[list[bytes], Signer] | None = None
 
-    @cached_property
+    @property
     def _signer(self) -> Signer:
-        keys = self._home.keys
-        certificate = read_certificate(keys / "certificate.pem")
-        return Signer(read_key(keys / "key.pem"), certificate, read_certificate(keys / "members.pem"))
+        """A grant may be accepted while a node runs."""
+        key, *certificates = (self._home.keys / f"{name}.pem" for name in ("key", "certificate", "members"))
+        contents = [path.read_bytes() for path in (key, *certificates)]
+        if (known := self._known_signer) is None or known[0] != contents:
+            known = self._known_signer = contents, Signer(read_key(key), *map(read_certificate, certificates))
+        return known[1]
 
     def read(self) -> Book:
         """A damaged file may have held a withdrawal that the network never heard of, so it is a doubt."""
@@ -39,7 +51,7 @@ class BookStore:
         last = self._last
         if last is None or last[0] != content:
             try:
-                book = msgspec.json.decode(content, type=Book)
+                book = _decoded(content)
             except (msgspec.DecodeError, UnicodeDecodeError):
                 book = Book((Decision(kind="doubt", name=f"damage/{secrets.token_hex(8)}"),))
             last = self._last = content, book
@@ -67,11 +79,11 @@ class BookStore:
     def accept_seating(self, content: bytes) -> None:
         self._change(lambda book: book.accept_seating(self._signer, secrets.token_hex(8), content))
 
-    def seatings(self, *, ended_too: bool) -> list[bytes]:
-        """Oldest first. One that the hospital has not signed is none of its own."""
-        log = self.read().log
-        entries = log.entries.values() if ended_too else log.standing("seating")
-        return [e.content for e in entries if e.kind == "seating" and self._signer.is_hospitals(e)]
+    def seatings(self) -> list[bytes]:
+        """Those that stand, oldest first. One that the hospital has not signed is none of its own."""
+        return [
+            each.content for each in self.read().log.standing("seating") if self._signer.is_hospitals(each)
+        ]
 
     def learn(self, reply: Exchanged, node: str = "", *, is_news: bool = False) -> Book:
         return self._change(lambda book: book.exchanged(self._signer, reply, node, is_news=is_news))
@@ -119,7 +131,7 @@ class BookStore:
             before = book = self.read()
             if files := earlier.files(self._home):
                 book = earlier.carried(self._home, book, self._signer)
-            book = change(book)
+            book = change(book.under(signer := self._signer)).under(signer)
             if book != before:
                 self._write(book)
             for file in files:
@@ -129,6 +141,7 @@ class BookStore:
 
     def _write(self, book: Book) -> None:
         fields = {field.name: getattr(book, field.name) for field in dataclasses.fields(book)}
+        fields["checksum"] = sha256(msgspec.json.encode(fields))
         write_file(self._home.decisions_file, msgspec.json.format(msgspec.json.encode(fields)))
 
     @contextmanager
