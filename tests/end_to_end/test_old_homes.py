@@ -222,8 +222,8 @@ def restore_alone(machines, backup):
         confirm(machines)
 
 
-def confirm(machines):
-    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
+def confirm(machines, name="c1"):
+    eventually(lambda: ask(machines, name, "/v1/health")[0] == 200)
     machines.follow("fedeffect network confirm --authority authority --home operator")
 
 
@@ -363,6 +363,26 @@ def test_whoever_only_read_from_an_old_disk_does_not_stop_the_latest_one(stack, 
     Path("latest").rename("c1/data")
     machines.start("c1")
     assert status_with(machines, KeptMark(Home(Path("bo"))).text) == ask(machines, "c1", waiting)[0] == 200
+
+
+def test_the_coordinators_keep_their_seats_through_a_restore_from_before_they_changed(stack):
+    def seats():
+        return machines.operator.call(routes.COMMITTEE).names
+
+    machines = Machines(stack, ["c1"])
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    grow(machines, "c2")
+    machines.await_coordinators("c1", "c2")
+    eventually(lambda: len(seats()) == 2)
+    machines.follow("fedeffect network shrink c1 --authority authority --home operator")
+    eventually(lambda: seats() == {1: "c2"})
+    for name in ("c1", "c2"):
+        machines.kill(name)
+    shutil.rmtree("c2/data")
+    machines.follow("fedeffect coordinator restore monday --home c2")
+    machines.start("c2")
+    confirm(machines, "c2")
+    assert seats() == {1: "c2"}
 
 
 def opens(port, path, context):

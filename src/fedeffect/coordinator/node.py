@@ -23,6 +23,7 @@ from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.cluster.renewer import Renewer
 from fedeffect.coordinator.cluster.salvage import salvage
+from fedeffect.coordinator.cluster.seats import KeptSeat
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.compute.workers import Workers
 from fedeffect.coordinator.replica import Coordinator
@@ -155,6 +156,7 @@ async def _start(
         settings=settings,
         calendar=time.time,
         key_pair=key_pair_of(home),
+        kept_seat=KeptSeat(home),
     )
     record, book = HomeRecord(home, coordinator.components), AddressBook(home, settings, store)
     renewer, address = Renewer(home, coordinator), (settings.listen or me.host, me.port)

@@ -10,7 +10,7 @@ from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.cluster.restores import Restores
-from fedeffect.coordinator.cluster.seats import KeyPair, Seats
+from fedeffect.coordinator.cluster.seats import KeptSeat, KeyPair, Seats
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.ages import AgeKeeper
@@ -51,6 +51,7 @@ class Coordinator:
         settings: Settings,
         calendar: Callable[[], float],
         key_pair: KeyPair | None = None,
+        kept_seat: KeptSeat | None = None,
     ) -> None:
         answer_store = AnswerStore(answer_log, self._on_answer)
         ledger_cache = LedgerCache(ledger, answer_store.entries, self._on_stage)
@@ -59,7 +60,7 @@ class Coordinator:
             ledger, calendar, lambda: compute.fault or self.keeper.fault, presence.link
         )
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
-        seats = Seats(ledger, key_pair)
+        seats = Seats(ledger, key_pair, kept_seat)
         opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster, self.gossip)
         stages = Stages(ledger, compute, opener, ledger_cache.roster)
         self.components = Components(

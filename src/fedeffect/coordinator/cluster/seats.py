@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
+from fedeffect.identity.home import Home, write_file
 from fedeffect.ledger import Ledger, Unavailable, View
+from fedeffect.wire.api import Count
 from fedeffect.wire.committee import Committee, EnvelopeKey
 
 log = logging.getLogger(__name__)
@@ -25,29 +27,48 @@ class KeyPair(NamedTuple):
     public: EnvelopeKey
 
 
-def seated(committee: Committee, own: EnvelopeKey, voters: Sequence[str]) -> Committee:
+def seated(
+    committee: Committee, own: EnvelopeKey, voters: Sequence[str], former: int | None = None
+) -> Committee:
     """The committee with this voter's key, and without those who no longer vote.
 
     Whoever stays keeps a seat, since another seat would show it more of a repeated study's seeds. A newcomer
-    prefers its place among the voters, so that the order in which they start does not matter.
+    prefers its place among the voters, so that the order in which they start does not matter. One that a
+    restore has unseated prefers its `former` seat, which is the one that the hospitals accepted.
     """
     if own.name not in voters:
         return committee
     seats = {seat: each for seat, each in committee.seats.items() if each.name in voters}
     held = [seat for seat, each in seats.items() if each.name == own.name]
     free = (seat for seat in count() if seat not in seats)
-    place = voters.index(own.name)
+    place = voters.index(own.name) if former is None else former
     seat = held[0] if held else next(free) if place in seats else place
     if not held or replace(seats[seat], signature=own.signature) != own:
         seats[seat] = own
     return Committee(dict(sorted(seats.items())))
 
 
+class KeptSeat:
+    """This coordinator's last seat, in its home. If that is lost, hospitals may have to accept it again."""
+
+    def __init__(self, home: Home) -> None:
+        self._path = home.path / "record" / "seat"
+        self.seat: int | None = None
+        with suppress(OSError, msgspec.DecodeError):
+            self.seat = msgspec.json.decode(self._path.read_bytes(), type=Count)
+
+    async def keep(self, seat: int) -> None:
+        if seat != self.seat:
+            with suppress(OSError):
+                await asyncio.to_thread(write_file, self._path, msgspec.json.encode(seat))
+                self.seat = seat
+
+
 class Seats:
     """A coordinator with no `key_pair` takes no seat, and gives no shares."""
 
-    def __init__(self, ledger: Ledger, key_pair: KeyPair | None) -> None:
-        self._ledger, self.key_pair = ledger, key_pair
+    def __init__(self, ledger: Ledger, key_pair: KeyPair | None, kept: KeptSeat | None = None) -> None:
+        self._ledger, self.key_pair, self._kept = ledger, key_pair, kept
         self._number, self._stored = 0, Committee()
         self.committee = Committee()
         """As of the last look."""
@@ -60,6 +81,9 @@ class Seats:
                 self._read(ledger_cache.view)
                 if self._wanted() != self._stored:
                     await self.take()
+                for seat, name in self._stored.names.items():
+                    if self._kept and name == self.key_pair.public.name:
+                        await self._kept.keep(seat)
             await asyncio.sleep(LOOK_S)
 
     async def take(self) -> None:
@@ -79,7 +103,8 @@ class Seats:
     def _wanted(self) -> Committee:
         if self.key_pair is None:
             return self._stored
-        return seated(self._stored, self.key_pair.public, self._ledger.mesh.voters)
+        former = self._kept.seat if self._kept else None
+        return seated(self._stored, self.key_pair.public, self._ledger.mesh.voters, former)
 
     def _read(self, view: View) -> None:
         for key, value in view.scan(records.COMMITTEES, limit=1, reverse=True):
