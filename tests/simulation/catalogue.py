@@ -2,6 +2,7 @@
 
 from tests.simulation import (
     decision_scenario,
+    farewell_scenario,
     growth_scenario,
     ledger_scenarios,
     list_scenario,
@@ -17,6 +18,7 @@ SCENARIOS = {
     "storm": (ledger_scenarios.storm, (3, 3, 3, 5)),
     "nuisance": (ledger_scenarios.nuisance, (3, 3, 5)),
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
+    "farewells": (farewell_scenario.farewells, (3, 3, 5)),
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
     "resize": (resize_scenario.resize, (5,)),

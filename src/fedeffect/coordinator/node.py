@@ -125,6 +125,7 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
             await stop.wait()
             for task in running:
                 task.cancel()
+        await store.membership.take_leave()
 
 
 async def _after_restating(record: HomeRecord, coordinator: Coordinator) -> None:

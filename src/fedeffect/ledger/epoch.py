@@ -40,6 +40,30 @@ class Epoch(Struct, frozen=True):
         return [name for name in self.members if name in self.voters]
 
 
+class Farewell(Struct, frozen=True):
+    """The last `state` of a store whose replica has stopped in order, as its `keepers` hold it in memory.
+
+    With that replica they are a bare majority, so one of them seals every epoch that is agreed later, and
+    learns if another run of the replica has taken part since. journal/farewells.md has the argument.
+    """
+
+    name: str
+    ticket: str
+    state: bytes
+    keepers: tuple[str, ...]
+    voters: tuple[str, ...]
+    heir: str = ""
+    """The ticket of the next run, once the keeper has sealed an epoch with it."""
+
+    def after(self, proposal: Epoch) -> "Farewell | None":
+        """What a keeper still knows once it has sealed the proposal."""
+        if proposal.voters not in ((), self.voters):
+            return None
+        if (ticket := proposal.members.get(self.name, self.ticket)) in (self.ticket, self.heir):
+            return self
+        return None if self.heir else replace(self, heir=ticket)
+
+
 class Standing(Struct, frozen=True):
     """The state of a replica's store, from which a new epoch's sources are chosen."""
 
@@ -61,6 +85,9 @@ class Standing(Struct, frozen=True):
     """Its ledger was begun under the present authority. One that was not may still be this network's."""
     listed: bool = False
     """It holds this network's list of replicas, so it has served under the present authority."""
+    found_as: bytes = b""
+    """The state of the store when this run opened it."""
+    farewells: tuple[Farewell, ...] = ()
 
     @property
     def claim(self) -> tuple[bool, bool]:
@@ -100,6 +127,23 @@ def majority(replicas: int) -> int:
     return replicas // 2 + 1
 
 
+def _with_heirs(witnesses: Mapping[str, Standing]) -> dict[str, Standing]:
+    """Trusts the first run after an orderly stop, if all the keepers say that it found the store as left."""
+
+    def is_heir(name: str, run: Standing) -> bool:
+        said = {
+            keeper: (each.ticket, each.keepers)
+            for keeper, witness in witnesses.items()
+            for each in witness.farewells
+            if (each.name, each.state) == (name, run.found_as) and each.heir in ("", run.ticket)
+        }
+        return any(all(said.get(keeper) == word for keeper in word[1]) for word in said.values())
+
+    return {
+        name: replace(run, trusted=True) if is_heir(name, run) else run for name, run in witnesses.items()
+    }
+
+
 def sources(
     witnesses: Mapping[str, Standing],
     veterans: Collection[str],
@@ -115,6 +159,7 @@ def sources(
     A store of few voters can vouch for itself, however old or foreign it is. So no replica that is `heard`
     may be its rival, and with no trusted majority all the `needed` and the `veterans` must witness.
     """
+    witnesses = _with_heirs(witnesses)
     latest = {
         voters: _verdict(voters, witnesses)
         for voters in sorted({witness.voters for witness in witnesses.values()})
@@ -254,7 +299,7 @@ def agree(proposal: Epoch, witnesses: Mapping[str, Standing], names: tuple[str, 
     """The epoch whose first records come from these of the witnesses."""
     store = witnesses[names[0]]
     timeline = store.timeline
-    if not _is_vouched_for(names[0], witnesses):
+    if not _is_vouched_for(names[0], _with_heirs(witnesses)):
         own = [
             each
             for n, each in witnesses.items()

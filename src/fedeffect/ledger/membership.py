@@ -11,7 +11,7 @@ from functools import partial
 
 from fedeffect.ledger import elections
 from fedeffect.ledger import epoch as rules
-from fedeffect.ledger.epoch import Epoch, Heartbeat, Standing
+from fedeffect.ledger.epoch import Epoch, Farewell, Heartbeat, Standing
 from fedeffect.ledger.errors import Unavailable
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.seams import Disk, Request
@@ -65,6 +65,13 @@ class Begin(Request[None], frozen=True):
     epoch: Epoch
 
 
+class Leave(Request[None], frozen=True):
+    """Says that a member of the epoch with this nonce has stopped for good."""
+
+    nonce: str
+    farewell: Farewell
+
+
 class Membership:
     def __init__(
         self, mesh: Mesh, store: Store, disk: Disk, serve: Callable[[Epoch], Awaitable[None]]
@@ -88,6 +95,7 @@ class Membership:
         mesh.serve(Greet, self._greet)
         mesh.serve(Seal, self._seal)
         mesh.serve(Begin, self._begin)
+        mesh.serve(Leave, lambda ask: disk(store.keep, ask.nonce, ask.farewell))
 
     def start(self) -> None:
         self._mesh.tasks.spawn(self._mesh.with_each(lambda: self._mesh.known, self._listen))
@@ -280,6 +288,27 @@ class Membership:
 
     # Taking part
 
+    async def take_leave(self) -> None:
+        """Ends this run's part for good, and leaves the state of its store with others, if they answer."""
+        mesh, epoch, self.held = self._mesh, self.epoch, True
+        if epoch is None or mesh.name not in epoch.voters or not (needed := epoch.majority - 1):
+            return
+
+        def allies(replies: dict[str, Heartbeat]) -> tuple[str, ...]:
+            return tuple(name for name, heartbeat in replies.items() if heartbeat.caught_up_in(epoch))
+
+        others = [name for name in epoch.voting if name != mesh.name]
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(SILENCE_S):
+                replies = await mesh.gather(
+                    others, lambda name: mesh.ask(name, Greet()), lambda r: len(allies(r)) >= needed
+                )
+                keepers, state = allies(replies)[:needed], await self._disk(self._store.leave, epoch.nonce)
+                leave = Leave(
+                    epoch.nonce, Farewell(mesh.name, self._store.ticket, state, keepers, epoch.voters)
+                )
+                await mesh.gather(keepers, lambda name: mesh.ask(name, leave), lambda r: len(r) == needed)
+
     async def _seal(self, request: Seal) -> Standing:
         """Shielded from cancellation, since sealing a new epoch must always end our part in the old one."""
         if request.epoch.nonce == self._store.nonce:
@@ -289,11 +318,14 @@ class Membership:
     async def _move_fence(self, request: Seal) -> Standing:
         epoch = request.epoch
         ticket = epoch.members.get(self._mesh.name)
+
+        def seal() -> Standing:
+            self._store.review_farewells(epoch)
+            return self._store.seal(epoch.number, epoch.nonce, ticket, request.straight_from)
+
         self._busy += 1
         try:
-            return await self._disk(
-                self._store.seal, epoch.number, epoch.nonce, ticket, request.straight_from
-            )
+            return await self._disk(seal)
         finally:
             self._busy -= 1
             if self._part and self._latest and self._latest.number < self._store.sealed:

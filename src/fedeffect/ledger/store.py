@@ -9,7 +9,7 @@ from operator import xor
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from fedeffect.ledger.epoch import Standing
+from fedeffect.ledger.epoch import Epoch, Farewell, Standing
 from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.inspection import stored_sums
 from fedeffect.ledger.record import RELEASE, Record, bucket_of, fingerprint_of
@@ -66,6 +66,9 @@ class Store:
             raise StoreDamaged
         self._base_sums = self._sums
         self.origin = msgpack.decode(origin, type=Origin) if origin else Origin()
+        self._found_as = self._state()
+        self._farewells: tuple[Farewell, ...] = ()
+        self._has_left = False
 
     def standing(self) -> Standing:
         trusted, installed, origin = self.trusted, self.installed, self.origin  # the reverse of `install`
@@ -83,7 +86,28 @@ class Store:
             seals,
             native,
             self.listed,
+            self._found_as,
+            self._farewells,
         )
+
+    def _state(self) -> bytes:
+        return fingerprint_of(
+            msgpack.encode((self.sealed, self.installed, self.origin, [*map(hex, self._sums)]))
+        )
+
+    def leave(self, nonce: str) -> bytes:
+        """Refuses every epoch from now on, and gives the state that the next run should find."""
+        self.check_installed(nonce)
+        self.nonce, self._has_left = None, True
+        return self._state()
+
+    def keep(self, nonce: str, farewell: Farewell) -> None:
+        """Only in the epoch that the other has left, so that this store sees the seals of all later ones."""
+        self.check_installed(nonce)
+        self._farewells = *(each for each in self._farewells if each.name != farewell.name), farewell
+
+    def review_farewells(self, proposal: Epoch) -> None:
+        self._farewells = tuple(filter(None, (each.after(proposal) for each in self._farewells)))
 
     def progress(self) -> tuple[int, int, int]:
         """It only ever grows."""
@@ -148,7 +172,7 @@ class Store:
         if nonce != self.nonce:
             if straight_from:
                 self.check_installed(straight_from)
-            if number <= self.sealed or ticket != self.ticket:
+            if number <= self.sealed or ticket != self.ticket or self._has_left:
                 raise Unavailable("the epoch is too old, or was meant for an earlier run")
             with self._transaction(number, self.installed, self.origin.sealing(nonce)):
                 pass

@@ -121,8 +121,8 @@ class HealthMonitor:
         missing = [name for name in mesh.voters if name not in heard]
         if missing and len(heard) == mesh.majority:
             yield (
-                f"Do not restart {' or '.join(heard)}. The network would then stop until you have "
-                f"started or replaced {' and '.join(missing)}."
+                f"Do not restart {' or '.join(heard)} unless you must. If one crashes, the network stops "
+                f"until you have started or replaced {' and '.join(missing)}."
             )
         for name, (_, report) in sorted(self._reports.items()):
             if report.warning:

@@ -1,0 +1,48 @@
+"""Orderly stops beside dead and cut-off replicas, while a minority of disks go back to earlier stops."""
+
+import asyncio
+from contextlib import suppress
+from itertools import permutations
+
+from fedeffect.ledger import MissingFile, Unavailable
+from tests.simulation.ledger_scenarios import Clients, eventually
+
+
+async def stop_in_order(machine):
+    if run := machine.run:
+        await run.mesh.tasks.spawn(run.ledger.membership.take_leave())
+    machine.crash()
+
+
+def cut_off(world, *names):
+    world.network.cut.clear()
+    world.network.cut.update(pair for pair in permutations(world.machines, 2) if len({*pair} & {*names}) == 1)
+
+
+async def farewells(world):
+    clients, random, machines = Clients(world), world.random, list(world.machines.values())
+    world.boot_all()
+    await world.all_serving(5)
+
+    async def attempt(action, run):
+        with suppress(Unavailable, MissingFile):
+            await action(run)
+
+    for _ in range(25):
+        machine = random.choice(machines)
+        if random.random() < 0.7:
+            await stop_in_order(machine)
+            machine.images.append(machine.image())
+        else:
+            machine.crash()
+            if sum(each.damaged or each is machine for each in machines) < world.majority:
+                machine.load(random.choice(machine.images[-2:]))
+        cut_off(world, *random.sample(list(world.machines), random.randrange(world.majority)))
+        machine.boot()
+        await asyncio.sleep(random.choice([0.3, 3, 3]))
+        for each in machines:
+            each.run.mesh.tasks.spawn(attempt(random.choice([clients.create, clients.read]), each.run))
+        await asyncio.sleep(random.choice([0.003, 0.3]))
+    cut_off(world)
+    for machine in machines:
+        await eventually(world, machine, clients.audit, 15)
