@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+from fedeffect.site.home import RecordLost
 from fedeffect.site.release.release_log import LogBroken, ReleaseLog, read_log
 
 
@@ -55,3 +56,12 @@ def test_an_append_that_fails_leaves_the_chain_whole(path, monkeypatch):
             log.append("summary", b"never sent", "fit")
     log.append("summary", b"x" * 40, "fit")
     assert [entry.bytes for entry in read_log(path)] == [10, 20, 30, 40]
+
+
+def test_a_longer_log_that_is_copied_over_the_open_one_is_left_whole(path):
+    log = ReleaseLog(rebuilt := path.with_name("rebuilt"))
+    log.append("poll", b"{}", "")
+    rebuilt.write_bytes(path.read_bytes())
+    with pytest.raises(RecordLost):
+        log.append("poll", b"{}", "")
+    assert rebuilt.read_bytes() == path.read_bytes()

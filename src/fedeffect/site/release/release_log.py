@@ -68,6 +68,7 @@ class ReleaseLog:
         self.time_when_opened = entry.time if entry else None
         """The time of the entry that was then the last."""
         self.head = Head(size, sha256(last) if last else "")
+        self._is_unfinished = os.fstat(self._file).st_size > size
         sync_path(path.parent)
 
     def append(
@@ -124,10 +125,14 @@ class ReleaseLog:
             raise RecordLost(f"{self.path} was removed, replaced or cut short")
         # Anything past the last whole entry is an append that failed, so its message was never sent.
         if state.st_size > self.head.size:
+            if not self._is_unfinished:
+                raise RecordLost(f"{self.path} was overwritten")
             os.ftruncate(self._file, self.head.size)
+        self._is_unfinished = True
         with os.fdopen(self._file, "ab", closefd=False) as file:
             file.writelines(lines)
         os.fsync(self._file)
+        self._is_unfinished = False
         self._number, self.head = number, Head(size, previous)
 
     def close(self) -> None:
