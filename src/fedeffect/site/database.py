@@ -2,15 +2,17 @@
 
 import fcntl
 import os
+import re
 import sqlite3
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+from fedeffect.site import checksums
 from fedeffect.site.home import RecordLost
 from fedeffect.support.sqlite import keeps_log
 
@@ -32,6 +34,7 @@ PRAGMA user_version = {FORMAT};
 COMMIT;
 """
 _ADDED = """
+CREATE TABLE IF NOT EXISTS checksums (name TEXT PRIMARY KEY, sum INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, study TEXT, log_bytes INTEGER, log_line TEXT);
 CREATE TABLE IF NOT EXISTS spending (
     key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
@@ -45,6 +48,8 @@ CREATE TABLE IF NOT EXISTS accounted_until AS
     SELECT CASE WHEN EXISTS (SELECT 1 FROM bodies) THEN NULL ELSE 0 END AS at;
 CREATE TABLE IF NOT EXISTS log_head (one INTEGER PRIMARY KEY, log_bytes INTEGER, log_line TEXT)"""
 """Tables that a file made by an earlier release may lack. Such a file has others, which nothing reads."""
+_CHECKED = sorted({*re.findall(r"TABLE IF NOT EXISTS (\w+)", _SCHEMA + _ADDED)} - {"checksums", "bodies"})
+"""The tables that are checked whenever the file is opened. `bodies` is large, and has its own hashes."""
 
 _PATIENCE_S, _RETRY_S = 30.0, 0.002  # while another process writes; judgements
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -78,9 +83,15 @@ class Database:
         self._path, self._lock = Path(path), threading.RLock()
         self._has_turn = False
         self._connection = sqlite3.connect(path, timeout=_PATIENCE_S, check_same_thread=False)
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self._prepare(path)
+            on_failure.pop_all()
+
+    def _prepare(self, path: Path) -> None:
         with self.transaction() as connection:
             connection.executescript(
-                "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
+                "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA recursive_triggers = ON;"
                 "PRAGMA foreign_keys = ON; PRAGMA journal_size_limit = 16000000;"
             )
             if not keeps_log(connection):
@@ -95,6 +106,9 @@ class Database:
                     f"{path} has format {found}, but this release reads format {FORMAT}"
                 )
             connection.executescript(_ADDED)
+            connection.execute("BEGIN")
+            if not all(checksums.watch(connection, table) for table in _CHECKED):
+                raise self._damaged()
 
     def rows(self, query: str, *arguments: object) -> list[Any]:
         with self._in_use():
@@ -146,5 +160,8 @@ class Database:
                 yield
         except sqlite3.DatabaseError as error:
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPT:
-                raise DatabaseDamaged(f"{self._path} is damaged. The node sets it aside.") from error
+                raise self._damaged() from error
             raise
+
+    def _damaged(self) -> DatabaseDamaged:
+        return DatabaseDamaged(f"{self._path} is damaged. The node sets it aside.")
