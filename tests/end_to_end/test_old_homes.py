@@ -385,6 +385,17 @@ def test_the_coordinators_keep_their_seats_through_a_restore_from_before_they_ch
     assert seats() == {1: "c2"}
 
 
+def test_members_hear_of_a_change_though_a_restore_has_lost_the_revision_that_they_hold(stack):
+    machines, analyst = Machines(stack, ["c1"]), Home(Path("bo"))
+    machines.follow("fedeffect coordinator backup --home c1 --out monday")
+    analyst.learn(replace(analyst.network(), revision=1))
+    restore_alone(machines, "monday")
+    confirm(machines)
+    machines.follow("fedeffect network grow c2=c2.example.org --authority authority --home operator")
+    step("status", "--home", "bo")
+    assert "c2" in analyst.network().by_name
+
+
 def opens(port, path, context):
     connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=5, context=context)
     with suppress(OSError, http.client.HTTPException), closing(connection):

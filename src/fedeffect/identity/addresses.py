@@ -98,12 +98,13 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return self.is_current(held) if held.identity.name in self.by_name else self.precedes(held, saved_at)
 
     def revised(
-        self, coordinators: Sequence[Replica], voters: Collection[str], signed_until: int = 0
+        self, coordinators: Sequence[Replica], voters: Collection[str], signed_until: int = 0, least: int = 0
     ) -> "Network":
+        """Its revision is the next, or the `least` if that is higher."""
         for one, other in combinations(coordinators, 2):
             if one.sockets & other.sockets:
                 raise HomeError(f"{one.name} and {other.name} would share a port on {one.host}")
-        revision, names = self.revision + 1, {replica.name for replica in coordinators}
+        revision, names = max(self.revision + 1, least), {replica.name for replica in coordinators}
         since = {
             r.name: self.since.get(r.name, 0) if r in self.coordinators else revision for r in coordinators
         }
@@ -119,9 +120,9 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
             since["/signed"] = signed_until
         return Network(self.name, tuple(coordinators), revision, since, leaving)
 
-    def replaced(self, name: str, signed_until: int) -> "Network":
+    def replaced(self, name: str, signed_until: int, least: int = 0) -> "Network":
         """The same list, which refuses the name's certificates that were enrolled by that time."""
-        revision = self.revision + 1
+        revision = max(self.revision + 1, least)
         since = {
             "/signed": signed_until,
             **self.since,

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from fedeffect import ledger
+from fedeffect.coordinator.cluster.eras import MARKS, era_in
 from fedeffect.coordinator.cluster.herald import tell_the_absent
 from fedeffect.coordinator.cluster.home_record import (
     RETRY_S,
@@ -131,7 +132,7 @@ class AddressBook:
                     mark.unlink()
                     log.warning("the keys of the machine that this one replaces are now refused")
                 elif is_seated:
-                    await self._store(network.replaced(name, until))
+                    await self._store(network.replaced(name, until, await self._least_revision()))
 
     async def hear(self, tidings: network_api.Tidings) -> None:
         """The ledger learns whom to wait for before anything is written, since it may be about to start."""
@@ -196,8 +197,11 @@ class AddressBook:
     async def change(self, change: network_api.Change) -> Network:
         if (network := await self.latest()).coordinators == change.coordinators:
             return network
+        least = await self._least_revision()
         try:
-            revised = network.revised(change.coordinators, self._ledger.mesh.voters, change.signed_until)
+            revised = network.revised(
+                change.coordinators, self._ledger.mesh.voters, change.signed_until, least
+            )
             await self._check(network, revised)
             is_ours = change.revision == network.revision and await self._store(revised) == revised
         except (HomeError, ledger.LedgerError) as error:
@@ -206,6 +210,12 @@ class AddressBook:
             raise Denied(409, "Somebody else has just changed the coordinators. Look at `fedeffect status`.")
         log.warning("coordinators changed", extra={"coordinators": [*revised.by_name]})
         return revised
+
+    async def _least_revision(self) -> int:
+        """The era's rank. Members may hold revisions that a restore has lost, and take only a higher one."""
+        key = f"{MARKS}{self._ledger.era}/notice"
+        notice = (await self._ledger.view_of(key)).get(key)
+        return era_in(notice).rank if notice else 0
 
     async def _check(self, network: Network, revised: Network) -> None:
         status = self._ledger.status()
