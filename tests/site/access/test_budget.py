@@ -572,7 +572,7 @@ def test_an_upgrade_charges_nothing_that_the_old_record_has_seen(tmp_path, charg
     old, log = Database(tmp_path / "site.sqlite"), ReleaseLog(tmp_path / "log")
     assert answered(campaign[:charged], ledger=Budget(old)) == charged
     Gate("site", log, old).release(site_api.Poll(), Policy())
-    for table in ("accounted", "accounted_until"):  # which release 0.3.0 lacks
+    for table in ("accounted", "accounted_until", "checksums"):  # which release 0.3.0 lacks
         old.change(f"DROP TABLE IF EXISTS {table}")
     old.close()
     told = tuple(
