@@ -2,6 +2,8 @@
 
 How do a hospital's withdrawals, rejoinings and policies hold through standbys, old disks and restores of the network?
 
+Vouching by homes has since given way to [witnesses](witnessed-restores.md).
+
 ## The problem
 
 In 0.4.0 a decision lived in up to five places: three files in the site's home, its last record in the ledger, and
