@@ -1,14 +1,16 @@
 """Audits a bundle, and works out what each site should have sent, from a clean copy of its table.
 
 An audit shows that the estimate follows from the summaries. It cannot show that a summary follows from the
-rows, and with noise on every count, nor can the counts. But the noise is keyed by the rows, so a summary's
-hash is known: a row counted twice, a damaged block or a wrongly reused answer each give another.
+rows, and with noise on every count, nor can the counts. But the noise is keyed by the rows and a secret,
+so a summary's hash is known. A row counted twice, a damaged block or a wrongly reused answer gives another.
 """
 
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 from tempfile import NamedTemporaryFile, TemporaryDirectory
 
+import msgspec
 from msgspec.structs import replace
 
 from benchmarks.promises.record import Audited, sha256
@@ -24,9 +26,18 @@ from fedeffect.site import answers
 from fedeffect.site.access.policy import open_policy
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 
+_SEATING = "seating.json"
 
-def copy_tables(world: synth.World, folder: Path) -> None:
+
+def secret_of(site: str) -> bytes:
+    """A fleet's sites have secrets that the checker knows."""
+    return sha256(site.encode()).encode()
+
+
+def copy_tables(world: synth.World, folder: Path, founders: Iterable[str]) -> None:
+    """No hospital of a fleet accepts any other coordinators than the `founders`."""
     synth.write(world, folder)
+    (folder / _SEATING).write_bytes(msgspec.json.encode([*enumerate(founders)]))
     for site in world.sites:
         _table(folder, site.name)
 
@@ -40,7 +51,7 @@ def audit_bytes(bundle: bytes, tables: Path) -> Audited:
         except AuditError as error:
             return Audited(file=sha256(bundle), error=str(error))
     due = {
-        site: _summary(found.request, site, _table(tables, site), seals=is_sealed(summary))
+        site: _summary(found.request, site, tables, seals=is_sealed(summary))
         for site, summary in found.summaries.items()
     }
     sealed = tuple(due[site] for site, summary in found.summaries.items() if is_sealed(summary))
@@ -60,8 +71,11 @@ def _table(folder: Path, site: str) -> Snapshot:
     return Snapshots(snapshots, Source(path=str(folder.absolute() / f"{site}.parquet"))).current()
 
 
-def _summary(request: Message, site: str, table: Snapshot, seals: bool) -> str:
-    limits = replace(open_policy().release, seal=seals).limits(table.version, b"")
+def _summary(request: Message, site: str, tables: Path, seals: bool) -> str:
+    table, release = _table(tables, site), replace(open_policy().release, seal=seals, site_secret=True)
+    limits = release.limits(table.version, secret_of(site))
+    if seals:
+        limits = replace(limits, seating=(tables / _SEATING).read_text())
     with TemporaryDirectory() as scratch:
         try:
             draft = answers.answer(request, site, table, limits, Workspace(Path(scratch)))

@@ -9,13 +9,18 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import msgspec
+from msgspec.structs import replace
 
+from benchmarks.promises.clean import secret_of
 from benchmarks.promises.estimates import Version, versions
 from benchmarks.promises.questions import questions
 from benchmarks.promises.record import FILE, Cold, Content, Record, read_lines
 from fedeffect import synth
+from fedeffect.site.access.policy import open_policy, write_policy
+from fedeffect.site.home import SiteHome
 
 AT_ONCE = 3
+_POLICY = "policy.toml"
 
 
 def cold_runs_agree(record: Record) -> Iterator[str]:
@@ -32,18 +37,37 @@ def _whole(record: Record) -> list[Version]:
 
 
 def add_estimates(world: synth.World, folder: Path) -> None:
-    posed = {(each.posed.question, each.posed.seed) for each in _whole(Record.of(read_lines(folder)))}
+    record = Record.of(read_lines(folder))
+    posed, replicas = (
+        {(each.posed.question, each.posed.seed) for each in _whole(record)},
+        len(record.began.coordinators),
+    )
     with TemporaryDirectory(dir=folder) as scratch, ThreadPoolExecutor(AT_ONCE) as pool:
         synth.write(world, sites := Path(scratch, "sites"))
-        lines = [*pool.map(lambda each: _run(world, sites, *each), sorted(posed))]
+        policy = open_policy()
+        write_policy(
+            sites.with_name(_POLICY), replace(policy, release=replace(policy.release, site_secret=True))
+        )
+        lines = [*pool.map(lambda each: _run(world, sites, replicas, *each), sorted(posed))]
     with gzip.open(folder / FILE, "ab") as file:
         file.write(msgspec.json.Encoder().encode_lines(lines))
 
 
-def _run(world: synth.World, sites: Path, question: int, seed: int) -> Cold:
+def _run(world: synth.World, sites: Path, replicas: int, question: int, seed: int) -> Cold:
     study = sites.with_name(f"{question}-{seed}.toml")
     study.write_bytes(msgspec.toml.encode(questions(world)[question].document() | {"seed": seed}))
-    command = [sys.executable, "-m", "fedeffect", "run", str(study), "--sites", str(sites), "--json"]
-    result = msgspec.json.decode(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    home, program = study.with_suffix(""), [sys.executable, "-m", "fedeffect"]
+    for site in world.sites:
+        secret_file = SiteHome(home / "nodes" / "sites" / site.name).secret_file
+        secret_file.parent.mkdir(parents=True)
+        secret_file.write_bytes(secret_of(site.name))
+    up = ["up", "--sites", sites, "--replicas", str(replicas), "--policy", sites.with_name(_POLICY)]
+    with subprocess.Popen([*program, *up, "--home", home], stdout=subprocess.PIPE, text=True) as network:
+        try:
+            assert "ready" in map(str.strip, network.stdout)
+            submit = [*program, "submit", study, "--home", home, "--wait", "--json"]
+            result = msgspec.json.decode(subprocess.check_output(submit))
+        finally:
+            network.terminate()
     content = msgspec.convert(result | {"id": "cold"}, Content)
     return Cold(question=question, seed=seed, digest=result["digest"], content=content)

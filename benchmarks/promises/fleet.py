@@ -19,6 +19,7 @@ from typing import Any
 
 import click
 
+from benchmarks.promises.clean import secret_of
 from fedeffect import coordinator, site, synth
 from fedeffect.data.sources.source import Source
 from fedeffect.identity.addresses import Network, Replica
@@ -126,6 +127,7 @@ def _prepare(fleet: Fleet, name: str, home: Path, replacement: bool = False) -> 
         if not (home / "table" / f"{name}.parquet").exists():
             synth.write(fleet.world, home / "table", sites=[name])
         SiteHome(home).configure(Source(path=f"table/{name}.parquet"), open_policy())
+        SiteHome(home).secret_file.write_bytes(secret_of(name))
     elif not replacement:
         coordinator.found(home)
 

@@ -41,7 +41,8 @@ class Settings:
 async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]], settings: Settings) -> None:
     """Keep the network under load until `faults` returns."""
     out.mkdir(parents=True, exist_ok=True)
-    await asyncio.to_thread(clean.copy_tables, fleet.world, tables := out / "tables")
+    founders = fleet.home("auditor").network().by_name
+    await asyncio.to_thread(clean.copy_tables, fleet.world, tables := out / "tables", founders)
     await _until_registered(fleet, settings.patience_s)
     auditor = fleet.home("auditor")
     spawn = multiprocessing.get_context("spawn")

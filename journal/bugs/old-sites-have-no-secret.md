@@ -27,3 +27,6 @@ compare just those two digests, so they reject this fix.
 
 Two tests required the same bytes from machines with different secrets, which is the fault itself. Their machines now share one: `test_a_near_repeat_computes_only_its_scores_and_sends_the_same_bytes`
 and `test_a_machine_with_other_keys_and_the_same_table_carries_on`. `test_a_standby_carries_a_study_on_with_or_without_the_secret` keeps the case of a machine with its own.
+
+The checker of promises recomputes each summary from a clean table, and `test_any_majority_opens_the_same_study_even_after_losing_its_keys` compares a deployed site's digest with that of `run`.
+Both still compare every byte, and are now given the sites' secrets. We missed them at first, and they failed for a while.

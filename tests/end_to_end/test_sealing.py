@@ -9,6 +9,7 @@ import numpy as np
 from fedeffect.combining.bundle import read_bundle
 from fedeffect.disclosure.sealing.totals import unpacked
 from fedeffect.messages.sealed import is_sealed
+from fedeffect.site.home import SiteHome
 from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
 
 
@@ -17,10 +18,15 @@ def test_any_majority_opens_the_same_study_even_after_losing_its_keys(tmp_path):
     study = sites / "study.toml"
     fedeffect("synth", "demo", "--out", sites, "--scale", 0.05)
     study.write_text(f'estimand = "att"\n{study.read_text()}')
-    alone = fedeffect_json("run", study, "--sites", sites)
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:
         coordinators = network.names("coordinator")
         first, *_, last = network.names("site")
+        twin = SiteHome(tmp_path / "alone" / "nodes" / "sites" / first)
+        twin.keys.mkdir(parents=True)
+        twin.secret_file.write_bytes(SiteHome(network.home_of(first)).pin_secret())
+        twin.policy_file.write_text('[columns]\nany = ["*"]\n[release]\nseal = true\nsite_secret = true\n')
+        with Network(sites, tmp_path / "alone", "--replicas", 3) as undisturbed:
+            alone = undisturbed.json("submit", study, "--wait")
         deployed = network.home_of(first) / "site.toml"
         deployed.write_text(deployed.read_text().replace("local_network = true", ""))
         network.signal(last, signal.SIGSTOP)
