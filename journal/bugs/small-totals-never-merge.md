@@ -4,6 +4,6 @@
 
 **Cause.** Each try to publish fixed a batch, which was kept though its sums had never opened.
 
-**Fix.** [Such batches merge](../short-batches.md), at no cost in noise.
+**Fix.** [Such a study keeps the usual noise back](../short-batches.md) for the total of all its sites.
 
 **Tests.** `test_totals_that_never_opened_cost_no_noise` and `test_a_study_ends_as_it_would_have_with_everyone_present`.

@@ -53,7 +53,6 @@ class Draws:
 
     def __init__(self, world):
         self._world, self._shares, self.repeats = world, {}, defaultdict(dict)
-        self._closed = set()
 
     def note(self, wanted, fixed, shares):
         check, known = self._world.check, self.repeats[wanted.scope]
@@ -62,12 +61,8 @@ class Draws:
             for hand, given in shares.given:
                 first = self._shares.setdefault((wanted.scope, batch, hand, len(given[at])), given[at])
                 check(first == given[at], "one draw", f"{batch.sites} was given two shares of {hand}")
-                if wanted.count_shares and not any(given[at][8 * LAYOUT.counts :]):
-                    self._closed.add((wanted.scope, batch))
             for site in batch.sites:
-                own = {each: 0.5**repeat for each, repeat in known.items() if site in each.sites}
-                told = sum(own[each] for each in own if (wanted.scope, each) not in self._closed)
-                check(sum(own.values()) < 5, "one draw", f"{site} has been counted in {known}")
+                told = sum(0.5**repeat for each, repeat in known.items() if site in each.sites)
                 check(told < 2, "one draw", f"{site} has been opened in {known}")
 
 
@@ -100,7 +95,7 @@ class SealedCompute(ToyCompute):
             site: Label.of(LAYOUT, site, each) for site, each in (await self._messages(summaries)).items()
         }
         return SealedSites(
-            labels, {site: site.startswith("odd") and site for site in labels}, LAYOUT.words, LAYOUT
+            labels, {site: site.startswith("odd") and site for site in summaries}, LAYOUT.words, LAYOUT
         )
 
     async def shares(self, wanted, fixed, private_key):

@@ -34,11 +34,6 @@ def test_no_list_of_batches_tells_twice_as_much_of_a_site_as_one_opening():
             assert sum(scale**-2 for batch, scale in scales.items() if site in batch.sites) < 2
 
 
-def test_calling_every_batch_short_wins_three_draws_and_no_more():
-    fixed = [Batch(("a",), str(number), True, fill) for number in range(6) for fill in ((), (0.0,), (0.5,))]
-    assert [*repeats(fixed).values()] == [0, 0, 0, 0, 1, 2]
-
-
 def test_two_batches_that_differ_in_one_site_have_unrelated_noise():
     layout = Layout((Part("all", (20_000,), 2.0**-9, 2.0),))
     vector = layout.pack([50, 50], {"all": 0})

@@ -17,7 +17,8 @@ from fedeffect.identity.home import Home
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
 from tests.end_to_end.network import COMMAND, fedeffect
-from tests.ledger.links import BEHIND, FRONT, Link, relayed
+from tests.ledger.links import BEHIND, FRONT, Link, leader_among, relayed
+from tests.machine import needs_etcd
 from tests.promises.scripted import absent, longest_pause_s, recorded, until
 from tests.wire.tinyproxy import needs_tinyproxy, tinyproxy
 
@@ -58,7 +59,7 @@ class GoalMissed(Exception):
     """Every promise was kept, but not as promptly as was hoped."""
 
 
-@pytest.mark.xfail(raises=GoalMissed, reason="journal/narrow-links.md has the limits")
+@pytest.mark.xfail(raises=GoalMissed, reason="P1, T9: journal/narrow-links.md has the limits")
 async def test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent(tmp_path):
     made, late_polls, sites = [], [], 13  # so that one coordinator has five
 
@@ -97,8 +98,8 @@ async def test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_abs
         raise GoalMissed(late_polls, absent(record))
 
 
-@pytest.mark.timed
-async def test_one_coordinators_bad_link_pauses_no_write_for_long_and_loses_no_site(tmp_path):
+async def under_bad_links(tmp_path, **options):
+    """Each fault strikes another coordinator, or else etcd's leader."""
     made = []
 
     async def prepare(nodes):
@@ -108,17 +109,35 @@ async def test_one_coordinators_bad_link_pauses_no_write_for_long_and_loses_no_s
         (links,) = made
         for node, link in zip(nodes[:3], (None, Link(0.02, loss=0.1), Link(is_cut=True)), strict=True):
             await asyncio.sleep(4)
+            struck = node.name
+            if options.get("arbiter") == "etcd":
+                struck = await leader_among({each.name: each.pid for each in nodes[:3]})
             if link:
-                links.faulty[node.name] = link
+                links.faulty[struck] = link
             else:
-                await links.slow_down(node.name, 0.45)
+                await links.slow_down(struck, 0.45)
             await asyncio.sleep(10)
             links.faulty.clear()
 
     async with AsyncExitStack() as stack:
-        record = await recorded(tmp_path, strike, prepare=prepare)
+        return await recorded(tmp_path, strike, prepare=prepare, **options)
+
+
+@pytest.mark.timed
+async def test_one_coordinators_bad_link_pauses_no_write_for_long_and_loses_no_site(tmp_path):
+    record = await under_bad_links(tmp_path)
     assert longest_pause_s(record) < 2
     assert not absent(record)
+
+
+@needs_etcd
+@pytest.mark.timed
+@pytest.mark.xfail(raises=GoalMissed, reason="H15: where etcd is chosen, a lossy leader can keep the lead")
+async def test_nor_does_a_bad_link_to_etcds_leader(tmp_path):
+    record = await under_bad_links(tmp_path, arbiter="etcd")
+    assert not absent(record)
+    if longest_pause_s(record) >= 2:
+        raise GoalMissed(longest_pause_s(record))
 
 
 async def test_a_lost_machine_is_replaced_by_one_command_on_each_side_though_the_network_has_stopped(

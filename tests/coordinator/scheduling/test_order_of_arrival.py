@@ -134,7 +134,7 @@ def test_a_small_site_that_seals_first_waits_for_the_others_to_seal(simulated, r
         net.sites["a"].can_seal = net.sites["b"].can_seal = True
         await lose_keys(net, "a")  # which changes the committee
         await version(net, study, 1)
-        assert await batches(net, study) == [("a b small", 1)]
+        assert await batches(net, study) == [("a b small", 2)]  # its counts were opened alone first
 
 
 def test_a_rule_that_can_spare_that_site_waits_only_for_wait_s(simulated):
@@ -191,3 +191,13 @@ def test_a_version_waits_for_a_coordinator_that_is_down_with_a_key_that_it_needs
         net.world.machines["b"].boot()
         await net.analyst.until(study, lambda status: status.closed)
         assert await batches(net, study) == [("s1 s2 s4", 2)]
+
+
+def test_a_total_that_the_small_site_cannot_join_does_not_end_its_wait_for_others_to_seal(simulated):
+    @simulated
+    async def _(net):
+        await start(net, {"a": 1000, "odd": 900, "small": 8}, StopgapSite, SomeSeal)
+        net.sites["a"].can_seal = False
+        study = await net.analyst.submit("key")
+        await asyncio.sleep(5)
+        assert "share a total with a," in (await net.analyst.status(study)).progress.shortfall

@@ -38,7 +38,7 @@ class SealedSites:
     groups: Mapping[str, Hashable]
     words: tuple[int, int]
     counting: Layout
-    """The layout of their counts alone."""
+    """See `merging.counting`."""
 
 
 class ComputeError(Exception):

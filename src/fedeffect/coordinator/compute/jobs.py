@@ -22,13 +22,13 @@ from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites
 from fedeffect.coordinator.state.records import Round
+from fedeffect.disclosure.sealing.merging import counting
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.summaries import sealed_layout
-from fedeffect.messages.sums import Layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
@@ -96,8 +96,7 @@ def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
     layout = sealed_layout(asked)
     assert layout is not None
     labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
-    counting = Layout((), layout.counts, layout.count_noise)
-    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words, counting)
+    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words, counting(layout))
 
 
 def following(

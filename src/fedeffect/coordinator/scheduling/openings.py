@@ -6,8 +6,9 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Literal, NamedTuple, NoReturn
 
 import msgspec
@@ -23,11 +24,12 @@ from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, R
 from fedeffect.coordinator.state.records import Participants, Round
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.coordinator.waiting import now
-from fedeffect.disclosure.sealing.batches import Batch, mergers, partition, repeats, short_batches
+from fedeffect.disclosure.sealing.batches import Batch, alike, partition, repeats
 from fedeffect.disclosure.sealing.envelopes import Scope
+from fedeffect.disclosure.sealing.merging import Merging
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted
-from fedeffect.disclosure.sealing.totals import OpenedBatch, fill, packed, unpacked
+from fedeffect.disclosure.sealing.totals import OpenedBatch, packed, unpacked
 from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
 from fedeffect.ledger.tasks import pages
@@ -53,20 +55,25 @@ BAD_ENVELOPES = Refusal(status="declined", reason="The coordinators could not op
 KEYS_LOST = "The coordinators can no longer open the sealed sums that this needs. Submit the study again."
 
 Parcels = Mapping[str, Parcel]
+Choice = Callable[[Sequence[Batch]], list[Batch]]
+"""Gives the batches to open, from those that the ledger has fixed."""
 
 Aim = Literal["completes", "reserves", "adds"]
 """A study that has every site in every round must have one digest, whatever was opened on the way. So an
 opening that `completes` a round ignores earlier batches, and one that may yet be followed by that `reserves`
-the usual noise for it. Once a site has missed a round, an opening only `adds` to the earlier batches."""
+the usual noise for it. Once a site has missed a round, an opening only `adds` to the earlier batches. But a
+`scant` round also reserves and completes, since it may have no total until its last site has answered."""
 
 
 class Opened(NamedTuple):
     file: str | None = None
     """It opens the round's answers, if any is sealed."""
     short: frozenset[str] = frozenset()
-    """In Score, the sites whose totals are under the floor."""
-    has_total: bool = False
-    """Some total is not."""
+    """The sites whose totals are under the floor."""
+    kin: frozenset[str] = frozenset()
+    """The sites that could share a total with those, if they all sealed."""
+    is_scant: bool = False
+    """It has sealed totals, and none has opened."""
 
 
 class KeysLost(StudyError):
@@ -113,7 +120,10 @@ class Opener:
             await self._replace_stopgaps(active)
         await self._restore_parcels(active, round)
         is_last = all(participants[site].answer for site in rounds.asked(round, participants))
-        aim: Aim = "adds" if active.stage.missed_planning else "completes" if is_last else "reserves"
+        is_whole = is_last and not (round.scant and active.stopgaps())
+        aim: Aim = "completes" if is_whole else "reserves"
+        if active.stage.missed_planning and not round.scant:
+            aim = "adds"
         published = await self._published(active)
         try:
             return await self._open(active, round, sealed, participants, published, aim, is_last)
@@ -121,7 +131,7 @@ class Opener:
             homes = {site: at for at, batch in enumerate(published) for site in batch.sites}
             apart = {site: (group, homes.get(site)) for site, group in sealed.groups.items()}
             sealed, aim = dataclasses.replace(sealed, groups=apart), "adds" if is_last else aim
-            return await self._open(active, round, sealed, participants, published, aim, is_last=False)
+            return await self._open(active, round, sealed, participants, published, aim, is_last)
 
     async def _replace_stopgaps(self, active: ActiveStudy) -> None:
         """Asks again the sites that could not seal, and now may. Without them, the total of a small site that
@@ -159,33 +169,55 @@ class Opener:
         aim: Aim,
         is_last: bool,
     ) -> Opened:
-        """Each pass adds to the ledger's list: new batches, else word of short ones, else their mergers. A
-        batch of the last version needs no key again."""
+        """The last version's batches are kept before any others, and need no key again."""
         scope = Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
         known = {(batch.sites, batch.repeat): batch for batch in published}
-        labels, groups, claims = sealed.labels, sealed.groups, aim != "reserves"
-        fixed, number = await self._fixed(scope)
+        merging = Merging(sealed.counting, sealed.labels, aim != "reserves", is_last)
+
+        async def opened_as(choose: Choice) -> list[OpenedBatch]:
+            batches = await self._fix(active, scope, participants, choose)
+            unopened = [batch for batch, repeat in batches.items() if (batch.sites, repeat) not in known]
+            for batch, share in (await self._shares(active, round, scope, unopened, sealed)).items():
+                known[batch.sites, batches[batch]] = OpenedBatch(batch.sites, batches[batch], share)
+            return [known[batch.sites, repeat] for batch, repeat in batches.items()]
+
+        def each_site_once(fixed: Sequence[Batch]) -> list[Batch]:
+            places = {} if aim == "completes" else repeats(fixed)
+            kept = sorted(places, key=lambda batch: (batch.sites, places[batch]) not in known)
+            return partition(kept, sealed.labels, sealed.groups, merging.claims)
+
+        def merger_of(parts: Sequence[OpenedBatch], fixed: Sequence[Batch]) -> list[Batch]:
+            return [merging.merger(parts)] if merging.is_worth_trying(parts, fixed) else []
+
+        opened = await opened_as(each_site_once)
+        for labels in alike(sealed.labels, sealed.groups) if round.final else ():
+            sites = {label.site for label in labels}
+            for parts in merging.choices([batch for batch in opened if sites.issuperset(batch.sites)]):
+                merged = await opened_as(partial(merger_of, parts))
+                if merged and merging.loses_nothing(merged[0], parts):
+                    opened = [batch for batch in opened if batch not in parts] + merged
+                    break
+        short = frozenset(site for batch in opened if merging.is_short(batch) for site in batch.sites)
+        groups = {sealed.groups[site] for site in short}
+        kin = frozenset(site for site, group in sealed.groups.items() if group in groups)
+        file = await self._ledger.put_file(packed(opened).encode())
+        return Opened(file, short, kin, not any(map(merging.shows, opened)))
+
+    async def _fix(
+        self, active: ActiveStudy, scope: Scope, participants: Participants, choose: Choice
+    ) -> dict[Batch, int]:
+        """The chosen batches, each with its repeat, once they are all in the ledger."""
         while True:
-            batches = partition(() if aim == "completes" else fixed, labels, groups, claims, is_last)
-            if entries := [batch for batch in batches if batch not in fixed]:
-                used = {site for batch in fixed for site in batch.sites} - self._asked_again(active)
-                if any(participants[site].answer is None for site in used):
-                    _await_hearsay(active)  # a batch that is broken up costs more noise
-            else:
-                repeated = repeats(fixed)
-                unopened = [batch for batch in batches if (batch.sites, repeated[batch]) not in known]
-                for batch, share in (await self._shares(active, round, scope, unopened, sealed)).items():
-                    known[batch.sites, repeated[batch]] = OpenedBatch(batch.sites, repeated[batch], share)
-                opened = {batch: known[batch.sites, repeated[batch]] for batch in batches}
-                short, noted = _short(sealed, opened) if round.final else {}, short_batches(fixed)
-                entries = [replace(batch, fill=short[batch]) for batch in short if batch not in noted]
-                entries = entries or [*mergers(fixed, batches, labels, groups, claims, is_last)]
-                if not entries:
-                    file = await self._ledger.put_file(packed(opened.values()).encode())
-                    sites = frozenset(site for batch in short for site in batch.sites)
-                    return Opened(file, sites, len(short) < len(batches))
-            stored = await self._ledger.create(_batches_key(scope, number), msgspec.json.encode(entries))
-            fixed, number = fixed + msgspec.json.decode(stored, type=list[Batch]), number + 1
+            fixed, number = await self._fixed(scope)
+            batches = choose(fixed)
+            new = [batch for batch in batches if batch not in fixed]
+            missing = {site for batch in fixed for site in batch.sites if participants[site].answer is None}
+            if new and missing - self._asked_again(active):
+                _await_hearsay(active)  # a batch that is broken up costs more noise
+            value = msgspec.json.encode(new)
+            if not new or await self._ledger.create(_batches_key(scope, number), value) == value:
+                repeated = repeats([*fixed, *new])
+                return {batch: repeated[batch] for batch in batches}
 
     async def _shares(
         self, active: ActiveStudy, round: Round, scope: Scope, batches: Sequence[Batch], sealed: SealedSites
@@ -378,14 +410,6 @@ def _batches_prefix(scope: Scope) -> str:
 
 def _batches_key(scope: Scope, number: int) -> str:
     return f"{_batches_prefix(scope)}{number:06d}"
-
-
-def _short(sealed: SealedSites, opened: Mapping[Batch, OpenedBatch]) -> dict[Batch, tuple[float, ...]]:
-    fills = {
-        batch: fill(sealed.counting, [sealed.labels[site] for site in batch.sites], each)
-        for batch, each in opened.items()
-    }
-    return {batch: each for batch, each in fills.items() if min(each) < 1}
 
 
 def _await_hearsay(active: ActiveStudy) -> None:

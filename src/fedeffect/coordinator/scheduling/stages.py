@@ -174,8 +174,8 @@ class Stages:
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 if round.step == "profile" or active.stage.first_plan:
                     participants = rounds.with_unfit(participants)
-                opening = (await self.opener.open(active, round, participants)).file
-                plan = self._compute.next(round, files, opening)
+                opened = await self.opener.open(active, round, participants)
+                plan = self._compute.next(round, files, opened.file)
                 try:
                     (listed, answers), planned = await asyncio.gather(
                         self._put_answers(round, closing, participants), plan
@@ -183,7 +183,7 @@ class Stages:
                 except StudyError as error:  # a silent site may have what these lack
                     await self._fall_short(active, closing, str(error), silent)
                     return
-                stage = await self._opening(active, listed, planned, missed)
+                stage = await self._opening(active, listed, planned, missed, opened.is_scant)
                 stage = replace(stage, unsealed=unsealed, answers=answers)
                 await self.write(active.id, active.number, active.holding(stage))
 
@@ -329,7 +329,12 @@ class Stages:
         await self.write(active.id, active.number, active.holding(stage))
 
     async def _opening(
-        self, active: ActiveStudy, participant_list: str, plan: EncodedStep, missed: Collection[str] = ()
+        self,
+        active: ActiveStudy,
+        participant_list: str,
+        plan: EncodedStep,
+        missed: Collection[str] = (),
+        is_scant: bool = False,
     ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.sealed)
@@ -338,7 +343,7 @@ class Stages:
             state="pending",
             participant_list=participant_list,
             age_s=_age_s(active),
-            round=round,
+            round=replace(round, scant=is_scant and plan.final),
             missed_planning=tuple(sorted(missed)),
             unsealed=active.stage.unsealed,
             replanned=active.stage.replanned,
@@ -360,9 +365,8 @@ class Stages:
             return
         others = rounds.non_contributors(participants, closing.excuses)
         packed = await self._packed(active.stage, summaries.values())
-        opening, short, has_total = await self.opener.open(active, round, participants)
-        stopgaps = [site for site, answer in closing.answers.items() if answer.summary and answer.stopgap]
-        unsealed = stopgaps if short and not (has_total or active.published) else []
+        opening, short, kin, _ = await self.opener.open(active, round, participants)
+        unsealed = active.stopgaps() & kin & summaries.keys()
         to_seal = rounds.waiting_to_seal(short, unsealed) if unsealed else None
         if unsealed and now() < active.deadline:
             active.hold(closing.basis, to_seal, active.deadline)

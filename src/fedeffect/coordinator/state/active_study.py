@@ -159,6 +159,10 @@ class ActiveStudy:
         self.participants, self._changes = self.participants | bounded, self._changes + 1
         self._bounded_by |= numbers
 
+    def stopgaps(self) -> set[str]:
+        """The sites that have answered unsealed, and are asked again once they can seal."""
+        return set() if self.published else {site for site, answer in self.answers.items() if answer.stopgap}
+
     def hold(self, basis: Basis, shortfall: str | None, until: float = math.inf) -> None:
         self.held_on, self.shortfall, self._held_until = basis, shortfall, until
 

@@ -174,6 +174,8 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     """Its request has a sealed layout."""
     parcels: str | None = None
     """A file of the envelopes of the answers that it opens with."""
+    scant: bool = False
+    """It is Score, and the sealed totals of the round before were all under the floor."""
 
     @property
     def counts_cohorts(self) -> bool:

@@ -4,7 +4,7 @@ An opening lists the batches, each with its repeat and its ten shares as one sum
 them, and holds no envelope.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -18,7 +18,7 @@ from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.whole_subgroups import with_whole_subgroups
-from fedeffect.messages.sums import ARMS, Layout, Total, Vector
+from fedeffect.messages.sums import Layout, Total, Vector
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 8
@@ -30,14 +30,6 @@ class OpenedBatch:
     repeat: int
     share: Vector
     """Its wide words, and then its narrow ones."""
-
-
-def fill(layout: Layout, labels: Sequence[sealed.Label], batch: OpenedBatch) -> tuple[float, ...]:
-    """Each arm's noisy count, as a share of the floor. `labels` are those of the batch's sites."""
-    masked = np.sum([np.frombuffer(label.counts, "<i8") for label in labels], axis=0)
-    floors = protection_for((label.protection for label in labels), batch.repeat).floors(layout)
-    shares = layout.patients(masked - batch.share[: layout.counts]) / floors
-    return tuple(float(shares[arm]) for arm in ARMS)
 
 
 def packed(batches: Iterable[OpenedBatch]) -> Message:
