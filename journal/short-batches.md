@@ -33,7 +33,7 @@ The difference of two versions is then a small site's sums under the noise of bo
 `arrive_in_any_order` in `tests/coordinator/scheduling/test_order_of_arrival.py` runs a study with everyone present, and again while sites return in a random order between the simulator's storms.
 It compares the state, and the sites in the last version's totals. They were the same on 100 seeds in each of six worlds.
 
-**A wrong guess: that this would always hold.** The first world that we wrote had six sites of six treated patients, and differed on 3 of 100 seeds. Four sites publish, and the total of all six must then pass a floor of 25 or 31 with 36.
+**A wrong guess: that this would always hold.** The first world that we wrote had six sites of six treated patients, and differed on 5 of 100 seeds. Four sites publish, and the total of all six must then pass a floor of 25 or 31 with 36.
 The study publishes, but without one site. Lowering the floor or the noise would cure it, at the sites' cost, so that world is kept as an expected failure.
 
 ## The first design
