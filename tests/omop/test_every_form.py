@@ -3,6 +3,7 @@
 import datetime
 import gzip
 import random
+import re
 from decimal import Decimal
 
 import duckdb
@@ -166,6 +167,9 @@ def test_each_part_needs_the_table_s_columns(tmp_path, folder, database):
         (".csv", "_clinics.csv"),
         (".csv", "_20240131.csv"),
         (".csv", ".csv.001"),
+        (".csv", "_01152025.csv"),
+        (".csv", " 2.csv"),
+        (".csv", "_2.csv"),
     ],
 )
 def test_a_file_that_may_be_a_part_or_a_copy_is_asked_about(tmp_path, folder, database, own, other):
@@ -246,3 +250,24 @@ def test_one_hour_in_utc_moves_no_date_by_a_guess(tmp_path, folder, database, cl
             cdm.compiled(folder, tmp_path)
     source = Source(path=str(folder), time_zone=None if is_plain else zone)
     assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (r",90,", ",89.5,"),
+        (r"(-\d\d),", r"\1-00.00.00.000000,"),
+        (r"(-\d\d),", r"\1 00:00:00.000 America/New_York,"),
+        (r"(-\d\d),", r"\1+01:00,"),
+        (r"(?m)^(\d+),", r"\1.,"),
+        (r",x\n", ",a|b|c|d|e|f|g|h\n"),
+        (r",x\n", ",x,\n"),
+    ],
+)
+def test_databases_exports_are_read(tmp_path, database, clean, old, new):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    text = database.table("drug_exposure").to_pandas().convert_dtypes().assign(note="x").to_csv(index=False)
+    changed, changes = re.subn(old, new, text)
+    (folder / "drug_exposure.csv").write_text(changed)
+    (folder / "death.csv").write_text("person_id,death_date")
+    assert changes and cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version

@@ -158,6 +158,11 @@ def test_a_feed_that_was_added_later_costs_no_patient_and_counts_as_lacking(tmp_
     database = busy(lambda concept, day: concept != cdm.SCAN or day > 1500, others=[(cdm.SCAN, 8)])
     table = cdm.compiled(database, tmp_path)
     assert len(followed(table, database)[0]) == 2000 and "procedure" not in table.provenance.domains
+    database.rows["drug_exposure"][::2] = [
+        (who, cdm.COMPARATOR, day) for who, _, day in database.rows["drug_exposure"][::2]
+    ]
+    estimate = run_study(parse_study(STUDY), {"county": cdm.compiled(database, tmp_path)}).estimate
+    assert not any("others adjust for" in warning for warning in estimate.warnings)
 
 
 def test_a_stray_record_brings_in_no_other_table_s_outage(tmp_path):

@@ -227,3 +227,10 @@ def test_a_zone_that_could_change_no_row_is_not_asked_about(tmp_path):
 def test_the_day_on_which_records_begin_is_no_filler(tmp_path, first):
     enrolled = np.datetime64(first) + 3 * ROWS * (ROWS % 3 > 0)
     vetted(saved(tmp_path, {"enrolled": enrolled}), cohort="enrolled < '2020-01-01'")
+
+
+def test_a_filler_among_instants_on_several_clocks_is_asked_about(tmp_path):
+    admitted, dosed = (each.tz_convert("Europe/Berlin").astype(str) for each in instants())
+    table = saved(tmp_path, {"admitted": admitted, "dosed": np.where(ROWS % 3, "9999-12-31 00:00+01", dosed)})
+    with pytest.raises(NotEstimable, match="'dosed' seems to hold one date"):
+        vetted(table, cohort="dosed IS NOT NULL")

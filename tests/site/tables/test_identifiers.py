@@ -205,3 +205,13 @@ def test_a_long_identifier_s_hashes_are_the_same_from_any_format_and_are_no_colu
     table = snapshot_of(write_parquet(tmp_path / "t.parquet", rows))
     assert table.version == snapshot_of(tmp_path / "t.csv").version
     assert (table.kinds, [*table.problems]) == ({"age": "number", "who": "blank"}, ["who"])
+
+
+@pytest.mark.parametrize("are_matched", [False, True])
+def test_strata_and_matched_sets_are_no_patients(tmp_path, are_matched):
+    columns = visits(1500, 4) | {"age": np.random.default_rng(1).integers(30, 90, 1500).repeat(4)}
+    columns |= (
+        {"patient_id": np.arange(6000)} if are_matched else {"who": 2 * columns["age"] + columns["male"]}
+    )
+    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
+    assert not suspects(table, ["pulse", "age"], ["who"], Limits())

@@ -99,7 +99,9 @@ def _state_sight(
     """Whether a bar matters is told by the request's cells, so no barred record has a say in it."""
     counts = (stated.unmapped.get(domain, (0, 0)) for domain in HISTORY_DOMAINS)
     mapped = [patients - unmapped for unmapped, patients in counts]
-    arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains")
+    arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains") & np.isin(
+        HISTORY_DOMAINS, stated.domains
+    )
     arrays["omop_domains"][:] = [domain in stated.domains for domain in DOMAINS]
     arrays["omop_has_deaths"][:] = stated.has_deaths
     arrays["omop_has_outage"][:] = stated.has_outage

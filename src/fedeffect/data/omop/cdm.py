@@ -44,7 +44,7 @@ EVENTS: Mapping[Domain, CdmTable] = {
         "drug_concept_id",
         "drug_exposure_start_date",
         last_day=Field("drug_exposure_end_date", "day", True),
-        supply=Field("days_supply", "id", True),
+        supply=Field("days_supply", "number", True),
     ),
     "procedure": _events("procedure_occurrence", "procedure_concept_id", "procedure_date"),
     "measurement": _events("measurement", "measurement_concept_id", "measurement_date", **_VALUE),

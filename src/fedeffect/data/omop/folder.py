@@ -12,9 +12,8 @@ from fedeffect.data.sources.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, Table
 _SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
 _NAMES = {table.name: table for table in cdm.TABLES}
 _NAMED = re.compile(f"({'|'.join(sorted(_NAMES, reverse=True))})(?![a-z])(.*)")
-_NUMBERED = re.compile(r"([ ._-]*(part|chunk|of)?[ ._-]*\d+(?!\d))+")
+_NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  # macOS names a copy "x 2"
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
-_YEAR = re.compile(r"(?<!\d)(19|20)\d\d")
 
 
 def is_omop(folder: Path) -> bool:
@@ -50,12 +49,7 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     own = [path for path in readable if not endings[path]]
     if len(own) > 1:
         raise Unreadable(f"{folder} has the table {name} twice: {own[0].name} and {own[1].name}.")
-    another_export = _YEAR if own else _DATED
-    places = own + [
-        path
-        for path in readable
-        if _NUMBERED.fullmatch(endings[path]) and not another_export.search(endings[path])
-    ]
+    places = own + _numbered({path: endings[path] for path in readable}, own)
     for path in sorted(endings.keys() - {*places}):
         if path not in readable:
             is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path])
@@ -71,6 +65,25 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     if files != own:
         _check(folder, tuple(map(stamp, places)), tuple(map(stamp, files)))
     return files
+
+
+def _numbered(endings: dict[Path, str], own: list[Path]) -> list[Path]:
+    """Parts are numbered in an unbroken run. Another export has a date, or repeats the table's own file."""
+    numbers = {
+        path: int(re.findall(r"\d+", ending)[0])
+        for path, ending in endings.items()
+        if _NUMBERED.fullmatch(ending) and not _DATED.search(ending)
+    }
+    run = {*numbers.values(), *[1] * len(own)}
+    if not numbers or max(run) - min(run) >= len(run):
+        return []
+    files = [stamp(path) for path in (*own, *numbers) if path.is_file()]
+    return [] if len(files) > 1 and _share_rows(files[0], files[-1]) else [*numbers]
+
+
+@lru_cache(maxsize=2 * len(_NAMES))
+def _share_rows(file: Stamp, other: Stamp) -> bool:
+    return folders.share_rows(Path(file.path), Path(other.path))
 
 
 def _within(path: Path) -> list[Path]:

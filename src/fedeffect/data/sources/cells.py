@@ -59,7 +59,7 @@ def as_ids(cells: Any) -> Any:
     if pa.types.is_decimal(cells.type):
         with suppress(pa.ArrowInvalid):
             return cells.cast(pa.int64())
-    texts = without_zero_decimals(as_text(cells))
+    texts = pc.ascii_rtrim(without_zero_decimals(as_text(cells)), ".")
     for kind in (pa.int64(), pa.uint64()):
         with suppress(pa.ArrowInvalid):
             return as_ids(texts.cast(kind))
@@ -73,13 +73,14 @@ def as_ids(cells: Any) -> Any:
 
 
 def as_dates(cells: Any, order: str | None) -> Any:
-    """On their own clock. Since the column is known to hold dates, eight digits are one."""
+    """On their own clock. Eight digits are a date too, and so is one whose time is in an unknown form."""
     if datetimes.is_moment(cells.type):
         moments = datetimes.from_typed(cells)
     else:
         texts = pc.replace_substring_regex(as_text(cells), r"^(\d{4})(\d\d)(\d\d)(\.0+)?$", r"\1-\2-\3")
-        texts = pc.replace_substring_regex(texts, r"(\d) [a-z]{3,4}$", r"\1")  # a zone's name, such as CET
         texts = datetimes.with_ends_of_time(texts)
+        days = pc.replace_substring_regex(texts, r"^(\d{4}[-/]\d\d[-/]\d\d)[-+ tz].*", r"\1")
+        texts = pc.if_else(pc.match_substring_regex(texts, datetimes.LOOKS_LIKE), texts, days)
         if pc.match_substring_regex(texts, datetimes.LOOKS_LIKE).false_count:
             raise pa.ArrowInvalid
         moments = datetimes.from_text(texts, order)

@@ -43,10 +43,15 @@ def read_cells(
     check_tail(path, _MOST_ZEROS)
     all_lines = functools.partial(_lines, path, source, "strict" if is_all_read else "replace")
     lines = list(
-        itertools.islice(all_lines(), 1 if is_bare else headers.SAMPLE_ROWS + (source.skip_lines or 0))
+        itertools.islice(all_lines(), 2 if is_bare else headers.SAMPLE_ROWS + (source.skip_lines or 0))
     )
-    separator = source.separator or max(_SEPARATORS, key=lambda each: _usual_width(lines, each))
+    separator = source.separator or max(
+        _SEPARATORS, key=lambda each: (_names_in(lines, each, expected), _usual_width(lines, each))
+    )
     skipped, header = _find_header(path, lines, separator, source, expected)
+    body = [row for row in csv.reader(lines[skipped:], delimiter=separator) if row]
+    if not is_all_read and body and all(row[len(header) :] == [""] for row in body):
+        header = [*header, ""]  # each row ends in a separator
     ragged: list[Any] = []
 
     def on_ragged_row(row: Any) -> str:
@@ -88,6 +93,8 @@ def read_cells(
             )
 
     yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
+    if len(lines) == skipped == 1:
+        return
     rows, totals, ends_in_total, has_line_breaks = skipped, 0, False, False
     try:
         for batch in _batches(path, open_in_blocks, check_quotes):
@@ -167,6 +174,10 @@ def _lines(path: Path, source: Source, errors: str) -> Iterator[str]:
             yield from text
     except (UnicodeError, LookupError):
         raise _not_text(path, source) from None
+
+
+def _names_in(lines: list[str], separator: str, expected: Collection[str]) -> int:
+    return sum(fold(cell) in expected for row in csv.reader(lines[:1], delimiter=separator) for cell in row)
 
 
 def _usual_width(lines: list[str], separator: str) -> tuple[int, int]:

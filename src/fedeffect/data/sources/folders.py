@@ -82,23 +82,36 @@ def _check_runs(files: Sequence[Path]) -> None:
             runs.setdefault(file.parent, {}).setdefault(run[0], file)
     shared = (sorted(each.values(), key=os.path.getmtime) for each in runs.values() if len(each) > 1)
     for *_, earlier, later in islice(shared, _MOST_COMPARED):
-        one, other = _varied_rows(earlier), _varied_rows(later)
-        if len(one & other) > max(min(len(one), len(other)) / 2, _LEAST_SHARED):
+        if share_rows(earlier, later):
             raise Unreadable(
                 f"{later} repeats most of the rows of {earlier.name}, as when a table is exported twice to "
                 "one folder. Empty the folder, and export it once."
             )
 
 
+def share_rows(file: Path, other: Path) -> bool:
+    """Whether most of one's first rows are among the other's."""
+    try:
+        some, others = _varied_rows(file), _varied_rows(other)
+    except (ValueError, EOFError):  # which its reader will explain
+        return False
+    return len(some & others) > max(min(len(some), len(others)) / 2, _LEAST_SHARED)
+
+
 def _varied_rows(file: Path) -> set[str]:
     """Its first rows, unless they repeat one another so often that two files could share them by chance."""
     import pyarrow.parquet as pq
 
-    with pq.ParquetFile(file) as parquet:
-        batches = parquet.iter_batches(_SAMPLE_ROWS, columns=parquet.schema_arrow.names[:_SAMPLE_COLUMNS])
-        rows = [
-            repr(row) for batch in islice(batches, 1) for row in zip(*map(_raw, batch.columns), strict=True)
-        ]
+    if is_text(file):
+        rows = [*map(repr, _first_lines(file))]
+    else:
+        with pq.ParquetFile(file) as parquet:
+            batches = parquet.iter_batches(_SAMPLE_ROWS, columns=parquet.schema_arrow.names[:_SAMPLE_COLUMNS])
+            rows = [
+                repr(row)
+                for batch in islice(batches, 1)
+                for row in zip(*map(_raw, batch.columns), strict=True)
+            ]
     return {*rows} if len({*rows}) > 0.9 * len(rows) else set()
 
 

@@ -17,7 +17,7 @@ from fedeffect.data.sources.source import Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
 from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
-from fedeffect.site.tables.manifest import SnapshotManifest
+from fedeffect.site.tables.manifest import NO_IDENTIFIER, SnapshotManifest
 from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
@@ -71,7 +71,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         if w.has_infinity
     ]
     if not identifier:
-        notes.append(f"There is no {IDENTIFIER} column, so every row counts as a different patient.")
+        notes.append(NO_IDENTIFIER)
     elif identifier.name != IDENTIFIER:
         notes.append(f"Column {identifier.name!r} is taken for the {IDENTIFIER}, so no study can use it.")
     notes += [

@@ -15,8 +15,11 @@ from fedeffect.dictionary.origins import Origin
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.home import write_file
 from fedeffect.site.tables.columns import StoredColumn
+from fedeffect.study.model import IDENTIFIER
 
 _FORMAT = "encoding", "separator", "decimal", "date_order", "skip_lines"  # which follow how a file was saved
+
+NO_IDENTIFIER = f"There is no {IDENTIFIER} column, so every row counts as a different patient."
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from fedeffect.disclosure.decisions import is_enough
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.tables.manifest import NO_IDENTIFIER
 from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Labels, Table, is_blank
@@ -27,6 +28,7 @@ _MOST_COMPARED = 24  # columns, which bounds the time
 _LEAST_REPEATED = 0.05  # of the whole table's rows; fewer would not change an interval
 _LEAST_ALIKE = 0.9  # of the way from chance agreement to full agreement
 _LEAST_CLOSER = 0.75  # of the pairs; by chance it is half
+_MOST_STRATA = 250  # of sex and year of age
 _SEX = {"sex", "gender", "male", "female", "woman"}
 _AGE = {"age", "birth", "born", "dob", "birthdate"}
 _NO_REPEATS = top_line("row", "patient")
@@ -67,7 +69,7 @@ def doubt(column: str) -> str:
 def suspects(table: Snapshot, used: Collection[str], among: Collection[str], limits: Limits) -> list[str]:
     """The columns `among` these whose values fix at least two of the `used` ones, and a third of them.
 
-    Or they fix sex and age, however much else changes from visit to visit.
+    Or, in a table with no identifier, they fix sex and age, however much else changes from visit to visit.
     """
     if not first_rows(table.keys(0, _ROWS)).all():  # its identifier groups rows already
         return []
@@ -84,7 +86,10 @@ def suspects(table: Snapshot, used: Collection[str], among: Collection[str], lim
         if is_enough(pairs.shape[1], limits, "repeats", column, least=least):
             others = [other for other in compared if other != column][:_MOST_COMPARED]
             fixed = sum(_is_fixed(_numbers(table, other), pairs) for other in others)
-            if fixed >= max(2, len(others) / 3) or _fixes_sex_and_age(table, column, pairs):
+            may_be_people = NO_IDENTIFIER in table.notes and len(np.unique(values)) > _MOST_STRATA
+            if fixed >= max(2, len(others) / 3) or (
+                may_be_people and _fixes_sex_and_age(table, column, pairs)
+            ):
                 found.append(column)
     return found
 
