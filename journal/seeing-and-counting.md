@@ -20,6 +20,7 @@ Testers found twelve such ways to halve or triple a risk, with no word in the re
 | Deaths just after observation | Extend those periods to the death; ask | The living's periods end at their last visit too, so extending only the dead's overstates mortality. Only the hospital knows who is covered |
 | Records of nobody | Count all; allow for withheld people | A hospital may apply opt-outs to `person` alone. Then the arms have strangers at the same rate |
 | An outage of a secondary outcome | End everyone's follow-up, as 0.5.0 did; leave the site out of that outcome | Adding an outcome must not change the main cohort. It costs that outcome the site's sound years |
+| A few descendants in an unseen table | Always refuse; do without them | Refusing would cost every site with no devices many large sets. So up to 5% of the concepts may belong in an absent or empty table, though they could be common ones. A table that is not allowed may hold such records, and looking would break the policy, so that still refuses |
 | An absent `concept_ancestor` | Each concept stands alone, as 0.5.0 said; refuse | An absent table and an empty one give the same wrong risks. `include_only` says that no descendants are meant |
 
 ## Outages

@@ -231,3 +231,14 @@ def test_a_bar_that_cannot_be_applied_closes_the_site(tmp_path, fault):
         Offer(Cohorts(tmp_path / "cohorts", lambda: source)).registration(policy, bytes(32))
     errors = [each.message for each in check_omop(source, policy, tmp_path) if each.severity == "error"]
     assert len(errors) == 1 and f"bars {barred}" in errors[0]
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_a_large_set_does_without_a_few_descendants_that_the_site_never_records(tmp_path, is_absent):
+    database = hospital()
+    database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
+    database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
+    folder = database.write(tmp_path / "cdm")
+    if is_absent:
+        (folder / "observation.parquet").unlink()
+    assert vetted(folder, tmp_path).kinds["bleed"] == "number"

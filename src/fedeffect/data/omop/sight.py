@@ -6,17 +6,36 @@ from dataclasses import dataclass
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.tables import Tables
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.omop.sections import ConceptSet
+
+_FEW = 0.05  # of a set's concepts; a judgement
 
 
 @dataclass(frozen=True)
 class Sight:
     tables: Tables
     filled: list[Domain]  # the allowed domains whose tables have rows
+    allowed: tuple[Domain, ...]
+    domain_of: dict[int, str | None]  # each of the design's ids
     unknown: set[int]  # of the design's ids
     retired: set[int]
     has_ancestry: bool
+
+
+def needed_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]) -> set[Domain]:
+    """`domains` has that of each member. Large sets often have a few descendants of a kind that few record.
+
+    A table that is not allowed may hold their records, and the site may not look.
+    """
+    listed = {sight.domain_of.get(concept) for concept in concepts.included}
+
+    def is_spare(domain: Domain) -> bool:
+        is_closed = domain not in sight.allowed and sight.tables.has(cdm.EVENTS[domain])
+        are_few = domain not in listed and domains.count(domain) <= _FEW * len(domains)
+        return are_few and domain not in sight.filled and not is_closed
+
+    return {domain for domain in DOMAINS if domain in domains and not is_spare(domain)}
 
 
 def fault_of_ids(sight: Sight, concepts: ConceptSet, members: Collection[int]) -> str | None:

@@ -15,10 +15,10 @@ from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.census import DEATHS, Tally, take_census
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access, Problem, Unusable
-from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables
+from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.events import Domain
 from fedeffect.study.omop.sections import ConceptSet
 
 _UNENFORCEABLE = (
@@ -55,7 +55,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     sight = _look(engine, tables, design, access)
     barred = {concept for (concept,) in engine.rows("FROM barred")}
     expanded = engine.rows(
-        """SELECT place, list(DISTINCT concept ORDER BY concept), list(DISTINCT domain),
+        """SELECT place, list(DISTINCT concept ORDER BY concept), list(domain),
             bool_or(concept IN (FROM barred))
         FROM members LEFT JOIN described USING (concept) GROUP BY place"""
     )
@@ -65,7 +65,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     problems: dict[str, Problem] = {}
     for name, concepts in sorted(design.concepts.items(), key=lambda each: bool(each[1].during)):
         ids, domains, is_barred = by_place.get(places[name], ([], [], False))
-        needed = set(DOMAINS).intersection(domains)
+        needed = needed_domains(sight, concepts, domains)
         fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
         denied = f"The site's policy does not allow the concept set {name!r}."
         if is_barred or barred.intersection(concepts.results):
@@ -111,6 +111,8 @@ def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sig
     return Sight(
         tables,
         [domain for domain in access.domains if tables.has_rows(cdm.EVENTS[domain])],
+        access.domains,
+        dict(engine.rows("SELECT concept, domain FROM described WHERE concept IN (SELECT id FROM listed)")),
         unknown if tables.has(cdm.CONCEPT) else set(),
         retired if tables.has(cdm.CONCEPT, "standard") else set(),
         tables.has_rows(cdm.ANCESTOR),
