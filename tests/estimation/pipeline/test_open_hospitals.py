@@ -10,6 +10,17 @@ from tests.estimation.pipeline.test_site_apart import apart
 from tests.estimation.pipeline.wards import BINARY, covers, joined, known, run, true_effect, wards
 
 
+@known("W2: with a binary outcome, neither the traits nor the effect of 150 patients show a swap")
+def test_a_small_site_with_swapped_arms_is_allowed_for():
+    covered = 0
+    for seed in range(30):
+        sites = wards(150, 150, 150, seed=seed)
+        risk = joined(sites)["risk"]
+        sites["site_1"] = swapped(sites["site_1"])
+        covered += covers(run(sites, **BINARY).estimate.effect, np.mean(expit(risk - 1.8) - expit(risk - 1)))
+    assert covered >= 27
+
+
 @known("W9: it passes for a site with half the risk, whose rows are the same")
 def test_a_site_that_records_half_of_its_events_is_allowed_for():
     sites = hospitals((0.3, *VARIED[-3:]), "risk ratio")

@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_site_apart import apart
-from tests.estimation.pipeline.wards import BINARY, covers, entry, known, on_some_draws, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, entry, known, run, wards
 
 
 def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
@@ -23,10 +23,7 @@ def test_small_sites_at_which_truly_nobody_has_a_flag_are_not_set_aside():
 
 @pytest.mark.parametrize(
     ("rows", "is_a_trial"),
-    [
-        pytest.param(150, False, marks=on_some_draws("W2, T1: noise can hide the reversal")),
-        (3000, True),
-    ],
+    [(150, False), (3000, True)],
     ids=["small", "a trial"],
 )
 def test_a_site_with_swapped_arms_is_left_out_or_allowed_for(rows, is_a_trial):
