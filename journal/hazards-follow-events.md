@@ -33,7 +33,8 @@ The two were measured only together. These are 376 survival studies of 2,000 to 
 A curve must end at the doubly robust risk. Scaling it had been tried, and carried late noise to early points. The gap is now shared out as the variance of the last risk accrues, so it goes to late points where few patients are left, and to none where no events come.
 A point's variance is that of what the last risk does not explain, plus its share of the doubly robust one's.
 
-With light censoring the points' intervals are up to 3% wider than 0.5.0's. Where 60% of an arm stop on day 30 they are up to 9% wider, and the estimates spread by up to 11% more. A curve that is level at its end now has the headline's width there, which is about 8% more than it had.
+At first all of the gap followed the events, and the points' intervals were a median 5 to 6% wider than 0.5.0's, as in the table. Much of the last risk's noise arises late, and that had carried it forward.
+That part now goes where it arose. Over the 306 studies in which 0.5.0's points covered, the median width is then 1.00 of theirs, and they cover 96%. No other kind of figure is over 1.02.
 
 These are the errors of a curve that is level from its third point, in patients, over 80 arms with 195 events.
 

@@ -245,12 +245,23 @@ class Course:
         censored = np.maximum(1 - self.exposed / (self.exposed[:, :1] * before), 0.0)
         return _shares_by_edge(censored * before * self.events / self.exposed)
 
-    def accrued_variance(self) -> Floats:
-        """(arms, edges): the share of the last risk's error that has arisen by each.
+    def accrued_gap(self, by_horizon: TwoArms) -> Floats:
+        """(arms, edges): the share of the last risk's gap from a better estimate that is due by each.
 
-        None arises while there are no events, and much where few patients stand for many.
+        The curve's own noise goes where it arose. The rest arises with the events, and most where few
+        patients stand for many.
         """
-        return _shares_by_edge(np.square(self._event_free()[0] / self.exposed) * self.events * self.heaviness)
+        last = len(self.edges) - 1
+        end = self.risks(last)
+        by_events = _shares_by_edge(
+            np.square(self._event_free()[0] / self.exposed) * self.events * self.heaviness
+        )
+        rest = by_horizon.noise + np.abs(np.diag(end.sampling - by_horizon.sampling))
+        later = (self.integral(floats(np.arange(last) >= by), 0.0).noise for by in range(last + 1))
+        shared = np.column_stack(
+            [(self.risks(by).noise + end.noise - each) / 2 for by, each in enumerate(later)]
+        )
+        return np.clip((shared + rest[:, None] * by_events) / (end.noise + rest)[:, None], 0.0, 1.0)
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""
@@ -339,8 +350,11 @@ class Course:
         return sampling
 
     def _noise(self, slopes: Floats) -> Floats:
-        """The variance that noise adds to each of those sums."""
-        mean = dot(self._shares, slopes)
+        """The variance that noise adds to each of those sums.
+
+        An error in the total of the events goes to the intervals whose counts are in most doubt.
+        """
+        mean = dot(self.event_doubt + 1e-12 * self._shares, slopes) / (total(self.event_doubt) + 1e-12)
         around = slopes - mean[:, None]
         by_exposure = slopes * self.events / self.exposed
         return (

@@ -184,7 +184,7 @@ class Reading:
         risks = self.totals.means(self.totals.plan.headline)
         assert course and risks
         risks = replace(risks, values=np.clip(risks.values, 0.0, 1.0))
-        shares = course.accrued_unseen() if self.curve_shortfall.any() else course.accrued_variance()
+        shares = course.accrued_unseen() if self.curve_shortfall.any() else course.accrued_gap(risks)
         points = course.curve(risks, shares * (not self.stops_short))
         backwards = np.minimum.accumulate([risks.values, *(each.values for each in reversed(points))])
         return [replace(each, values=values) for each, values in zip(points, backwards[:0:-1], strict=True)]
