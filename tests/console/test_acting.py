@@ -286,7 +286,6 @@ def test_another_user_of_the_machine_is_refused_even_with_the_address(network):
         assert status in subprocess.run(command, user=user, cwd="/", capture_output=True).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="P35: a series' status does not say whom it waits for")
 def test_a_pending_series_names_the_hospital_that_it_waits_for(tmp_path):
     with running(tmp_path, 1) as network, console(network.home) as address, browser() as page:
         network.kill("north")

@@ -74,10 +74,8 @@ def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
 def _cells(column: pa.ChunkedArray) -> np.ndarray:
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
-    if pa.types.is_time(column.type):
+    if pa.types.is_time(column.type) or pa.types.is_timestamp(column.type):
         return from_typed(column.combine_chunks()).to_numpy(zero_copy_only=False)
-    if pa.types.is_timestamp(column.type):
-        return from_typed(column).to_numpy()
     if pa.types.is_temporal(column.type):
         return column.to_numpy()
     return column.cast(pa.float64() if is_number(column.type) else pa.string(), safe=False).to_numpy()

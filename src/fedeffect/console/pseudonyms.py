@@ -44,6 +44,7 @@ _FIELDS: dict[_Holds, dict[type, tuple[str, ...]]] = {
         t.Subgroup: ("omitted",),
         t.Contrast: ("omitted",),
         t.Omission: ("sites",),
+        Series: ("waiting_for",),
         Coverage: ("required",),
         SiteChoice: ("only", "exclude"),
         Status: ("waiting_for", "missed_planning", "unsealed"),

@@ -154,6 +154,8 @@ class Series(Wire, frozen=True):
     submitted: float
     dry_run: bool
     members: tuple[Member, ...]
+    waiting_for: tuple[str, ...] = ()
+    """The sites that its pending studies have asked, and that have yet to answer."""
 
 
 class Listing(Wire, frozen=True):

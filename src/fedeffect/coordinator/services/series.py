@@ -106,6 +106,7 @@ class SeriesService:
             raise Denied(404, f"There is no series {id!r}.")
         listed, members = msgspec.json.decode(value, type=_Listed), []
         definitions = []
+        awaited: set[str] = set()
         for entry in listed.members:
             definitions.append("")
             study = records.study_id(listed.owner, _key(id, entry.name))
@@ -123,6 +124,8 @@ class SeriesService:
                 member = msgspec.structs.replace(member, measure=measure_of(asked))
                 definitions[-1] = outcome_definition(asked)
                 stage = found.latest
+                if stage.state == "pending" and stage.round:
+                    awaited.update(self._studies.status(found).waiting_for)
                 figures = (
                     await self._read(stage.result, asked.outcome, listed.dry_run) if stage.result else None
                 )
@@ -144,6 +147,7 @@ class SeriesService:
             submitted=listed.time,
             dry_run=listed.dry_run,
             members=tuple(_told_apart(members, definitions)),
+            waiting_for=tuple(sorted(awaited)),
         )
 
     async def _queued_digest(self, id: str, listed: _Listed) -> str | None:
