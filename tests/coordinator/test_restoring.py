@@ -207,7 +207,7 @@ async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, 
     home_record.restore(ours, new, adopt=False)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing in such a backup names its authority")
+@pytest.mark.xfail(strict=True, reason="L4: nothing in such a backup names its authority")
 async def test_a_new_machine_refuses_another_networks_backup_that_names_none(backup, tmp_path):
     ledger.back_up(backup, tmp_path / "nameless", lambda *_: ledger.Origin())
     with pytest.raises(ledger.LedgerError, match="another network"):

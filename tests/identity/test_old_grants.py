@@ -97,7 +97,9 @@ def test_a_dated_list_refuses_a_removed_coordinator_whenever_it_was_signed() -> 
         assert shrunk.admits(held("c2", 100, generation=2), saved_at)
 
 
-@pytest.mark.xfail(strict=True, reason="neither the lists nor the certificates of 0.3.0 say who came first")
+@pytest.mark.xfail(
+    strict=True, reason="R11: neither the lists nor the certificates of 0.3.0 say who came first"
+)
 def test_a_copied_home_admits_a_name_that_an_old_release_added_again() -> None:
     assert Network("test", (C1,), revision=1).admits(held("c2", issued=300), saved_at=400)
 

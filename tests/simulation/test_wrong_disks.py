@@ -281,7 +281,7 @@ def test_an_era_begins_only_when_backups_make_up_the_majority(restored, is_new_e
 
 
 @pytest.mark.xfail(
-    strict=True, reason="cut off, it cannot be told from a true lone coordinator, which must serve"
+    strict=True, reason="L3: cut off, it cannot be told from a true lone coordinator, which must serve"
 )
 def test_a_home_of_one_voter_that_nobody_can_reach_denies_nothing():
     async def scenario(world):
