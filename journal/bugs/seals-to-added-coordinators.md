@@ -4,6 +4,6 @@
 
 **The cause.** The first list was compared with `network.toml`, which the coordinators themselves update.
 
-**The fix.** It is compared with the grant. A study under fewer than three enters an empty acceptance, so a standby with a later grant asks too.
+**The fix.** It is compared with the grant. A node whose grant has fewer than three enters an empty acceptance as it starts, so a standby with a later grant asks too.
 
 **Tests:** `test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital`.

@@ -163,7 +163,7 @@ def coordinators(home: Path, accept: str | None) -> None:
         note("The network has NOT been told. Run this command again.")
     present, accepted = Seating.of(committee), known.accepted()
     show(text(f"Present:  {_seated(present)}\nAccepted: {_seated(accepted)}"))
-    if accepted and accepted.seats != present.seats and known.expects_to_seal():
+    if known.has_decided() and accepted != present and known.expects_to_seal():
         note(
             "Until you accept the present ones with --accept, the site protects its own sums, and results "
             "are less precise. Studies in which it has too few patients for that wait for it. A majority of "

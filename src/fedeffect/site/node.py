@@ -17,6 +17,7 @@ import uvloop
 
 from fedeffect.identity.full_disk import run_despite_full_disk
 from fedeffect.identity.home import write_file
+from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -140,6 +141,7 @@ class SiteNode:
         self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
+        Coordinators(home).note_grant()
 
     def _first_offer(self) -> site_api.Registration | None:
         """The first registration. A bad table stops a new site; one that has run waits for a

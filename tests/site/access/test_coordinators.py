@@ -184,8 +184,7 @@ def test_only_a_policy_that_says_so_seals(tmp_path):
     assert [each.release.limits("v", b"").seals for each in policies] == [False, False, False, True, True]
 
 
-@pytest.mark.parametrize("studied", [False, True])
-def test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital(deployed, tmp_path, studied):
+def test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital(deployed, tmp_path):
     authority, site, grown = (
         Authority(deployed.folder / "authority"),
         Identity("site", "new"),
@@ -195,11 +194,9 @@ def test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital(depl
     (home := SiteHome(authority.enrol(tmp_path / "new", site).path)).configure(
         Source(path="t.csv"), open_policy()
     )
-    if studied:
-        assert "fewer than 3" in Coordinators(home).objection(deployed.committee("a"))
     write_toml(authority.path / "network.toml", home.learn(replace(grown, revision=1)))
-    if not studied:
-        assert "have changed" in Coordinators(home).objection(deployed.committee("abc"))
+    assert "have changed" in Coordinators(home).objection(deployed.committee("abc"))
+    Coordinators(home).note_grant()
 
     for name, entries in (("standby", BookStore(home).read().entries), ("newcomer", ())):
         later = SiteHome(authority.enrol(tmp_path / name, site).path)

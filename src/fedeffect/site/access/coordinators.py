@@ -59,25 +59,30 @@ class Coordinators:
         """Why the site may not seal to this committee, if it may not."""
         if self._home.settings().local_network:
             return None if committee.seats else "no coordinator has a key yet"
-        fault, given = self._fault(committee), self._home.granted_coordinators()
-        seating, standing = Seating.of(committee), self._seatings()
-        is_first = not self._decisions.read().log.standing("seating")
-        if is_first and 0 < len(given) < LEAST_COORDINATORS:  # so a standby with a later grant asks too
-            self._decisions.accept_seating(msgspec.json.encode(Seating({})))
-        if fault:
+        if fault := self._fault(committee):
             return fault
-        if is_first and seating.seats.keys() == given:
+        seating, standing = Seating.of(committee), self._seatings()
+        if not self.has_decided() and seating.seats.keys() == self._home.granted_coordinators():
             self._decisions.accept_seating(msgspec.json.encode(seating))
         elif not standing or any(each != seating for each in standing):
             return "the coordinators have changed; see `fedeffect site coordinators`"
         return None
 
+    def note_grant(self) -> None:
+        """A hospital that joined too few to seal to accepts no list unasked, even on a later standby."""
+        if (
+            0 < len(self._home.granted_coordinators()) < LEAST_COORDINATORS
+            and not self._home.settings().local_network
+        ):
+            self._decisions.accept_nobody()
+
+    def has_decided(self) -> bool:
+        return bool(self._decisions.read().log.standing("seating"))
+
     def expects_to_seal(self) -> bool:
         """False in a deployed network that has never had enough coordinators."""
         has_enough = len(self._home.network().coordinators) >= LEAST_COORDINATORS
-        return (
-            has_enough or self._home.settings().local_network or any(each.seats for each in self._seatings())
-        )
+        return has_enough or self._home.settings().local_network or self.accepted() is not None
 
     def _seatings(self) -> list[Seating]:
         return [msgspec.json.decode(content, type=Seating) for content in self._decisions.seatings()]

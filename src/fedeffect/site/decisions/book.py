@@ -76,8 +76,8 @@ class Book:
             name = f"endorsement/{log.digest}"
             entry = Decision(kind="endorsement", name=name, number=log.next_number, ends=tuple(sorted(ends)))
             book = book.learn(signer, [signer.signed(entry)])
-        match log.standing("seating"):
-            case [seating] if seating.id in old and former.is_hospitals(seating):
+        match [*filter(former.is_hospitals, log.standing("seating"))]:
+            case [seating] if seating.id in old:
                 book = book.accept_seating(signer, log.digest, seating.content)
         return book
 

@@ -79,6 +79,10 @@ class BookStore:
     def accept_seating(self, content: bytes) -> None:
         self._change(lambda book: book.accept_seating(self._signer, secrets.token_hex(8), content))
 
+    def accept_nobody(self) -> None:
+        """Every machine makes the same entry. It is unsigned, so it takes nothing from a real acceptance."""
+        self._change(lambda book: book.learn(self._signer, [Decision(kind="seating", name="seating/nobody")]))
+
     def seatings(self) -> list[bytes]:
         """Those that stand, oldest first. One that the hospital has not signed is none of its own."""
         return [
