@@ -12,6 +12,8 @@ The case blamed `noise`, which a series raises for variants and not for pairs. R
 | With several outcomes, the models and the other outcomes cover patients who have had the main one. They were charged as if they did not, so two studies seemed to differ in far more sums than they do | `Cost.modelled` and `Sums.modelled_cohort` | All analysts together, after a week at 8,000 people: from 28.8 to 20.5, of 8 |
 
 Of five campaigns against one patient in `tests/omop/test_budget.py`, four are held within four studies, as in 0.5.0. The one with new comparators is held after five, where it was four. Its fifth study has no partner to be subtracted from yet.
+A tester tried ten more. All were still held, but eight later than in 0.5.0: at worst after 17 studies for 5, with new comparators and `noise = 4`. By our arithmetic each such pair
+tells about 0.52, so the budget is spent after eight pairs. No reader of real bundles has checked that.
 A flat study's `stop` and `switch` columns were never charged, and now are.
 
 ## What is left: a week is still held

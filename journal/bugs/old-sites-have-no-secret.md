@@ -30,3 +30,4 @@ and `test_a_machine_with_other_keys_and_the_same_table_carries_on`. `test_a_stan
 
 The checker of promises recomputes each summary from a clean table, and `test_any_majority_opens_the_same_study_even_after_losing_its_keys` compares a deployed site's digest with that of `run`.
 Both still compare every byte, and are now given the sites' secrets. We missed them at first, and they failed for a while.
+A tester ran copies of the four outside cases against a second deployed network with the same secrets. All passed, with their controls.

@@ -168,7 +168,7 @@ def test_a_variant_does_not_overwrite_another_outcomes_concepts():
     sections = {
         "outcomes.kidney.concepts.event": [5],
         "variants.narrow.concepts.event": {"include": [3], "exclude": [30]},
-        "variants.wide.concepts.event.include_only": [31],
+        "variants.wide.concepts.event": {"include": [3], "include_only": [31]},
         "variants.admitted.concepts.event.during": "stay",
     }
     names = [member.name for member in parse_series(nested(OMOP | sections))]
@@ -209,3 +209,42 @@ def test_a_secondary_outcome_keeps_its_time_until_it_is_dropped():
     study = varied(main, {"outcome": "died", "follow_up.time": "to_death"}, "outcomes").study
     assert [each.time for each in other_outcomes(study)[:2]] == ["time", "to_fall"]
     assert not varied(main, {"secondary_outcomes": ["bled"]}).study.follow_up.times
+
+
+DESIGN = {
+    "outcome": "event",
+    "follow_up": {"horizon": 365},
+    "new_users": {"target": "a", "comparator": "b"},
+    "concepts": {"a": [1], "b": [2], "event": [3], "former_event": [4]},
+}
+
+
+def with_sets(**concepts):
+    return parse_series(DESIGN | {"variants": {"other": {"concepts": concepts}}})[1].study
+
+
+def test_a_variants_ids_are_never_added_to_the_main_sets_unasked():
+    with pytest.raises(StudyError, match="Give it `include` too"):
+        with_sets(event={"include_only": [5]})
+    assert with_sets(event={"include_only": [5], "include": []}).concepts["event"] == ConceptSet(
+        include_only=(5,)
+    )
+
+
+def test_a_variant_cannot_redefine_a_set_that_nothing_reads():
+    with pytest.raises(StudyError, match="defines a concept set that none of its studies reads"):
+        with_sets(former_event={"include": [4], "death": True})
+
+
+def test_a_secondary_outcome_that_is_dropped_and_listed_again_keeps_its_time():
+    def last(listed):
+        study = {"treatment": "drug", "outcome": "stroke", "outcome_type": "survival", "covariates": ["z"]}
+        study["follow_up"] = {"time": "days", "horizon": 90, "times": {"bleed": "days_to_bleed"}}
+        study |= {"secondary_outcomes": ["bleed"], "derived": {"z": "2 * age"}}
+        study["outcomes"] = {"fall": {"outcome": "fall", "secondary_outcomes": []}}
+        variant = {"secondary_outcomes": [listed], "covariates": ["age"], "derived": {"z": ""}}
+        return parse_series(study | {"variants": {"safety": variant}})[-1].study
+
+    assert last("bleed").follow_up.times == {"bleed": "days_to_bleed"}
+    with pytest.raises(StudyError, match="times"):
+        last("bleed AND major")

@@ -8,11 +8,11 @@ from typing import Any
 
 from msgspec import Struct, inspect
 
-from fedeffect.study.grammar import as_term, folded_condition
+from fedeffect.study.grammar import as_term, folded_condition, parse_condition
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import SiteChoice, Study, StudyError
 from fedeffect.study.omop.lowering import with_implied_keys
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sections import ConceptSet, as_set
 from fedeffect.study.screens import Document
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert
@@ -21,6 +21,7 @@ from fedeffect.study.table import fold
 REMOVED = ""
 """The value by which a change takes a key away, since TOML has no null."""
 
+_ID_KEYS = {"include", "include_only"}
 _STUDY = inspect.type_info(Study)
 
 
@@ -33,12 +34,17 @@ class Edits(Struct, frozen=True):
 
 
 def changed(base: Document, changes: Document) -> Document:
-    """`base` is a sound study."""
+    """`base` is a sound study, though it may have the times of outcomes that it no longer lists."""
+    return _without_stale_times(_changed(base, changes), changes)
+
+
+def _changed(base: Document, changes: Document) -> dict[str, Any]:
     edits = {key: value for key, value in changes.items() if key in Edits.__struct_fields__}
     study = _merged(base, {key: value for key, value in changes.items() if key not in edits}, _STUDY)
     if changes.get("outcome_type", "survival") != "survival" and "follow_up" not in changes:
         study.pop("follow_up", None)
     whole = convert(with_implied_keys(study), Study, StudyError)
+    _check_ids_are_restated(whole, changes)
     if whole.sites and "sites" in changes:
         _choose_sites(study, whole.sites, changes["sites"])
     _edit(study, whole, convert(edits, Edits, StudyError), keeps_modifiers="modifiers" in changes)
@@ -48,19 +54,45 @@ def changed(base: Document, changes: Document) -> Document:
         study["labels"] = {key: text for key, text in study["labels"].items() if key not in gone}
     if "outcome" in changes and "outcome" in stale:
         _part_from_outcome(base, study, changes)
-    if times := table_in(table_in(study, "follow_up"), "times"):
-        given = table_in(table_in(changes, "follow_up"), "times")
-        kept = {*map(folded_condition, (*(whole.secondary_outcomes or ()), *whole.negative_controls, *given))}
-        times = {text: time for text, time in times.items() if folded_condition(text) in kept}
-        study["follow_up"] = study["follow_up"] | {"times": times}
     return study
+
+
+def _check_ids_are_restated(study: Study, changes: Document) -> None:
+    """New ids under one key could replace those under the other, or add to them."""
+    sets = {fold(name): as_set(each) for name, each in (study.concepts or {}).items()}
+    for name, given in table_in(changes, "concepts").items():
+        if isinstance(given, dict) and len(inherited := _ID_KEYS - given.keys()) == 1:
+            (key,) = inherited
+            if getattr(sets[fold(name)], key):
+                raise StudyError(
+                    f"`concepts.{name}` could replace the main study's ids, or add to them. Give it `{key}` "
+                    "too: that set's ids, or [] to leave them out."
+                )
+
+
+def _without_stale_times(study: dict[str, Any], changes: Document) -> Document:
+    """The time of an outcome that was reworded stays, so that the study's check asks for the new one's."""
+    times = table_in(table_in(study, "follow_up"), "times")
+    if not times:
+        return study
+    listed = (*study.get("secondary_outcomes", ()), *study.get("negative_controls", ()))
+    kept = {*map(folded_condition, (*listed, *table_in(table_in(changes, "follow_up"), "times")))}
+    untimed = [{*parse_condition(text).columns()} for text in kept - {*map(folded_condition, times)}]
+
+    def is_kept(text: str) -> bool:
+        return folded_condition(text) in kept or any(
+            map({*parse_condition(text).columns()}.issubset, untimed)
+        )
+
+    times = {text: time for text, time in times.items() if is_kept(text)}
+    return study | {"follow_up": study["follow_up"] | {"times": times}}
 
 
 def with_outcome(base: Document, outcome: Document) -> Document:
     """The study of another outcome, which takes no part of its definition from the main one's."""
     sets = {name: _defined_anew(base, name, given) for name, given in table_in(outcome, "concepts").items()}
     changes = {"outcome": base["outcome"], **outcome}
-    return changed(base, changes | {"concepts": sets} if sets else changes)
+    return _changed(base, changes | {"concepts": sets} if sets else changes)
 
 
 def whole_set(keys: Document) -> dict[str, Any]:
@@ -71,7 +103,7 @@ def whole_set(keys: Document) -> dict[str, Any]:
 def _defined_anew(base: Document, name: str, given: object) -> object:
     if not isinstance(given, dict):
         return given
-    if given.keys() & {"include", "include_only"}:
+    if given.keys() & _ID_KEYS:
         return whole_set(given)
     if given.get("death") and fold(name) in map(fold, table_in(base, "concepts")):
         raise StudyError(

@@ -10,12 +10,12 @@ from dataclasses import dataclass, replace
 import msgspec
 from msgspec import UNSET, UnsetType, structs
 
-from fedeffect.study.changes import Edits, changed, with_outcome
+from fedeffect.study.changes import REMOVED, Edits, changed, with_outcome
 from fedeffect.study.differences import differences
 from fedeffect.study.grammar import as_term
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import Study, StudyError, Terms
-from fedeffect.study.omop.checks import without_others_sets
+from fedeffect.study.omop.checks import unused_sets, without_others_sets
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.sections import set_in_words
 from fedeffect.study.other_outcomes import other_outcomes
@@ -103,6 +103,7 @@ def _members(
     members = []
     firsts: dict[str, Study] = {}  # of each outcome
     read: dict[tuple[str, str], set[str]] = defaultdict(set)  # derived columns, by section and name
+    used: dict[tuple[str, str], set[str]] = defaultdict(set)  # and concept sets
     is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
     for outcome, of_outcome in {"": {}, **outcomes}.items():
         for variant, of_variant in {"": {}, **variants}.items():
@@ -129,6 +130,7 @@ def _members(
             study = _marking_redefined(study, base, written)
             for entry in (("outcomes", outcome), ("variants", variant)):
                 read[entry] |= {*(study.derived or ())}
+                used[entry] |= {*(study.concepts or ())} - {*(unused_sets(study) if study.is_omop else ())}
             if variant and "noise" not in base.keys() | of_variant.keys():
                 study = structs.replace(study, noise=_noise(study, len(variants)))
             title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
@@ -138,17 +140,22 @@ def _members(
                 study = structs.replace(study, labels=arms)
             members.append(SeriesMember(name, study, said, measure_of(study), pair))
     check_placed(base, set().union(*read.values()))
-    _check_derived_are_read(document, read)
+    _check_are_read(document, "derived", "column", read)
+    if not pair:  # a set may be another pair's
+        _check_are_read(document, "concepts", "concept set", used)
     return members
 
 
-def _check_derived_are_read(document: Document, read: Mapping[tuple[str, str], set[str]]) -> None:
+def _check_are_read(
+    document: Document, key: str, what: str, read: Mapping[tuple[str, str], set[str]]
+) -> None:
+    """A section that redefines what nothing reads would pass for a change, and make none."""
     for (section, name), used in read.items():
-        defined = table_in(document[section][name], "derived") if name else {}
-        for unused in sorted({*map(fold, defined)} - used):
+        given = table_in(document[section][name], key) if name else {}
+        for unused in sorted({fold(each) for each in given if given[each] != REMOVED} - used):
             raise StudyError(
-                f"[{section}.{name}] defines a column that none of its studies reads. "
-                + unknown("derived column", unused, used)
+                f"[{section}.{name}] defines a {what} that none of its studies reads. "
+                + unknown("derived column" if key == "derived" else what, unused, used)
             )
 
 
