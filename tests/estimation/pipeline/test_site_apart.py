@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.combining.bundle import audit, write_bundle
-from fedeffect.combining.transfer.apart import lying_apart
+from fedeffect.combining.transfer.apart import lying_apart, seem_mirrored
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_mirrored_sites import is_warned
@@ -87,6 +87,13 @@ def test_one_odds_ratio_among_sicker_patients_sets_no_site_apart():
 def test_a_site_is_apart_only_from_two_or_more_that_agree(level, expected):
     ones = np.ones(len(level))
     assert np.flatnonzero(lying_apart(level * ones, ones, 99 * ones, 0 * ones)).tolist() == expected
+
+
+@pytest.mark.parametrize(("by_mix", "is_mirrored"), [(0.0, True), (-1.5, False)])
+def test_an_effect_is_not_mirrored_if_its_patients_explain_as_much(by_mix, is_mirrored):
+    effect, none = np.array([-2.8, 1.0, 1.0, 1.0]), np.zeros(4)
+    level = effect - [by_mix, 0, 0, 0]
+    assert seem_mirrored(effect, level, np.array([1.0, 0.3, 0.3, 0.3]), none, none)[0] == is_mirrored
 
 
 @pytest.mark.parametrize(("wrong", "effect"), [(0, -0.8), (1, -0.8), (1, 0.0)])

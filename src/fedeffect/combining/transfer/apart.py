@@ -55,7 +55,10 @@ def seem_mirrored(
     usual = median_of_others(effect)  # a mean would be a large mirrored site's
     gap = np.abs(level - median_of_others(level))
     noise = variance + median_of_others(variance) / (sites - 1)
-    against = -2 * effect * usual  # over the noise, this is the log likelihood ratio
+    # If it is sound, its own patients may explain a part of its gap. If it is doubted, it may have misled
+    # the models that say so.
+    if_sound = np.where(doubts < 1, np.minimum(gap, np.abs(effect - usual)), effect - usual)
+    against = (np.square(if_sound) - np.square(effect + usual)) / 2  # over the noise: a log likelihood ratio
     needed = _SURE + log(sites / 2)
     needed = needed - np.minimum(doubts, 1.0) * (needed + _SURE)
     is_unexplained = gap > np.maximum(immaterial, np.abs(effect - usual) / 2)
