@@ -215,3 +215,10 @@ def test_strata_and_matched_sets_are_no_patients(tmp_path, are_matched):
     )
     table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns))
     assert not suspects(table, ["pulse", "age"], ["who"], Limits())
+
+
+@pytest.mark.parametrize("rows_each", [1, 2])
+def test_text_of_very_many_values_may_stand_beside_the_identifier(tmp_path, rows_each):
+    rows = np.arange(70_000)
+    columns = {"patient_id": rows // rows_each, "age": rows % 90, "visit": [f"V{row // 2}" for row in rows]}
+    assert patients(snapshot_of(write_parquet(tmp_path / "t.parquet", columns))) == 70_000 // rows_each

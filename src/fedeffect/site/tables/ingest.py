@@ -48,6 +48,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         )
     if identifier := identifiers.choose(spilled.candidates.values()):
         scratch.rename(identifier.file, KEYS.file)
+        identifier.file = KEYS.file
         writers.pop(identifier.name, None)
         mapped.problems.pop(identifier.name, None)
     problems = {name: writer.problem for name, writer in writers.items() if writer.problem} | mapped.problems
