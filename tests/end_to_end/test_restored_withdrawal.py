@@ -1,6 +1,9 @@
 """A withdrawal that came after the backup from which a network is restored."""
 
+import re
+import shlex
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -15,7 +18,7 @@ from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Rejected
-from tests.end_to_end.network import Network, eventually, fedeffect
+from tests.end_to_end.network import COMMAND, Network, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol
 from tests.end_to_end.test_old_homes import ask, confirm, restore_alone
 from tests.end_to_end.test_resizing import Machines
@@ -147,3 +150,24 @@ def test_a_revocation_that_the_home_cannot_keep_is_not_acknowledged(stack):
     assert status == 503 and "cannot write to its home" in problem["error"]
     obstacle.unlink()
     assert ask(machines, "c1", "/v1/revocations", {"serials": ["a1"]}, member="operator")[0] == 200
+
+
+def test_a_restored_local_network_says_what_it_waits_for(tmp_path):
+    (sites := tmp_path / "sites").mkdir()
+    pq.write_table(pa.table(patients()), sites / "only.parquet")
+    with Network(sites, tmp_path / "home") as network:
+        home = network.home_of(*network.names("coordinator"))
+        fedeffect("coordinator", "backup", "--home", home, "--out", tmp_path / "backup")
+    shutil.rmtree(home / "data")
+    fedeffect("coordinator", "restore", tmp_path / "backup", "--home", home)
+    up = [*COMMAND, "up", "--sites", sites, "--home", network.home]
+    with (
+        (said := tmp_path / "said").open("w") as file,
+        subprocess.Popen(up, stdout=file, stderr=file) as process,
+    ):
+        try:
+            advice = eventually(lambda: re.search("fedeffect (network confirm .*)\n", said.read_text()))
+            fedeffect(*shlex.split(advice[1]))
+            eventually(lambda: "ready" in said.read_text().splitlines())
+        finally:
+            process.terminate()

@@ -113,3 +113,7 @@ def restore(copy: Path, home: Path, adopt: bool) -> None:
     _unwind_on_sigterm()
     files = home_record.restore(copy, Home(home), adopt=adopt)
     note(f"Restored the records and {plural(files, 'file')}. Now: fedeffect coordinator --home {home}")
+    note(
+        "If most coordinators are restored, leave the sites running. Unless they can show that nothing was "
+        "lost, the network waits for `fedeffect network confirm`, and each site for `site rejoin`."
+    )

@@ -5,6 +5,7 @@ import json
 import math
 import os
 import resource
+import shlex
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -27,6 +28,7 @@ from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from fedeffect.study.spelling import some_of
 from fedeffect.support import importing
+from fedeffect.wire.decisions import UNWITNESSED
 
 SITES_PER_CORE = 8
 """How many sites may be starting at once for each core. Like the times below, it is a judgement."""
@@ -174,7 +176,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
     homes = {node.name: SiteHome(node.home) for node in processes.running.values() if node.role == "site"}
     staying, missing = Home(home).network().by_name.keys(), {*homes}
     logs = {node.name: node.log for node in processes.running.values() if node.role == "site"}
-    admitted, heard = 0, time.monotonic()
+    admitted, heard, has_explained = 0, time.monotonic(), False
     with Client(home, patience_s=0) as impatient:
         while True:
             missing = {name for name in missing if not BookStore(homes[name]).is_silent()}
@@ -192,11 +194,33 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
                     processes.admit(len(homes) - admitted)
                     return
                 heard = time.monotonic()
-            except Unreachable:
+            except Unreachable as error:
+                if UNWITNESSED in str(error):
+                    heard = time.monotonic()
+                    if not has_explained:
+                        print(_after_restore(home), file=sys.stderr, flush=True)
+                    has_explained = True
                 if time.monotonic() > heard + FORMING_S:
                     raise
             time.sleep(len(homes) / 4000)
             _await_news([logs[name] for name in missing])
+
+
+def _after_restore(home: Path) -> str:
+    confirm = [
+        "fedeffect",
+        "network",
+        "confirm",
+        "--authority",
+        home / "authority",
+        "--home",
+        home / "operator",
+    ]
+    return (
+        "The restore may have lost revocations and hospitals' decisions. In another terminal, run:\n"
+        f"  {shlex.join(map(str, confirm))}\n"
+        f"Then run `fedeffect site rejoin --home DIR` for each site in {home / 'nodes'} that takes part."
+    )
 
 
 def _await_news(logs: Sequence[Path]) -> None:

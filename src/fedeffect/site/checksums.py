@@ -7,7 +7,7 @@ import sqlite3
 from hashlib import blake2b
 
 
-def watch(connection: sqlite3.Connection, table: str) -> bool:
+def watch(connection: sqlite3.Connection, table: str, *, may_begin: bool) -> bool:
     """Keeps the table's checksum from now on. Returns False if the table does not match the one it has."""
     connection.create_function("toggled", -1, _toggled, deterministic=True)
     columns = [name for _, name, *_ in connection.execute(f"PRAGMA table_info({table})")]
@@ -26,7 +26,7 @@ def watch(connection: sqlite3.Connection, table: str) -> bool:
             f"CREATE TEMP TRIGGER {table}_{event} AFTER {event} ON {table} BEGIN {' '.join(steps)} END"
         )
     kept = connection.execute("SELECT sum FROM checksums WHERE name = ?", [table]).fetchone()
-    if kept is None:
+    if kept is None and may_begin:
         connection.execute("INSERT INTO checksums VALUES (?, ?)", [table, found])
     return kept in (None, (found,))
 

@@ -79,16 +79,17 @@ def _lock_in_time(descriptor: int) -> None:
 class Database:
     """Safe to share between threads, and to open from a command while the node runs."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, beside_node: bool = False) -> None:
+        """A node may be of a release that keeps no checksums, so none is begun beside one."""
         self._path, self._lock = Path(path), threading.RLock()
         self._has_turn = False
         self._connection = sqlite3.connect(path, timeout=_PATIENCE_S, check_same_thread=False)
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            self._prepare(path)
+            self._prepare(path, beside_node)
             on_failure.pop_all()
 
-    def _prepare(self, path: Path) -> None:
+    def _prepare(self, path: Path, beside_node: bool) -> None:
         with self.transaction() as connection:
             connection.executescript(
                 "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA recursive_triggers = ON;"
@@ -107,7 +108,7 @@ class Database:
                 )
             connection.executescript(_ADDED)
             connection.execute("BEGIN")
-            if not all(checksums.watch(connection, table) for table in _CHECKED):
+            if not all(checksums.watch(connection, table, may_begin=not beside_node) for table in _CHECKED):
                 raise self._damaged()
 
     def rows(self, query: str, *arguments: object) -> list[Any]:

@@ -274,7 +274,7 @@ def _database(path: Path) -> Iterator[Database]:
     home = _site(path)
     home.make_folders()
     try:
-        with closing(Database(home.database_file)) as database:
+        with closing(Database(home.database_file, beside_node=True)) as database:
             yield database
     except sqlite3.OperationalError as error:
         raise HomeError(f"Cannot use {home.database_file}: {error}. Is its disk full?") from None

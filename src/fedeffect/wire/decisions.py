@@ -25,24 +25,29 @@ Kind = Literal[
     "rejoining",
     "policy",
     "seating",
-    "rejection",
-    "endorsement",
     "removal",
     "return",
     "doubt",
     "machine",
     "era",
 ]
-"""A hospital makes the first six. A `seating` holds the coordinators that it seals its sums to. A `rejection`
-is named `rejection/STUDY`, and stands for good. An `endorsement` ends again, under a new authority, what was
-ended under the last. A `removal` is an operator's, and a `return` is the registration that ends it.
+"""A hospital makes the first four. A `seating` holds the coordinators that it seals its sums to. A `policy`
+with no key, named `rejection/STUDY`, rejects that study for good. A `removal` is an operator's. A `return`
+only ends other entries: a removal, as the site registers, or what was ended under an earlier authority.
 A `doubt` says that entries may have been lost. It stands until a rejoining, or, if a restore raised it, until
 the `return` by which the coordinators say that none was.
-The last two are the coordinators' notes of where a log has been, and are kept beside it."""
+The last two are the coordinators' notes of where a log has been, and are kept beside it.
+A machine cannot read a log with a kind that it does not know, so a new one would lock out older standbys."""
 
 RESTORE = "restore/"
 """The name of a doubt that the coordinators raised begins with this."""
 
+UNWITNESSED = (
+    "the restore may have lost a revocation; unless sites that ran throughout show that it has not, the "
+    "operator must run `fedeffect network confirm`"
+)
+
+_REJECTION = "rejection/"
 REJECTED = "The hospital reviewed this study and declined it."
 
 
@@ -69,6 +74,10 @@ class Decision(Wire, frozen=True, omit_defaults=True):
         return sha256(msgspec.msgpack.encode(said)).hexdigest()[:24]
 
     @property
+    def is_rejection(self) -> bool:
+        return self.name.startswith(_REJECTION)
+
+    @property
     def is_coordinators(self) -> bool:
         return self.kind == "removal" or (self.kind == "doubt" and self.name.startswith(RESTORE))
 
@@ -90,7 +99,7 @@ class Log:
             for entry in self.entries.values()
             if entry.name not in (ended if entry.is_coordinators else proved)
         ]
-        self.rejected = {entry.name.removeprefix("rejection/") for entry in self.standing("rejection")}
+        self.rejected = {e.name.removeprefix(_REJECTION) for e in self._standing if e.is_rejection}
 
     def standing(self, *kinds: Kind) -> list[Decision]:
         return [entry for entry in self._standing if entry.kind in kinds]
@@ -111,7 +120,7 @@ def names(entries: Iterable[Decision]) -> tuple[str, ...]:
 
 def rejection(study: str) -> Decision:
     """Every machine that rejects the study makes the same entry."""
-    return Decision(kind="rejection", name=f"rejection/{study}")
+    return Decision(kind="policy", name=_REJECTION + study)
 
 
 def stamped_withdrawal(stamp: int) -> Decision:

@@ -1,7 +1,11 @@
 """What a hospital is told of its own decisions and log, and whether it may change its mind."""
 
 import asyncio
+import fcntl
 import shutil
+import sqlite3
+from contextlib import closing
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -135,3 +139,16 @@ async def test_an_acceptance_on_a_stopped_standby_ends_the_one_that_it_had_not_s
         for home in (site.home.path, standby):
             assert await asyncio.to_thread(operator.accept_coordinators, home, Committee(), [])
         assert len(site.script.log.entries) == 2 and len(site.script.log.standing("seating")) == 1
+
+
+async def test_commands_leave_files_that_a_running_node_of_the_last_release_can_go_on_with(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.make_folders()
+        with (site.home.record_folder / "lock").open("w") as node, patch.object(operator, "_ASKING_S", 0.1):
+            fcntl.flock(node, fcntl.LOCK_EX)
+            operator.reject(site.home.path, "s")
+            with closing(sqlite3.connect(site.home.database_file)) as database, database:
+                database.execute("INSERT INTO pins VALUES ('s', 'v')")
+        assert operator.held_studies(site.home.path) == []
+        (entry,) = msgspec.json.decode(site.home.decisions_file.read_bytes())["entries"]
+        assert entry["kind"] in ("withdrawal", "rejoining", "policy", "seating", "removal", "return", "doubt")

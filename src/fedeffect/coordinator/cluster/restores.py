@@ -27,7 +27,7 @@ from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.tasks import SharedRun
 from fedeffect.ledger.timeline import FIRST_ERA
-from fedeffect.wire.decisions import RESTORE, Decision, Exchange, Tally, names
+from fedeffect.wire.decisions import RESTORE, UNWITNESSED, Decision, Exchange, Tally, names
 
 # All are judgements.
 LOOK_S, RETRY_S = 0.5, 0.1
@@ -38,10 +38,6 @@ TELLING_S = 3.0
 
 EVERY_SITE = "."
 """No site's name. Its log has each doubt, with its time, for the sites that the ledger did not know then."""
-UNWITNESSED = (
-    "the restore may have lost a revocation; unless sites that ran throughout show that it has not, the "
-    "operator must run `fedeffect network confirm`"
-)
 _WITNESS, _AGAIN = "witness/", "/again"
 
 

@@ -74,7 +74,7 @@ class Book:
         book = replace(self, root=signer.root, unproved=tuple(id for id in self.unproved if id in old))
         if ends := {name for id, entry in old.items() if id not in self.unproved for name in entry.ends}:
             name = f"endorsement/{log.digest}"
-            entry = Decision(kind="endorsement", name=name, number=log.next_number, ends=tuple(sorted(ends)))
+            entry = Decision(kind="return", name=name, number=log.next_number, ends=tuple(sorted(ends)))
             book = book.learn(signer, [signer.signed(entry)])
         match [*filter(former.is_hospitals, log.standing("seating"))]:
             case [seating] if seating.id in old:

@@ -26,7 +26,7 @@ class Signer:
     @property
     def is_whole(self) -> bool:
         """False while a grant is half installed."""
-        return self.is_hospitals(self.signed(Decision(kind="endorsement", name="trial")))
+        return self.is_hospitals(self.signed(Decision(kind="return", name="trial")))
 
     def signed(self, entry: Decision) -> Decision:
         signature = pki.signature(_PURPOSE + entry.id.encode(), self.key)

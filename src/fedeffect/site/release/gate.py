@@ -251,7 +251,7 @@ class Gate:
                 note = "asked what the network holds from this site"
                 return Envelope("poll", routes.ENQUIRE, msgspec.json.encode(outgoing), note)
             case Exchange(entries=entries):
-                kinds = sorted({entry.kind for entry in entries})
+                kinds = sorted({"rejection" if entry.is_rejection else entry.kind for entry in entries})
                 kind: Kind = "withdrawal" if entries and entries[0].kind == "withdrawal" else "poll"
                 note = "compared its log of decisions" + f", and sent: {', '.join(kinds)}" * bool(kinds)
                 body = msgspec.json.encode(outgoing)  # padded, as signatures vary in length
