@@ -8,7 +8,7 @@ from tests.estimation.pipeline import test_small_worlds as small
 from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
 from tests.estimation.pipeline.test_lacking import with_controls
 from tests.estimation.pipeline.test_main_effects import skewed_bias
-from tests.estimation.pipeline.wards import EXACT, check, covers, joined, known, run, wards
+from tests.estimation.pipeline.wards import EXACT, check, covers, joined, known, redrawn, run, wards
 
 
 def errors(run):
@@ -57,7 +57,10 @@ def test_a_skewed_confounder_leaves_little_bias_at_tiny_sites():
 
 
 def test_a_skewed_confounder_leaves_studies_of_many_small_sites_near_the_oracle():
-    gaps = [skewed_bias(seed, 136_000, 0.1, count=40) for seed in range(4)]
+    """Over eight draws of the noise it is 0.30, and single draws gave 0.09 to 0.55."""
+    gaps = [
+        skewed_bias(seed, 136_000, 0.1, redrawn(draw), count=40) for seed in range(4) for draw in range(4)
+    ]
     assert np.sqrt(np.mean(np.square(gaps))) < 0.45
 
 
