@@ -45,6 +45,11 @@ These are the errors of a curve that is level from its third point, in patients,
 | And negative counts cancel their neighbours, here and in the Census | -5.5 | 5.5 | 0.87 |
 | **And the expected shape's errors are correlated** | -4.3 | 5.3 | 0.65 |
 
+## New draws
+
+A first 1,500 new studies found [two](bugs/certain-outcome-freed-the-weights.md) [faults](bugs/loss-fitted-on-nobody.md) in the weights. After those were mended I drew 1,000 more (`--first-seed 20000`). In 33 a site was refused, so they have no truth.
+In the rest every kind of figure covers from 94.3 to 98.4%. Two studies have a subgroup's treated risk 5.3 and 5.4 standard errors off, each near 0 or 1. So the benchmark still exits with 1.
+
 ## Wrong guesses
 
 - **Cuts that follow censoring too.** Where two sites stopped short, the cuts gathered there, and a secondary outcome's intervals were 12% wider. The weights deal with censoring, so cuts now move only for events that a constant hazard would not give.
