@@ -186,3 +186,23 @@ def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
         assert main.disk.book.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="quick_second_restore: the first was never judged"
+)
+def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person():
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        for _ in range(2):
+            await restore(world, world.pick().image())
+            await main.call(lambda coordinator: coordinator.restores.confirm())
+            await asyncio.sleep(3)
+        main.start()
+        await asyncio.sleep(20)
+        assert not main.disk.book.log.standing("doubt")
+
+    simulate(scenario, 0, sizes=(3,))

@@ -128,7 +128,7 @@ class Coordinator:
         return study.silent(self.components.answer_store.entries(study.key))
 
     def _tell_witnesses(self, most: int | None = None) -> None:
-        sites, presence = self.components.ledger_cache.roster.sites, self.components.presence
+        sites, presence = self.components.ledger_cache.roster.machines, self.components.presence
         for site in islice((site for site in sites if presence.is_online(site, now())), most):
             self.sites.work_changed.wake(site)
 
