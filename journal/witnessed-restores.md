@@ -36,6 +36,7 @@ These were weighed by reasoning, and none was built.
 
 - Polls were first ended only for entries that restrict or end something. Of 460 schedules, 4 then had a hospital answer after a restore
   had lost an entry; in the three that were traced, it was a rejoining that ended nothing. Now every entry is told at once to 16 sites, and to the rest as their polls end.
+- Only registered sites were told at once, and the simulator's witness is not one. Three schedules still lost an entry, one of them a withdrawal. Now any site that has exchanged its log is told.
 - A hospital that was off through two restores was cleared of the second doubt, and never of the first. Each restore that lost nothing is now remembered.
 - Evidence was reviewed twice a second, and a restore that followed within that time left a doubt for good. An exchange now reviews it before it answers.
 
@@ -44,7 +45,7 @@ These were weighed by reasoning, and none was built.
 `decisions` now has rejections, a second hospital as a witness, and restores in which every home is old. Seeds 8 to 11 are back.
 A hospital that does not answer must have a machine that knows why, and a further rejoining must hold (T17). Two checkers changed
 with the design. "Silent in doubt" applied if most homes were copies, and now applies if most are new or any entry that a majority held is lost.
-"No needless doubt" is checked at the end, since every restore now raises one for a while. The mutant `homes-keep-nothing` also drops the doubt, which would hide it.
+"No needless doubt" is checked at the end, since every restore now raises one for a while. Homes that keep nothing now cause a doubt and no loss, so that mutant has this checker, and "withdrawal holds" has a new one.
 Changes of authority and mixed releases have fixed tests only.
 
 ## What it costs
@@ -57,4 +58,8 @@ and writes a small record for each. Nothing was measured at 1,000 sites.
 
 A decision is still lost if the coordinators' homes go back, the machine that made it goes back too or is unknown to them, and every
 site that ran throughout had been cut off since before it. Nothing that survives then differs from a restore that lost nothing. The same
-goes for a revocation, which `network confirm` brings back.
+goes for a revocation, which `network confirm` brings back. A decision's receipt does not wait for a witness, so the same holds if every coordinator stops before any poll has carried it.
+
+A restore that follows another within its 10 s of waiting leaves the first unjudged, and hospitals must confirm though nothing was lost
+(`test_a_second_restore_during_the_hearing_of_the_first_needs_no_person`). The simulator restores that fast. In a run from seed 60 that was stopped after seed 328,
+"no needless doubt" failed on seeds 95, 161, 204, 205, 252, 290 and 328, probably all for this reason, and no other checker failed.

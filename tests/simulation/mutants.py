@@ -141,8 +141,9 @@ MUTANTS = {
     "readers-see-a-cached-study": Mutant(
         "studies", "4: latest", [(LedgerCache, "sync_study", lambda ledger_cache, _: last_view(ledger_cache))]
     ),
-    "homes-keep-nothing": Mutant(
-        "decisions", "withdrawal holds", [(HomeInMemory, "read", lambda _: []), (Restores, "_doubt", nothing)]
+    "homes-keep-nothing": Mutant("decisions", "no needless doubt", [(HomeInMemory, "read", lambda *_: [])]),
+    "withdrawal-not-entered": Mutant(
+        "decisions", "withdrawal holds", [(Book, "withdraw", lambda book, *_: book)]
     ),
     "no-doubt": Mutant("decisions", "silent in doubt", [(Restores, "_doubt", nothing)]),
     "needless-doubt": Mutant(

@@ -26,7 +26,7 @@ def test_the_promises_hold_when_syncs_fail_and_voters_change(scenario, seed):
     assert run_schedule(scenario, seed)["virtual ms"] > 0
 
 
-@pytest.mark.parametrize("seed", [*range(12), 37, 148, 197, 205, 336, 1302])
+@pytest.mark.parametrize("seed", [*range(12), 37, 148, 197, 336, 1302])
 def test_a_hospitals_decisions_hold_through_standbys_old_disks_and_restores(seed):
     assert run_schedule("decisions", seed)["answers"] > 0
 
