@@ -88,3 +88,9 @@ def test_the_index_lists_every_page():
     index = ROOT / "docs/README.md"
     pages = set(ROOT.glob("docs/*.md")) - {index}
     assert [page.name for page in pages if f"({page.name})" not in index.read_text()] == []
+
+
+def test_every_expected_failure_is_a_known_issue(expected_failures):
+    """Each row of that page names its tests in a comment."""
+    named = re.findall(r"test_\w+", (ROOT / "docs/known-issues.md").read_text())
+    assert expected_failures - {*named} == set()
