@@ -174,8 +174,8 @@ class Lacking:
 
     def _of_measure(self, measure: Measure) -> Weighed:
         figure = partial(Reading.while_followed, measure=measure)
-        if measure.outcome:
-            return self.of_figure(figure, measure.what.spread)
+        if measure.outcome:  # no model tells how much of its gap is the sites' mix of patients
+            return replace(self.of_figure(figure, measure.what.spread), correction=0.0)
         foreseen = self._foreseen
         # A subgroup may hold all of it.
         most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
