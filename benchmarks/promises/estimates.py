@@ -12,7 +12,7 @@ from fedeffect import synth
 
 CONTRIBUTED = ("included", "discordant")
 MISSING = ("absent", "declined", "not_estimable")
-SET_ASIDE = "It has next to no values of"
+SET_ASIDE = "It has few or no values of"
 COUNT_NOISE = 5 * math.sqrt(2)
 """The deviation of a site's count of rows, from the five patients an arm of docs/results.md."""
 SIGMAS = 6
@@ -174,7 +174,8 @@ def one_summary_a_site(record: Record) -> Iterator[str]:
         sites = version.sites(*CONTRIBUTED).values()
         if len({site.summary for site in sites} - {None}) != len(sites):
             yield f"{version} does not name a summary of its own for each site that contributed"
-        if any(site.summary for site in version.sites(*MISSING).values()):
+        named = {name for name, site in version.sites(*MISSING).items() if site.summary}
+        if named - version.set_aside(record):  # an audit needs theirs, to set them aside again
             yield f"{version} names a summary for a site that did not contribute"
         transfer = version.content.transfer
         if transfer and sorted(transfer.sites) != sorted(site.site for site in sites):

@@ -216,7 +216,7 @@ def small_is(**fields):
 
 
 SMALL_WAS_SILENT = both(drop("profile late small"), drop("score late small"))
-LACKS_A_COVARIATE = "It has next to no values of 'lab'."
+LACKS_A_COVARIATE = "It has few or no values of 'lab'."
 
 DOCTORED = [
     ("series_are_never_stale", add(table("series", 2, "unsubmitted"))),
@@ -452,6 +452,8 @@ def test_a_twin_may_differ_only_if_it_says_that_a_site_missed_planning():
 
 def test_the_combiner_may_set_aside_a_site_that_sent_its_summary():
     assert "faults_drop_no_site" not in failed(small_is(reason=LACKS_A_COVARIATE)(sound()))
+    assert "one_summary_a_site" not in failed(small_is(reason=LACKS_A_COVARIATE, summary="its")(sound()))
+    assert "one_summary_a_site" in failed(small_is(reason="Too few patients.", summary="its")(sound()))
 
 
 def test_a_site_with_too_few_patients_counts_neither_way():
