@@ -1,0 +1,56 @@
+"""What the privacy budget still misses in OMOP studies."""
+
+import numpy as np
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.cost import expected_cost
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.planner import first_step
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.groups import Sums
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.answers import answer
+from fedeffect.site.database import Database
+from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline.wards import known, on_some_draws
+from tests.omop import hospitals
+from tests.omop import records as cdm
+from tests.omop.test_budget import DRUGS, hospital
+
+
+@known("K6: a set that is named only in `during` links main outcomes alone")
+def test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies(tmp_path):
+    tables = hospitals.hospital(0, 100)[0].write(tmp_path / "cdm")
+
+    def study(name, concept):
+        concepts = {name: {"include": [concept], "during": "stay"}, "stay": [cdm.ADMISSION]}
+        return cdm.study(secondary_outcomes=[name], concepts=concepts)
+
+    first, second = study("first", cdm.NAIL), study("second", cdm.DIABETES)
+    past, new = (cdm.compiled(tables, tmp_path, each) for each in (first, second))
+    asked = parse_study(first).question()
+    linked = WithPastCohorts(new, lambda _: past).aligned(Sums(asked, expected_cost(asked)), "second")
+    assert len([*linked]) > 0
+
+
+@on_some_draws("K5: saying whether a concept set has enough patients is not charged")
+def test_many_overlapping_sets_cannot_count_a_rare_concept_free_of_the_budget(tmp_path):
+    """Each set has a threshold of its own, so the share of them that pass gives the count."""
+    sets = {f"rare_{at}": [cdm.AIDS] for at in range(100)}
+    document = cdm.study(concepts=sets, covariates=[*sets])
+    asked = parse_study(document).question()
+
+    def passed(patients):
+        database = hospital(300, DRUGS[:2])
+        database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(patients)]
+        table = cdm.compiled(database, tmp_path, document)
+        ledger, read = Budget(Database(":memory:")), WithPastCohorts(table, lambda _: table)
+        if ledger.would_overspend("key", "ann", asked, read, Policy(), lambda: None):
+            return [0]
+        request, limits = first_step(asked).request, [Limits(secret=f"{patients} {n}") for n in range(8)]
+        drafts = [answer(request, "site", table, each, Workspace(tmp_path / each.secret)) for each in limits]
+        return [draft.summary.arrays["omop_recorded_sets"].sum() for draft in drafts]
+
+    without, found = passed(15), passed(16)
+    assert np.mean(found) - np.mean(without) <= 2 * np.std(without)

@@ -1,0 +1,58 @@
+"""What a site still sends without charging the privacy budget."""
+
+import asyncio
+
+import numpy as np
+
+from fedeffect.disclosure.cost import Cost
+from fedeffect.exact.message import Message
+from fedeffect.planning.planner import first_step, next_step
+from fedeffect.site import operator
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.policy import Approval, Policy
+from fedeffect.site.database import Database
+from fedeffect.study.memory import MemoryTable
+from tests.estimation.pipeline.wards import known
+from tests.site.harness import SITE, Hospital, question, until
+
+
+@known("K1: a site neither counts nor charges the fitting rounds")
+async def test_fitting_rounds_that_are_aimed_at_one_patient_are_held(tmp_path):
+    """With their Score rounds, the second of these studies is held."""
+
+    async def fit_without_scoring(site):
+        for seed in range(4):
+            step, pin, number = first_step(question(outcome="died AND n = 17", seed=seed)), None, 0
+            while not step.final:
+                sites = [each for each in (SITE, "twin") if step.asked is None or each in step.asked]
+                summaries = {}
+                if SITE in sites:
+                    call = await site.script.ask(f"study{seed}", step, number, pin=pin)
+                    pin, summaries = call.parts.get("pin"), dict.fromkeys(sites, Message.decode(call.body))
+                step, number = next_step(step, summaries), number + 1
+
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 1')
+        site.start()
+        await until(lambda: site.script.registered)
+        fitting = asyncio.create_task(fit_without_scoring(site))
+        await until(lambda: fitting.done() or operator.held_studies(site.home.path))
+        if not fitting.cancel():
+            fitting.result()
+        assert operator.held_studies(site.home.path)
+
+
+@known("K20: the plain sums of a cohort of 250,000 rows are not recorded")
+def test_large_cohorts_with_and_without_one_patient_are_held():
+    rows, random = 260_000, np.random.default_rng(0)
+    columns = {"patient_id": np.arange(rows), "n": np.arange(rows), "age": random.integers(18, 95, rows)}
+    table = MemoryTable.of(columns | {name: random.random(rows) < 0.3 for name in ("drug", "died")})
+    ledger, policy = Budget(Database(":memory:")), Policy(approval=Approval(budget=1))
+
+    def is_held(seed):
+        asked = question(cohort="n <> 17" if seed % 2 else None, seed=seed)
+        held = ledger.would_overspend(str(seed), "ann", asked, table, policy, lambda: None)
+        ledger.charge(str(seed), "ann", asked, Cost(outcome=0.4), policy, rows)
+        return held
+
+    assert any(map(is_held, range(40)))
