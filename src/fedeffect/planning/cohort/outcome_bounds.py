@@ -37,7 +37,7 @@ _WIDEST_JUMP, _BEYOND_DOUBT = 2, 6.5
 counts far values again, so it can widen bounds that are too narrow. Nothing can narrow wide ones."""
 _ROOMIEST_RANGE = 2.0
 """A dictionary's range of possible values is used if it is at most this many times as wide as needed."""
-_SWAMPING = 20.0  # times the usual site's spread
+_SWAMPING = 200.0  # times the usual site's spread. A transplant centre's true costs can reach 70
 _UNSEEN_SCALE = 1 / 8  # of the bounds' width, for an outcome that the profile shows no spread in
 _LEAST_SCALE = 5e-5  # of that width, so that sums can hold the squares of values at a bound
 

@@ -1,0 +1,75 @@
+"""Sound tables that look a little like faulty ones keep their hospitals and their narrow intervals."""
+
+import math
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+
+STUDY = {"treatment": "drug", "outcome": "y", "outcome_type": "binary", "covariates": ["age"]}
+
+
+def estimated(sites, limits=None, **changes):
+    tables = {f"site_{at}": MemoryTable.of(columns) for at, columns in enumerate(sites)}
+    return run_study(parse_study(STUDY | changes), tables, limits=limits).estimate
+
+
+def width(interval):
+    return interval.high - interval.low
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_centre_whose_transplants_cost_seventy_times_as_much_is_not_cut(seed):
+    random, sites, effects = np.random.default_rng(seed), [], []
+    for share in (0.7, 0, 0, 0, 0):
+        age, is_ill = random.normal(65, 12, 8000), random.random(8000) < 0.3
+        drug = random.random(8000) < expit((age - 65) / 20)
+        mean = 2000 * np.exp((age - 65) / 40) * 70.0 ** (random.random(8000) < share * is_ill)
+        cost = mean * 0.8**drug * random.gamma(3, 1 / 3, 8000)
+        sites.append({"age": age, "ill": is_ill, "drug": drug, "y": cost})
+        effects += [*(-0.2 * mean[is_ill])]
+    found = estimated(sites, outcome_type="continuous", cohort="ill = 1").face_value
+    assert abs(found.estimate - np.mean(effects)) < width(found) < 2 * abs(np.mean(effects))
+
+
+def admissions(random, stays, age):
+    patient = np.arange(len(stays)).repeat(stays)
+    age, male = age[patient], random.integers(2, size=len(stays))[patient]
+    drug = random.random(len(age)) < expit((age - 65) / 20 - 1)
+    bleed = random.random(len(age)) < 0.2 * expit((age - 65) / 15) * 0.7**drug
+    return {"patient_id": patient, "age": age, "male": male, "drug": drug, "y": bleed}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P39: skewed_row_counts_drown_in_noise")
+def test_a_long_tail_of_stays_costs_little_width():
+    random = np.random.default_rng(0)
+    sites = [admissions(random, random.zipf(2.5, 90_000).clip(max=150), random.normal(65, 12, 90_000))]
+    assert width(estimated(sites).effect) < 1.25 * width(estimated(sites, Limits(mu=math.inf)).effect)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="R22: repeat_stays_make_age_a_code")
+def test_age_is_no_code_in_a_narrow_table_of_admissions():
+    for random in map(np.random.default_rng, range(1, 4)):
+        ages = random.normal(65, 12, (10, 30_000)).round().clip(18, 100)
+        sites = [admissions(random, 1 + random.poisson(0.9, 30_000), age) for age in ages]
+        assert all(site.rows for site in estimated(sites, covariates=["age", "male"]).sites)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="P40: seldom_ordered_lab_widens_headline")
+def test_a_lab_that_is_seldom_ordered_for_older_patients_widens_nothing():
+    for random in map(np.random.default_rng, range(6)):
+        sites = []
+        for is_older in (False, False, False, True, True):
+            age, lab = random.normal(60 + 15 * is_older, 12, 30_000), random.normal(size=30_000)
+            ordered = random.random(30_000) < (0.1 if is_older else 0.85)
+            drug = random.random(30_000) < expit((age - 65) / 30 + 0.8 * lab * ordered)
+            risk = 0.1 + 0.5 * expit((age - 65) / 15 + lab) + 0.15 * expit((age - 70) / 4) * drug
+            lab = np.where(ordered, 5 + lab, np.nan)
+            sites.append({"age": age, "lab": lab, "drug": drug, "y": random.random(30_000) < risk})
+        found = estimated(sites, covariates=["age", "lab"])
+        assert width(found.effect) < 1.25 * 3.92 * found.standard_error
