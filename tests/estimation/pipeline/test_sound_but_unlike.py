@@ -57,7 +57,10 @@ def test_age_is_no_code_in_a_narrow_table_of_admissions():
     for random in map(np.random.default_rng, range(1, 4)):
         ages = random.normal(65, 12, (10, 30_000)).round().clip(18, 100)
         sites = [admissions(random, 1 + random.poisson(0.9, 30_000), age) for age in ages]
-        assert all(site.rows for site in estimated(sites, covariates=["age", "male"]).sites)
+        for site in sites:  # the columns' names enter the hash that orders a patient's rows
+            site |= {"on_drug": site.pop("drug"), "bleed": site.pop("y")}
+        found = estimated(sites, treatment="on_drug", outcome="bleed", covariates=["age", "male"])
+        assert [site.reason for site in found.sites if not site.rows] == []
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="P40: seldom_ordered_lab_widens_headline")
