@@ -271,3 +271,14 @@ def test_databases_exports_are_read(tmp_path, database, clean, old, new):
     (folder / "drug_exposure.csv").write_text(changed)
     (folder / "death.csv").write_text("person_id,death_date")
     assert changes and cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.mark.parametrize("endings", [("_1_of_3", "_2_of_3"), ("_002", "_003"), ("", "_1")])
+def test_numbered_files_that_are_not_plainly_a_whole_table_are_asked_about(
+    tmp_path, folder, database, endings
+):
+    rows = database.table(CONDITIONS)
+    for at, ending in enumerate(endings):
+        pq.write_table(rows[at::2], folder / f"{CONDITIONS}{ending}.parquet")
+    with pytest.raises(Unreadable, match="If it is a part of it"):
+        cdm.compiled(folder, tmp_path)

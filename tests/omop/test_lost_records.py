@@ -242,3 +242,31 @@ def test_a_large_set_does_without_a_few_descendants_that_the_site_never_records(
     if is_absent:
         (folder / "observation.parquet").unlink()
     assert vetted(folder, tmp_path).kinds["bleed"] == "number"
+
+
+def test_a_site_is_asked_if_no_competing_death_joins_a_person(tmp_path):
+    with pytest.raises(NotEstimable, match="deaths of nobody"):
+        vetted(spoilt("death", lambda who, day: (who + 10**6, day)), tmp_path)
+
+
+def test_late_deaths_are_weighed_against_their_own_arm(tmp_path):
+    database = cdm.Database()
+    for person in range(2000):
+        day0, is_treated, dies = person % 500, person < 400, person < 140
+        end = day0 + 20 if dies else LAST_DAY
+        records = (
+            (cdm.TARGET if is_treated else cdm.COMPARATOR, day0),
+            (cdm.BLEED, day0 + 1 + person * 7 % (end - day0)),
+        )
+        database.patient(person, *records, periods=[(day0 - 400, end)], deaths=[end + 2] * dies)
+    with pytest.raises(NotEstimable, match="late deaths"):
+        vetted(database, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W63: spare_descendant_holds_outcomes")
+def test_an_outcomes_one_descendant_in_an_absent_table_is_accounted_for(tmp_path):
+    database = hospital()
+    database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
+    database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
+    (database.write(tmp_path / "cdm") / "observation.parquet").unlink()
+    assert cdm.compiled(tmp_path / "cdm", tmp_path).provenance.losses

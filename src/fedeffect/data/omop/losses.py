@@ -104,7 +104,7 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[_
     [(counted,)] = engine.rows(
         "SELECT count(*) FROM cohort JOIN deaths USING (person) WHERE day = day0 + at_risk"
     )
-    late = max(_late_deaths(engine, design, days) for days in _SOON_DAYS)
+    late = _late_deaths(engine, design)
     unjoined = _unjoined(resolved.deaths, resolved.tallies[design.arms[0]])
     for name in (name for name in resolved.tallies if design.concepts[name].death):
         yield _Lost("undated deaths", name, undated, _DECIDING * dead)
@@ -113,10 +113,17 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[_
         yield _Lost("deaths of nobody", name, unjoined, _DECIDING * resolved.deaths.patients)
     yield _Lost("early deaths", None, early, _DECIDING * patients)
     yield _Lost("undated deaths", None, undated, _ADJUSTING * patients)
-    yield _Lost("late deaths", None, late, _ADJUSTING * patients)
+    yield _Lost("deaths of nobody", None, 0 if dead else unjoined, _ADJUSTING * patients)
+    arms = "SELECT treated, count(*) FROM starts WHERE treated IS NOT NULL GROUP BY treated ORDER BY treated"
+    for arm, in_arm in engine.rows(arms):  # a loss in one arm moves the effect, however small that arm is
+        yield _Lost("late deaths", None, _late_deaths(engine, design, arm), _ADJUSTING * in_arm)
 
 
-def _late_deaths(engine: Engine, design: Design, days: int) -> int:
+def _late_deaths(engine: Engine, design: Design, arm: bool | None = None) -> int:
+    return max(_bunched(engine, design, days, arm) for days in _SOON_DAYS)
+
+
+def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int:
     """Those in so many days after observation ends, beyond twice those in as many days after that.
 
     Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
@@ -125,10 +132,12 @@ def _late_deaths(engine: Engine, design: Design, days: int) -> int:
         """SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + $horizon),
             count(*) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
         FROM cohort JOIN observed USING (person) JOIN deaths USING (person)
+        JOIN (SELECT person FROM starts WHERE treated = coalesce($arm::BOOLEAN, treated)) USING (person)
         WHERE last_day = day0 + at_risk AND at_risk < $horizon AND day > last_day AND last_day NOT IN (
             SELECT last_day FROM observed GROUP BY last_day ORDER BY count(*) DESC, last_day DESC LIMIT 1
         )""",
         days=days,
+        arm=arm,
         horizon=design.horizon,
     )
     return int(soon - 2 * later)
