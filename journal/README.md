@@ -182,3 +182,24 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [waiting-to-seal](waiting-to-seal.md) | A small site while the coordinators change |
 | [what-a-newcomer-misread](what-a-newcomer-misread.md) | Pages that said something false |
 | [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |
+
+## Mending 0.5.0
+
+| Entry | Subject |
+|---|---|
+| [faults-of-0.5.0](faults-of-0.5.0.md) | The state of every known fault, and what the fixes cost |
+| [budget-over-many-cohorts](budget-over-many-cohorts.md) | Why the budget held ordinary OMOP work |
+| [correcting-and-carrying](correcting-and-carrying.md) | Correcting for a lacking covariate, and carrying an effect to a site's own baseline |
+| [farewells](farewells.md) | A farewell at an orderly stop |
+| [frequent-patients](frequent-patients.md) | Patients with many rows |
+| [hazards-follow-events](hazards-follow-events.md) | Hazard ratios and curves that follow the events |
+| [leaderless-by-default](leaderless-by-default.md) | Paxos is the default arbiter |
+| [left-out-patients](left-out-patients.md) | The patients whom a secondary outcome's weights leave out |
+| [one-definition-of-a-change](one-definition-of-a-change.md) | One definition of "this study, with that changed" |
+| [one-model-of-a-site](one-model-of-a-site.md) | One model of each site |
+| [one-reader](one-reader.md) | One reader for flat and OMOP tables |
+| [plans-that-suit](plans-that-suit.md) | A plan must suit the patients that it scores |
+| [secondary-outcomes-still-open](secondary-outcomes-still-open.md) | What is still wrong with secondary outcomes |
+| [seeing-and-counting](seeing-and-counting.md) | What an OMOP site can see, and what it loses |
+| [short-batches](short-batches.md) | Batches that are under the floor |
+| [witnessed-restores](witnessed-restores.md) | Restores are judged by witnesses |

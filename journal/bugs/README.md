@@ -649,3 +649,196 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [ripple-in-three-modifiers](ripple-in-three-modifiers.md) | Profiles missed a ripple in three modifiers: partly open |
 | [risk-curve-falls](risk-curve-falls.md) | A cumulative risk fell |
 | [stale-table-after-new-source](stale-table-after-new-source.md) | A site that had not restarted answered from its earlier table |
+
+## Bugs of 0.5.0, and of its fixes
+
+[One table](../faults-of-0.5.0.md) gives the state of each.
+
+| Entry | Bug |
+|---|---|
+| [acceptance-on-stopped-machine](acceptance-on-stopped-machine.md) | An acceptance on a stopped standby did nothing |
+| [approval-covers-unshown-study](approval-covers-unshown-study.md) | An approval covered a study that was never shown |
+| [atlas-file-in-variant-refused](atlas-file-in-variant-refused.md) | An ATLAS file was refused in an outcome or a variant |
+| [bad-link-pauses-every-write](bad-link-pauses-every-write.md) | One coordinator's bad link paused everyone's writes (H6, H15, T5, T6) |
+| [bar-voids-excluded-covariates](bar-voids-excluded-covariates.md) | A bar voided a set of excluded covariates |
+| [blank-is-zero-skips-text-flag](blank-is-zero-skips-text-flag.md) | `blank = "zero"` skipped a flag that was stored as text |
+| [certain-outcome-freed-the-weights](certain-outcome-freed-the-weights.md) | Where nearly everyone had the main outcome, balancing wrecked the weights |
+| [checker-forbids-a-set-aside-summary](checker-forbids-a-set-aside-summary.md) | The checker of promises forbade the summary of a site that was set aside |
+| [competing-deaths-of-nobody-pass](competing-deaths-of-nobody-pass.md) | Competing deaths that joined no person were lost in silence |
+| [concept-changed-domain](concept-changed-domain.md) | Records in a concept's former table were lost |
+| [console-omop-pages-say-little](console-omop-pages-say-little.md) | The console did not name a study's concepts |
+| [console-predict-asks-for-formula](console-predict-asks-for-formula.md) | The console asked for a formula as if it were a column |
+| [costly-centre-taken-for-other-units](costly-centre-taken-for-other-units.md) | A truly costly centre was taken to have other units |
+| [count-hides-absent-hospital](count-hides-absent-hospital.md) | A count did not say that it lacked a hospital |
+| [curve-jumped-at-the-horizon](curve-jumped-at-the-horizon.md) | A curve jumped at the horizon, months after the last event |
+| [cut-accept-spoils-renewals](cut-accept-spoils-renewals.md) | A coordinator with a half-installed key spoiled members' certificates |
+| [damaged-acceptance-seals-unasked](damaged-acceptance-seals-unasked.md) | A flipped bit made an acceptance vanish |
+| [date-plus-hours-misses-tie](date-plus-hours-misses-tie.md) | A date plus hours missed the instant that it named |
+| [dear-hospital-is-discordant](dear-hospital-is-discordant.md) | A hospital whose costs were all higher was replaced |
+| [deaths-after-last-visit](deaths-after-last-visit.md) | Deaths just after observation ended were dropped |
+| [deaths-after-the-main-outcome](deaths-after-the-main-outcome.md) | Deaths after the main outcome passed for losses to follow-up (W45) |
+| [deaths-with-no-date](deaths-with-no-date.md) | Undated deaths counted as alive |
+| [declared-category-refuses-late-site](declared-category-refuses-late-site.md) | A late site was refused for its own codes in a declared category |
+| [difference-across-zones](difference-across-zones.md) | Instants in two zones were subtracted as clock times |
+| [doomed-study-waits-for-tiny-site](doomed-study-waits-for-tiny-site.md) | A study that could not meet its rule waited for a tiny site (H10) |
+| [doubted-summaries-are-published](doubted-summaries-are-published.md) | A site in doubt was in a new version |
+| [empty-concept-ancestor](empty-concept-ancestor.md) | With no ancestry, sets lost their descendants |
+| [empty-count-offers-submission](empty-count-offers-submission.md) | A count of nobody offered to submit the study |
+| [entry-earlier-episodes-unadjusted](entry-earlier-episodes-unadjusted.md) | Earlier episodes of the entry event were not adjusted for |
+| [entry-event-history-unadjusted](entry-event-history-unadjusted.md) | The kind of entry event was not adjusted for |
+| [eunomia-nameless-concepts](eunomia-nameless-concepts.md) | The balance figure had lines with no name |
+| [eunomia-wrong-cause-of-exclusion](eunomia-wrong-cause-of-exclusion.md) | The flow chart gave the wrong cause of exclusion |
+| [every-omop-site-bars-something](every-omop-site-bars-something.md) | If every OMOP site barred some concept, no bar was allowed for |
+| [excluded-id-unknown](excluded-id-unknown.md) | A mistyped excluded id excluded nothing |
+| [expired-coordinator-stalls-studies](expired-coordinator-stalls-studies.md) | A coordinator whose certificate had ended went on driving studies |
+| [expired-site-shows-as-offline](expired-site-shows-as-offline.md) | A site whose certificate had ended showed as offline |
+| [first-plan-loses-envelopes](first-plan-loses-envelopes.md) | A study that went back to its first plan lost its envelopes |
+| [folder-partition-being-rewritten](folder-partition-being-rewritten.md) | A study published without a partition that was being rewritten |
+| [form-advice-does-not-work](form-advice-does-not-work.md) | The form's advice did not work |
+| [form-back-loses-text](form-back-loses-text.md) | Back emptied the form |
+| [form-class-misnamed](form-class-misnamed.md) | A class of drugs had the name of one drug |
+| [form-composite-changes-cohort](form-composite-changes-cohort.md) | Widening the outcome widened a criterion |
+| [form-composite-detaches-variant](form-composite-detaches-variant.md) | After "Add to the set", a variant of that set changed nothing |
+| [form-composite-misnamed](form-composite-misnamed.md) | A composite outcome had the name of its first part |
+| [form-ignores-search](form-ignores-search.md) | A drug that was typed but not chosen was ignored |
+| [form-label-outlives-drug](form-label-outlives-drug.md) | A result carried another drug's name |
+| [form-refuses-readmission](form-refuses-readmission.md) | The form refused readmission as an outcome |
+| [form-splits-variants](form-splits-variants.md) | The form reordered variants, and could split one in two |
+| [form-typo-deletes-set](form-typo-deletes-set.md) | A typo deleted a concept set |
+| [former-machine-takes-approval](former-machine-takes-approval.md) | A former machine took an approval, to no effect |
+| [frequent-patients-confounded-hazard-ratios](frequent-patients-confounded-hazard-ratios.md) | Patients with many rows gave an inert drug a hazard ratio of 1.12 |
+| [frequent-patients-shrank-the-counts](frequent-patients-shrank-the-counts.md) | Counts and Table 1 lost the rows of patients who had many |
+| [frequent-patients-skewed-the-headline](frequent-patients-skewed-the-headline.md) | The headline counted patients with many rows for less |
+| [full-home-loses-revocation](full-home-loses-revocation.md) | A revocation was acknowledged by a home with no room for it |
+| [full-home-silences-sites](full-home-silences-sites.md) | A full home silenced sites, and its coordinator seemed healthy |
+| [grown-network-loses-envelopes](grown-network-loses-envelopes.md) | Coordinators that were down for seconds closed a study for good |
+| [hazard-ratio-where-everyone-has-the-event](hazard-ratio-where-everyone-has-the-event.md) | Hazard ratios shrank towards 1 where nearly everyone soon had the event |
+| [hazard-ratio-with-early-events](hazard-ratio-with-early-events.md) | Identical drugs had a hazard ratio of 0.86, where events came early and one arm stopped |
+| [held-crashes-on-treatment](held-crashes-on-treatment.md) | `site held` crashed on a study of time on treatment |
+| [held-hides-wait-to-seal](held-hides-wait-to-seal.md) | `site held` did not name a study that waited to be sealed |
+| [hide-names-concept-exclusion](hide-names-concept-exclusion.md) | Hiding names crashed on a concept set |
+| [high-risk-site-lacks-a-confounder](high-risk-site-lacks-a-confounder.md) | A high-risk site that lacked a confounder was allowed too little |
+| [home-vouches-for-itself](home-vouches-for-itself.md) | A home that was put back vouched for itself, and a withdrawal was lost |
+| [identifier-beside-long-text-crashed](identifier-beside-long-text-crashed.md) | An identifier beside text of many values crashed the site |
+| [identifier-missed-among-changing-columns](identifier-missed-among-changing-columns.md) | An identifier was missed where a patient's rows differed in most columns |
+| [infinite-dates-became-blanks](infinite-dates-became-blanks.md) | Infinite dates became blanks |
+| [lacking-bias-stays-in-the-estimate](lacking-bias-stays-in-the-estimate.md) | The bias from a lacking covariate stayed in the estimate |
+| [lacking-lab-moves-secondary-outcome](lacking-lab-moves-secondary-outcome.md) | A lacking lab moved a secondary outcome away from its truth |
+| [lacking-sites-with-a-proxy-stay-in](lacking-sites-with-a-proxy-stay-in.md) | Sites that lacked a confounder, but had its proxy, stayed in |
+| [late-centre-skews-effect-on-treated](late-centre-skews-effect-on-treated.md) | A late site was scored with limits, bounds and models that were made for other patients |
+| [late-deaths-of-small-arm-pass](late-deaths-of-small-arm-pass.md) | Late deaths in a small arm passed for censoring |
+| [late-site-fails-secondary-bounds](late-site-fails-secondary-bounds.md) | A study failed because the one site whose outcome varied was down |
+| [late-site-refused-for-formula](late-site-refused-for-formula.md) | A late site was refused because a formula was blank there |
+| [lone-snapshot-serves-at-once](lone-snapshot-serves-at-once.md) | A snapshot of a lone coordinator denied studies |
+| [long-identifier-of-unknown-name](long-identifier-of-unknown-name.md) | An identifier with very many values was never asked about |
+| [loss-fitted-on-nobody](loss-fitted-on-nobody.md) | Further outcomes took their weights for censoring from an outcome that saw next to none |
+| [merger-blurs-a-later-version](merger-blurs-a-later-version.md) | A small late site cost a later version a subgroup, or its precision |
+| [mixed-clocks-refuse-age](mixed-clocks-refuse-age.md) | A doubt of hours refused a study of ages |
+| [most-sites-lack-a-confounder](most-sites-lack-a-confounder.md) | Nine sites that lacked a confounder outvoted the one that had it |
+| [never-ignored-at-omop-site](never-ignored-at-omop-site.md) | `columns.never` did nothing at an OMOP site |
+| [new-authority-revives-decisions](new-authority-revives-decisions.md) | A new authority revived ended decisions |
+| [new-lab-feed-drops-cohort](new-lab-feed-drops-cohort.md) | A feed that began late cost most of the cohort |
+| [noise-passed-for-deaths](noise-passed-for-deaths.md) | With no deaths, a drug added both time free of the outcome and time lost to it |
+| [noise-sets-the-bounds](noise-sets-the-bounds.md) | One noisy count made an outcome's bounds 130 times too wide |
+| [old-sites-have-no-secret](old-sites-have-no-secret.md) | A site from before 0.5.0 drew its noise and masks from its table alone |
+| [old-sites-policy-is-dropped](old-sites-policy-is-dropped.md) | A policy that a site of 0.4.0 tightened was accepted and dropped |
+| [old-standby-undoes-rejoining](old-standby-undoes-rejoining.md) | A standby of 0.4.0 undid each rejoining |
+| [oldest-duckdb-declines-every-study](oldest-duckdb-declines-every-study.md) | The oldest allowed DuckDB could build no cohort |
+| [omop-bad-value-hangs-study](omop-bad-value-hangs-study.md) | One unreadable value hung a study |
+| [omop-corrected-extract-date-ignored](omop-corrected-extract-date-ignored.md) | A corrected extract date was ignored |
+| [omop-dated-backup-read-as-part](omop-dated-backup-read-as-part.md) | A dated backup was read as a part |
+| [omop-default-hour-moves-a-day](omop-default-hour-moves-a-day.md) | Dates with one default hour were moved a day |
+| [omop-descendants-in-absent-table](omop-descendants-in-absent-table.md) | Descendants in an unseen table were lost |
+| [omop-empty-table-reads-as-no](omop-empty-table-reads-as-no.md) | An empty table passed everyone for `NOT smoker` |
+| [omop-exports-no-longer-read](omop-exports-no-longer-read.md) | The shared reader refused exports that 0.5.0 read |
+| [omop-feed-thins-to-a-trickle](omop-feed-thins-to-a-trickle.md) | A feed that thinned to a trickle counted as time without events |
+| [omop-folder-reads-old-csv](omop-folder-reads-old-csv.md) | An old export was read beside the new one |
+| [omop-gzip-cut-short](omop-gzip-cut-short.md) | A truncated gzip file passed for a whole table |
+| [omop-linked-csv-refused](omop-linked-csv-refused.md) | A linked CSV file was read as Parquet |
+| [omop-missing-part-read-as-whole](omop-missing-part-read-as-whole.md) | Two parts of three were read as a whole table |
+| [omop-outage-long-horizon](omop-outage-long-horizon.md) | An outage that touched everyone's follow-up was missed |
+| [omop-outages-in-other-tables](omop-outages-in-other-tables.md) | Outages were sought only in the outcomes' tables, and applied to all alike |
+| [omop-part-lacks-a-column](omop-part-lacks-a-column.md) | A Parquet part with no date column lost its records |
+| [omop-renumbered-backup-read-as-part](omop-renumbered-backup-read-as-part.md) | An old export named `_1` was merged into its table |
+| [omop-retired-barred-concept](omop-retired-barred-concept.md) | A bar failed open when its concept was retired |
+| [omop-unsigned-ids-vanish](omop-unsigned-ids-vanish.md) | Unsigned 64-bit ids lost half the patients |
+| [omop-zoned-dates-move-a-day](omop-zoned-dates-move-a-day.md) | Zoned timestamps moved day 0 |
+| [one-stray-record-ends-follow-up](one-stray-record-ends-follow-up.md) | One misfiled record ended everyone's follow-up |
+| [open-observation-periods](open-observation-periods.md) | A blank end of observation dropped everyone still enrolled |
+| [other-units-swamp-the-bounds](other-units-swamp-the-bounds.md) | One site in far larger units set every site's noise |
+| [outage-begins-whole-queue](outage-begins-whole-queue.md) | After an outage, the whole queue ran at once (H9) |
+| [outage-missed-in-date-order](outage-missed-in-date-order.md) | An outage was missed in rows that were sorted by date |
+| [outcome-keeps-time-unit](outcome-keeps-time-unit.md) | An outcome in years was reported in days |
+| [outcomes-of-nobody](outcomes-of-nobody.md) | A site whose outcomes joined no person was pooled |
+| [paxos-rivals-on-long-links](paxos-rivals-on-long-links.md) | On long links, rivals for one key kept outbidding each other |
+| [postgres-foreign-tables-stay-stale](postgres-foreign-tables-stay-stale.md) | Cohorts of foreign tables stayed stale |
+| [postgres-infinity-is-a-date-unasked](postgres-infinity-is-a-date-unasked.md) | A filler among instants escaped its question |
+| [postgres-numeric-identifier-refused](postgres-numeric-identifier-refused.md) | A declared numeric identifier was refused |
+| [postgres-reload-empties-table](postgres-reload-empties-table.md) | A reload in one transaction read as an empty table |
+| [predict-crashes-on-blank-date](predict-crashes-on-blank-date.md) | `predict` crashed on a blank among timestamps |
+| [predict-flat-beyond-tail](predict-flat-beyond-tail.md) | `predict` gave one narrow interval to every high value of a skewed number |
+| [predict-ignores-declared-missing](predict-ignores-declared-missing.md) | `predict` took a declared code for a blank at its word |
+| [raised-min-cell-shows-small-counts](raised-min-cell-shows-small-counts.md) | Results showed counts under a hospital's raised `min_cell` |
+| [readded-coordinator-stops-sealing](readded-coordinator-stops-sealing.md) | The steps for a stolen key stopped all sealing |
+| [record-id-displaced-hashed-mrn](record-id-displaced-hashed-mrn.md) | `record_id` was taken for the patient beside `hashed_mrn` |
+| [records-begin-taken-for-filler](records-begin-taken-for-filler.md) | The first day of the records was taken for a filler |
+| [reject-before-restart-is-lost](reject-before-restart-is-lost.md) | A rejection beside an old node was lost |
+| [rejection-stays-on-one-machine](rejection-stays-on-one-machine.md) | A rejection held on one machine, and only for a study that had been held |
+| [release-log-put-back-is-cut](release-log-put-back-is-cut.md) | A release log that was copied into place was cut in mid-line |
+| [repeat-stays-make-age-a-code](repeat-stays-make-age-a-code.md) | In a narrow table of admissions, age is taken for codes |
+| [replaced-site-loses-its-risk](replaced-site-loses-its-risk.md) | A replaced site was given a low-risk site's effect |
+| [report-leaves-figures-unexplained](report-leaves-figures-unexplained.md) | Two allowances had one name, and a missing ratio had no cause |
+| [report-misdates-extraction](report-misdates-extraction.md) | A report took the day of copying for that of extraction |
+| [report-says-death-competes](report-says-death-competes.md) | The methods said that death competes where none is recorded |
+| [report-states-unknown-risk](report-states-unknown-risk.md) | A report opened with a risk that its warning called unknown |
+| [restart-beside-dead-coordinator](restart-beside-dead-coordinator.md) | An orderly restart beside a dead coordinator stopped the network |
+| [restore-reshuffles-seats](restore-reshuffles-seats.md) | A restore dealt out the seats afresh |
+| [restore-reuses-list-revision](restore-reuses-list-revision.md) | A restore used a revision of the coordinators' list twice |
+| [restored-home-lets-revoked-in](restored-home-lets-revoked-in.md) | A restore on an old home served a revoked analyst |
+| [risk-past-its-bound-looked-certain](risk-past-its-bound-looked-certain.md) | A risk that overshot 0 or 1 looked certain |
+| [running-site-keeps-old-certificate](running-site-keeps-old-certificate.md) | A running site went on showing its old certificate |
+| [saving-lives-failed-the-controls](saving-lives-failed-the-controls.md) | A drug that lowered mortality failed a sound negative control |
+| [scale-hides-declared-missing-code](scale-hides-declared-missing-code.md) | A scale hid a code for unknown |
+| [seals-to-added-coordinators](seals-to-added-coordinators.md) | A site sealed to added coordinators unasked |
+| [second-export-doubled-patients](second-export-doubled-patients.md) | A second export to one folder doubled its patients |
+| [second-file-of-table-ignored](second-file-of-table-ignored.md) | The second file of an OMOP table was ignored |
+| [secondary-outcome-in-one-arm](secondary-outcome-in-one-arm.md) | A site that recorded a secondary outcome in one arm gave it a false effect |
+| [secondary-risk-after-a-landmark](secondary-risk-after-a-landmark.md) | After a landmark, patients who had already had a secondary outcome were weighted back in |
+| [secondary-risk-with-a-rare-drug](secondary-risk-with-a-rare-drug.md) | With a rare drug, a secondary outcome's risk without it was for other patients |
+| [secondary-rows-in-the-wrong-arm](secondary-rows-in-the-wrong-arm.md) | A secondary outcome's rows were thousands off in each arm |
+| [seldom-ordered-lab-widens-headline](seldom-ordered-lab-widens-headline.md) | A lab that is seldom ordered can widen a sound headline |
+| [series-concept-list-crashes](series-concept-list-crashes.md) | Describing a plain change crashed |
+| [series-drops-secondary-time](series-drops-secondary-time.md) | A series dropped a secondary outcome's own time |
+| [series-page-hides-delay](series-page-hides-delay.md) | A pending series does not say whom it waits for |
+| [short-sites-outvote-a-long-one](short-sites-outvote-a-long-one.md) | Sites with short follow-up outvoted the one that saw a delayed effect |
+| [site-database-damage-is-read](site-database-damage-is-read.md) | Damage to a site's database was read as data |
+| [site-follows-redirect](site-follows-redirect.md) | A site followed a redirect, to any address and without TLS |
+| [skewed-row-counts-drown-in-noise](skewed-row-counts-drown-in-noise.md) | With a long tail of stays, noise doubles the intervals |
+| [small-hospital-accepts-first](small-hospital-accepts-first.md) | A study failed if a small hospital accepted new coordinators first (R1) |
+| [small-late-site-never-joins](small-late-site-never-joins.md) | A small hospital counted if it was on time, and never if it was late (R17) |
+| [small-swapped-site-test](small-swapped-site-test.md) | The test of a small site with swapped arms was allowed to fail |
+| [small-totals-never-merge](small-totals-never-merge.md) | Small hospitals that answered one by one were each totalled alone |
+| [sound-policy-refused-as-reversed](sound-policy-refused-as-reversed.md) | A sound site was refused as having its treatment the other way round |
+| [sound-site-seems-mirrored](sound-site-seems-mirrored.md) | A sound site with its own mix of patients seemed to mirror the others |
+| [spare-descendant-holds-outcomes](spare-descendant-holds-outcomes.md) | One concept of many can hold an outcome's events in an absent table |
+| [standby-slow-after-coordinator-restart](standby-slow-after-coordinator-restart.md) | After a coordinator's restart, a standby waited 30 s too long |
+| [strata-taken-for-patients](strata-taken-for-patients.md) | Strata of age and sex were taken for patients |
+| [stray-quotes-swallow-records](stray-quotes-swallow-records.md) | Two stray quotes swallowed 12,000 OMOP records |
+| [subgroup-by-a-secondary-outcome](subgroup-by-a-secondary-outcome.md) | A subgroup could be defined by a secondary outcome (W44) |
+| [table-one-mean-of-rare-count](table-one-mean-of-rare-count.md) | Table 1 missed the mean of a count that is nearly always 0 |
+| [terminal-drops-less-than](terminal-drops-less-than.md) | The terminal dropped the sign from an arm called <65 |
+| [trim-selects-by-covariate](trim-selects-by-covariate.md) | A column acted in a role that the policy had not given it |
+| [unlike-hospital-accepts-first](unlike-hospital-accepts-first.md) | A small hospital was left out if only an unlike one had also sealed |
+| [unused-column-moves-dates](unused-column-moves-dates.md) | An unused column moved another's dates |
+| [up-hangs-after-restore](up-hangs-after-restore.md) | After a restore, `up` waited and did not say why |
+| [upgrade-command-loses-rejection](upgrade-command-loses-rejection.md) | A new command beside an old node condemned a sound database |
+| [upgrade-revives-ended-withdrawal](upgrade-revives-ended-withdrawal.md) | An upgrade revived a withdrawal that had ended |
+| [upgrade-splits-arbiters](upgrade-splits-arbiters.md) | An upgrade stops a network in which only some coordinators name etcd |
+| [variant-drops-stop](variant-drops-stop.md) | A variant reset the neighbours of the key that it changed |
+| [variant-overwrites-outcome-concepts](variant-overwrites-outcome-concepts.md) | "kidney, narrow" was a study of heart failure |
+| [variant-set-is-widened](variant-set-is-widened.md) | A variant that narrowed a concept set kept the whole of it |
+| [warning-at-least-none](warning-at-least-none.md) | "At least 0%" were followed to the horizon |
+| [warning-blames-coding-of-controls](warning-blames-coding-of-controls.md) | A warning blamed the coding of sound negative controls |
+| [withdrawn-disk-follows-rejoining](withdrawn-disk-follows-rejoining.md) | A disk that said "withdrawn" rejoined by itself |
+| [year-of-birth-zero](year-of-birth-zero.md) | A year of birth of 0 made patients 2,000 years old |
+| [zero-date-gives-everyone-the-outcome](zero-date-gives-everyone-the-outcome.md) | Day zero for the living gave everyone the outcome |

@@ -1,0 +1,350 @@
+# What became of 0.5.0's faults
+
+## Every fault
+
+The ids come first, then the outside cases, and then the testers' finds.
+
+| Fault | State | Entry |
+|---|---|---|
+| L1 | Partly fixed | [home-vouches-for-itself](bugs/home-vouches-for-itself.md) |
+| L2 | Fixed | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
+| L3 | Partly fixed | [lone-snapshot-serves-at-once](bugs/lone-snapshot-serves-at-once.md) |
+| L4 | Not reached |  |
+| L5 | Fixed | [rejection-stays-on-one-machine](bugs/rejection-stays-on-one-machine.md) |
+| L6 | Fixed | [doubted-summaries-are-published](bugs/doubted-summaries-are-published.md) |
+| L7 | Not reached |  |
+| L8 | Fixed | [form-typo-deletes-set](bugs/form-typo-deletes-set.md) |
+| L9 | Fixed | [form-back-loses-text](bugs/form-back-loses-text.md) |
+| W1 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
+| W2 | Not reached | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
+| W3 | Not reached |  |
+| W4 | Fixed |  |
+| W5 | Not reached |  |
+| W6 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
+| W7 | Fixed | [lacking-bias-stays-in-the-estimate](bugs/lacking-bias-stays-in-the-estimate.md) |
+| W8 | Partly fixed, and has no expected failure | [lacking-sites-with-a-proxy-stay-in](bugs/lacking-sites-with-a-proxy-stay-in.md) |
+| W9 | Not reached |  |
+| W10 | Not reached |  |
+| W11 | Fixed | [noise-sets-the-bounds](bugs/noise-sets-the-bounds.md) |
+| W12 | Not reached |  |
+| W13 | Did not reproduce, and has no expected failure |  |
+| W14 | Not reached |  |
+| W15 | Not reached |  |
+| W16 | Not reached |  |
+| W17 | Not reached |  |
+| W18 | Not reached |  |
+| W19 | Not reached | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
+| W20 | Not reached |  |
+| W21 | Not reached |  |
+| W22 | Not reached |  |
+| W23 | Not reached |  |
+| W24 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
+| W25 | Fixed | [long-identifier-of-unknown-name](bugs/long-identifier-of-unknown-name.md) |
+| W26 | Fixed | [record-id-displaced-hashed-mrn](bugs/record-id-displaced-hashed-mrn.md) |
+| W27 | Not reached |  |
+| W28 | Not reached |  |
+| W29 | Not reached |  |
+| W30 | Not reached |  |
+| W31 | Not reached |  |
+| W32 | Not reached |  |
+| W33 | Fixed | [omop-feed-thins-to-a-trickle](bugs/omop-feed-thins-to-a-trickle.md) |
+| W34 | Not reached |  |
+| W35 | Fixed | [every-omop-site-bars-something](bugs/every-omop-site-bars-something.md) |
+| W36 | Not reached |  |
+| W37 | Tried and failed |  |
+| W38 | Not reached |  |
+| W39 | Did not reproduce, and has no expected failure |  |
+| W40 | Did not reproduce, and has no expected failure |  |
+| W41 | Did not reproduce, and has no expected failure |  |
+| W42 | Tried and failed | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
+| W43 | Not reached | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
+| W44 | Fixed | [subgroup-by-a-secondary-outcome](bugs/subgroup-by-a-secondary-outcome.md) |
+| W45 | Fixed | [deaths-after-the-main-outcome](bugs/deaths-after-the-main-outcome.md) |
+| W46 | Not reached |  |
+| W47 | Not reached |  |
+| W48 | Did not reproduce, and has no expected failure |  |
+| W49 | Not reached |  |
+| W50 | Not reached |  |
+| W51 | Partly fixed, and has no expected failure | [identifier-missed-among-changing-columns](bugs/identifier-missed-among-changing-columns.md) |
+| W52 | Not reached |  |
+| W53 | Not reached |  |
+| W54 | Not reached |  |
+| W55 | Not reached |  |
+| W56 | Not reached, and has no expected failure |  |
+| W57 | Fixed | [dear-hospital-is-discordant](bugs/dear-hospital-is-discordant.md) |
+| W58 | Fixed | [form-label-outlives-drug](bugs/form-label-outlives-drug.md) |
+| W59 | Fixed | [form-class-misnamed](bugs/form-class-misnamed.md) |
+| W60 | Fixed | [form-ignores-search](bugs/form-ignores-search.md) |
+| W61 | Fixed | [count-hides-absent-hospital](bugs/count-hides-absent-hospital.md) |
+| K1 | Not reached |  |
+| K2 | Not reached, and has no expected failure |  |
+| K3 | Partly fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
+| K4 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
+| K5 | Not reached |  |
+| K6 | Not reached |  |
+| K7 | Not reached |  |
+| K8 | Not reached |  |
+| K9 | Not reached, and has no expected failure |  |
+| K10 | Not reached |  |
+| K11 | Not reached |  |
+| K12 | Not reached |  |
+| K13 | Not reached, and has no expected failure |  |
+| K14 | Not reached, and has no expected failure |  |
+| K15 | Not reached, and has no expected failure |  |
+| K16 | Not reached, and has no expected failure |  |
+| K17 | Not reached, and has no expected failure |  |
+| K18 | Not reached |  |
+| K19 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
+| K20 | Not reached |  |
+| K21 | Not reached, and has no expected failure |  |
+| K22 | Not reached, and has no expected failure |  |
+| K23 | Not reached, and has no expected failure |  |
+| K24 | Not reached, and has no expected failure |  |
+| K25 | Not reached |  |
+| K26 | Not reached, and has no expected failure |  |
+| H1 | Not reached |  |
+| H2 | Not reached, and has no expected failure |  |
+| H3 | Not reached, and has no expected failure |  |
+| H4 | Not reached, and has no expected failure |  |
+| H5 | Not reached, and has no expected failure |  |
+| H6 | Partly fixed | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
+| H7 | Not reached |  |
+| H8 | Not reached |  |
+| H9 | Fixed | [outage-begins-whole-queue](bugs/outage-begins-whole-queue.md) |
+| H10 | Fixed | [doomed-study-waits-for-tiny-site](bugs/doomed-study-waits-for-tiny-site.md) |
+| H11 | Not reached |  |
+| H12 | Not reached, and has no expected failure |  |
+| H13 | Partly fixed | [restart-beside-dead-coordinator](bugs/restart-beside-dead-coordinator.md) |
+| H14 | Not reached, and has no expected failure |  |
+| H15 | Partly fixed | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
+| H16 | Not reached, and has no expected failure |  |
+| H17 | Not reached, and has no expected failure |  |
+| H18 | Not reached |  |
+| H19 | Not reached, and has no expected failure |  |
+| H20 | Not reached, and has no expected failure |  |
+| H21 | Not reached, and has no expected failure |  |
+| R1 | Partly fixed, and has no expected failure | [small-hospital-accepts-first](bugs/small-hospital-accepts-first.md) |
+| R2 | Not reached |  |
+| R3 | Not reached |  |
+| R4 | Not reached |  |
+| R5 | Not reached |  |
+| R6 | Not reached |  |
+| R7 | Not reached |  |
+| R8 | Partly fixed | [budget-over-many-cohorts](budget-over-many-cohorts.md) |
+| R9 | Not reached |  |
+| R10 | Not reached |  |
+| R11 | Not reached |  |
+| R12 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
+| R13 | Did not reproduce |  |
+| R14 | Not reached |  |
+| R15 | Not reached |  |
+| R16 | Not reached |  |
+| R17 | Partly fixed | [small-late-site-never-joins](bugs/small-late-site-never-joins.md) |
+| R18 | Not reached |  |
+| R19 | Not reached |  |
+| R20 | Not reached |  |
+| R21 | Not reached |  |
+| P1 | Not reached |  |
+| P2 | Not reached |  |
+| P3 | Not reached, and has no expected failure |  |
+| P4 | Not reached |  |
+| P5 | Not reached |  |
+| P6 | Not reached, and has no expected failure |  |
+| P7 | Partly fixed | [costly-centre-taken-for-other-units](bugs/costly-centre-taken-for-other-units.md) |
+| P8 | Not reached |  |
+| P9 | Not reached |  |
+| P10 | Not reached |  |
+| P11 | Not reached |  |
+| P12 | Not reached |  |
+| P13 | Not reached |  |
+| P14 | Not reached |  |
+| P15 | Not reached |  |
+| P16 | Not reached, and has no expected failure |  |
+| P17 | Not reached, and has no expected failure |  |
+| P18 | Not reached |  |
+| P19 | Not reached |  |
+| P20 | Not reached, and has no expected failure |  |
+| P21 | Fixed |  |
+| P22 | Tried and failed |  |
+| P23 | Not reached, and has no expected failure |  |
+| P24 | Not reached, and has no expected failure |  |
+| P25 | Not reached, and has no expected failure |  |
+| P26 | Not reached, and has no expected failure |  |
+| P27 | Not reached, and has no expected failure |  |
+| P28 | Not reached, and has no expected failure |  |
+| P29 | Not reached, and has no expected failure |  |
+| P30 | Not reached |  |
+| P31 | Not reached |  |
+| P32 | Not reached, and has no expected failure |  |
+| P33 | Not reached |  |
+| P34 | Not reached |  |
+| P35 | Fixed | [series-page-hides-delay](bugs/series-page-hides-delay.md) |
+| P36 | Partly fixed | [empty-count-offers-submission](bugs/empty-count-offers-submission.md) |
+| P37 | Partly fixed | [form-advice-does-not-work](bugs/form-advice-does-not-work.md) |
+| P38 | Partly fixed | [console-omop-pages-say-little](bugs/console-omop-pages-say-little.md) |
+| T1 | Restored, with no change to the product | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
+| T2 | Restored | [lacking-sites-with-a-proxy-stay-in](bugs/lacking-sites-with-a-proxy-stay-in.md) |
+| T3 | Partly fixed |  |
+| T4 | Not reached |  |
+| T5 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
+| T6 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
+| T7 | Not reached |  |
+| T8 | Restored | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
+| T9 | Not reached |  |
+| T10 | Not reached |  |
+| T11 | Restored | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
+| T12 | Not reached |  |
+| T13 | Restored | [other-units-swamp-the-bounds](bugs/other-units-swamp-the-bounds.md) |
+| T14 | Not reached |  |
+| T15 | Not reached |  |
+| T16 | Restored | [lacking-bias-stays-in-the-estimate](bugs/lacking-bias-stays-in-the-estimate.md) |
+| T17 | Restored | [witnessed-restores](witnessed-restores.md) |
+| T18 | Not reached |  |
+| `acceptance_on_stopped_machine_is_void` | Fixed | [acceptance-on-stopped-machine](bugs/acceptance-on-stopped-machine.md) |
+| `files_put_back_in_place_lose_withdrawal` | Fixed | [home-vouches-for-itself](bugs/home-vouches-for-itself.md) |
+| `new_authority_revives_old_decisions` | Fixed | [new-authority-revives-decisions](bugs/new-authority-revives-decisions.md) |
+| `policy_tightened_before_site_upgrades` | Fixed | [old-sites-policy-is-dropped](bugs/old-sites-policy-is-dropped.md) |
+| `restart_beside_dead_coordinator` | Fixed | [restart-beside-dead-coordinator](bugs/restart-beside-dead-coordinator.md) |
+| `restore_publishes_withdrawn_site` | Fixed | [doubted-summaries-are-published](bugs/doubted-summaries-are-published.md) |
+| `restore_reshuffles_seats` | Fixed | [restore-reshuffles-seats](bugs/restore-reshuffles-seats.md) |
+| `restored_home_lets_revoked_in` | Fixed | [restored-home-lets-revoked-in](bugs/restored-home-lets-revoked-in.md) |
+| `site_seals_to_added_coordinators_unasked` | Fixed | [seals-to-added-coordinators](bugs/seals-to-added-coordinators.md) |
+| `standby_answers_rejected_study` | Fixed | [rejection-stays-on-one-machine](bugs/rejection-stays-on-one-machine.md) |
+| `blank_is_zero_skips_text_flag` | Fixed | [blank-is-zero-skips-text-flag](bugs/blank-is-zero-skips-text-flag.md) |
+| `concept_changed_domain` | Fixed | [concept-changed-domain](bugs/concept-changed-domain.md) |
+| `deaths_after_last_visit` | Fixed | [deaths-after-last-visit](bugs/deaths-after-last-visit.md) |
+| `deaths_with_no_date` | Fixed | [deaths-with-no-date](bugs/deaths-with-no-date.md) |
+| `difference_across_zones` | Fixed | [difference-across-zones](bugs/difference-across-zones.md) |
+| `empty_concept_ancestor` | Fixed | [empty-concept-ancestor](bugs/empty-concept-ancestor.md) |
+| `excluded_id_unknown` | Fixed | [excluded-id-unknown](bugs/excluded-id-unknown.md) |
+| `folder_partition_being_rewritten` | Fixed | [folder-partition-being-rewritten](bugs/folder-partition-being-rewritten.md) |
+| `omop_corrected_extract_date_ignored` | Fixed | [omop-corrected-extract-date-ignored](bugs/omop-corrected-extract-date-ignored.md) |
+| `omop_descendants_in_absent_table` | Fixed | [omop-descendants-in-absent-table](bugs/omop-descendants-in-absent-table.md) |
+| `omop_empty_table_reads_as_no` | Fixed | [omop-empty-table-reads-as-no](bugs/omop-empty-table-reads-as-no.md) |
+| `omop_folder_reads_old_csv` | Fixed | [omop-folder-reads-old-csv](bugs/omop-folder-reads-old-csv.md) |
+| `omop_gzip_cut_short` | Fixed | [omop-gzip-cut-short](bugs/omop-gzip-cut-short.md) |
+| `omop_outage_long_horizon` | Fixed | [omop-outage-long-horizon](bugs/omop-outage-long-horizon.md) |
+| `omop_part_lacks_a_column` | Fixed | [omop-part-lacks-a-column](bugs/omop-part-lacks-a-column.md) |
+| `omop_unsigned_ids_vanish` | Fixed | [omop-unsigned-ids-vanish](bugs/omop-unsigned-ids-vanish.md) |
+| `omop_zoned_dates_move_a_day` | Fixed | [omop-zoned-dates-move-a-day](bugs/omop-zoned-dates-move-a-day.md) |
+| `open_observation_periods` | Fixed | [open-observation-periods](bugs/open-observation-periods.md) |
+| `outage_missed_in_date_order` | Fixed | [outage-missed-in-date-order](bugs/outage-missed-in-date-order.md) |
+| `outcomes_of_nobody` | Fixed | [outcomes-of-nobody](bugs/outcomes-of-nobody.md) |
+| `postgres_foreign_tables_stay_stale` | Fixed | [postgres-foreign-tables-stay-stale](bugs/postgres-foreign-tables-stay-stale.md) |
+| `postgres_numeric_identifier_refused` | Fixed | [postgres-numeric-identifier-refused](bugs/postgres-numeric-identifier-refused.md) |
+| `postgres_reload_empties_table` | Fixed | [postgres-reload-empties-table](bugs/postgres-reload-empties-table.md) |
+| `scale_hides_declared_missing_code` | Fixed | [scale-hides-declared-missing-code](bugs/scale-hides-declared-missing-code.md) |
+| `second_file_of_table_ignored` | Fixed | [second-file-of-table-ignored](bugs/second-file-of-table-ignored.md) |
+| `stray_quotes_swallow_records` | Fixed | [stray-quotes-swallow-records](bugs/stray-quotes-swallow-records.md) |
+| `year_of_birth_zero` | Fixed | [year-of-birth-zero](bugs/year-of-birth-zero.md) |
+| `zero_date_gives_everyone_the_outcome` | Fixed | [zero-date-gives-everyone-the-outcome](bugs/zero-date-gives-everyone-the-outcome.md) |
+| `cluster_covariates_destroy_overlap` | Fixed |  |
+| `eunomia_curve_jumps_at_horizon` | Fixed | [curve-jumped-at-the-horizon](bugs/curve-jumped-at-the-horizon.md) |
+| `eunomia_time_free_and_time_lost` | Fixed | [noise-passed-for-deaths](bugs/noise-passed-for-deaths.md) |
+| `hazard_ratio_early_events` | Fixed | [hazard-ratio-with-early-events](bugs/hazard-ratio-with-early-events.md) |
+| `late_centre_skews_effect_on_treated` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `late_omop_sites_stay_confounded` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `secondary_outcome_in_one_arm` | Fixed | [secondary-outcome-in-one-arm](bugs/secondary-outcome-in-one-arm.md) |
+| `secondary_risk_with_rare_drug` | Fixed | [secondary-risk-with-a-rare-drug](bugs/secondary-risk-with-a-rare-drug.md) |
+| `subgroup_hazard_ratio_early_events` | Fixed | [hazard-ratio-where-everyone-has-the-event](bugs/hazard-ratio-where-everyone-has-the-event.md) |
+| `most_sites_lack_a_confounder` | Fixed | [most-sites-lack-a-confounder](bugs/most-sites-lack-a-confounder.md) |
+| `swapped_high_risk_sites` | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
+| `doomed_study_waits_for_tiny_site` | Fixed | [doomed-study-waits-for-tiny-site](bugs/doomed-study-waits-for-tiny-site.md) |
+| `expired_site_ignores_new_certificate` | Fixed | [running-site-keeps-old-certificate](bugs/running-site-keeps-old-certificate.md) |
+| `expired_site_shows_as_offline` | Fixed | [expired-site-shows-as-offline](bugs/expired-site-shows-as-offline.md) |
+| `first_plan_loses_envelopes` | Fixed | [first-plan-loses-envelopes](bugs/first-plan-loses-envelopes.md) |
+| `late_site_refused_for_formula` | Fixed | [late-site-refused-for-formula](bugs/late-site-refused-for-formula.md) |
+| `oldest_duckdb_declines_every_study` | Fixed | [oldest-duckdb-declines-every-study](bugs/oldest-duckdb-declines-every-study.md) |
+| `omop_bad_value_hangs_study` | Fixed | [omop-bad-value-hangs-study](bugs/omop-bad-value-hangs-study.md) |
+| `omop_linked_csv_refused` | Fixed | [omop-linked-csv-refused](bugs/omop-linked-csv-refused.md) |
+| `outage_begins_whole_queue` | Fixed | [outage-begins-whole-queue](bugs/outage-begins-whole-queue.md) |
+| `readded_coordinator_stops_sealing` | Fixed | [readded-coordinator-stops-sealing](bugs/readded-coordinator-stops-sealing.md) |
+| `readmitted_site_stays_revoked` | Fixed | [running-site-keeps-old-certificate](bugs/running-site-keeps-old-certificate.md) |
+| `small_hospital_accepts_first` | Fixed | [small-hospital-accepts-first](bugs/small-hospital-accepts-first.md) |
+| `small_late_site_never_joins` | Fixed | [small-late-site-never-joins](bugs/small-late-site-never-joins.md) |
+| `small_totals_never_merge` | Fixed | [small-totals-never-merge](bugs/small-totals-never-merge.md) |
+| `standby_slow_after_coordinator_restart` | Fixed | [standby-slow-after-coordinator-restart](bugs/standby-slow-after-coordinator-restart.md) |
+| `approve_covers_unshown_study` | Fixed | [approval-covers-unshown-study](bugs/approval-covers-unshown-study.md) |
+| `budget_holds_ordinary_screen` | Fixed | [budget-over-many-cohorts](budget-over-many-cohorts.md) |
+| `held_crashes_on_treatment` | Fixed | [held-crashes-on-treatment](bugs/held-crashes-on-treatment.md) |
+| `held_hides_wait_to_seal` | Fixed | [held-hides-wait-to-seal](bugs/held-hides-wait-to-seal.md) |
+| `never_ignored_at_omop_site` | Fixed | [never-ignored-at-omop-site](bugs/never-ignored-at-omop-site.md) |
+| `omop_retired_barred_concept` | Fixed | [omop-retired-barred-concept](bugs/omop-retired-barred-concept.md) |
+| `raised_min_cell_shows_small_counts` | Fixed | [raised-min-cell-shows-small-counts](bugs/raised-min-cell-shows-small-counts.md) |
+| `reject_cannot_stop_running_study` | Fixed | [rejection-stays-on-one-machine](bugs/rejection-stays-on-one-machine.md) |
+| `site_follows_redirect` | Fixed | [site-follows-redirect](bugs/site-follows-redirect.md) |
+| `trim_selects_by_covariate` | Fixed | [trim-selects-by-covariate](bugs/trim-selects-by-covariate.md) |
+| `eunomia_nameless_concepts` | Fixed | [eunomia-nameless-concepts](bugs/eunomia-nameless-concepts.md) |
+| `eunomia_wrong_cause_of_exclusion` | Fixed | [eunomia-wrong-cause-of-exclusion](bugs/eunomia-wrong-cause-of-exclusion.md) |
+| `form_composite_changes_cohort` | Fixed | [form-composite-changes-cohort](bugs/form-composite-changes-cohort.md) |
+| `form_composite_misnamed` | Fixed | [form-composite-misnamed](bugs/form-composite-misnamed.md) |
+| `hide_names_concept_exclusion` | Fixed | [hide-names-concept-exclusion](bugs/hide-names-concept-exclusion.md) |
+| `outcome_keeps_time_unit` | Fixed | [outcome-keeps-time-unit](bugs/outcome-keeps-time-unit.md) |
+| `series_concept_list_crashes` | Fixed | [series-concept-list-crashes](bugs/series-concept-list-crashes.md) |
+| `variant_drops_stop` | Fixed | [variant-drops-stop](bugs/variant-drops-stop.md) |
+| `variant_overwrites_outcome_concepts` | Fixed | [variant-overwrites-outcome-concepts](bugs/variant-overwrites-outcome-concepts.md) |
+| `atlas_file_in_variant_refused` | Fixed | [atlas-file-in-variant-refused](bugs/atlas-file-in-variant-refused.md) |
+| `bar_voids_excluded_covariates` | Fixed | [bar-voids-excluded-covariates](bugs/bar-voids-excluded-covariates.md) |
+| `competing_deaths_of_nobody_pass` | Partly fixed | [competing-deaths-of-nobody-pass](bugs/competing-deaths-of-nobody-pass.md) |
+| `costly_centre_taken_for_other_units` | Fixed | [costly-centre-taken-for-other-units](bugs/costly-centre-taken-for-other-units.md) |
+| `cut_accept_spoils_renewals` | Partly fixed | [cut-accept-spoils-renewals](bugs/cut-accept-spoils-renewals.md) |
+| `damaged_acceptance_seals_unasked` | Fixed | [damaged-acceptance-seals-unasked](bugs/damaged-acceptance-seals-unasked.md) |
+| `damaged_budget_row_declines_all` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |
+| `date_plus_hours_misses_tie` | Fixed | [date-plus-hours-misses-tie](bugs/date-plus-hours-misses-tie.md) |
+| `declared_category_refuses_late_site` | Fixed | [declared-category-refuses-late-site](bugs/declared-category-refuses-late-site.md) |
+| `entry_earlier_episodes_unadjusted` | Fixed | [entry-earlier-episodes-unadjusted](bugs/entry-earlier-episodes-unadjusted.md) |
+| `entry_event_history_unadjusted` | Fixed | [entry-event-history-unadjusted](bugs/entry-event-history-unadjusted.md) |
+| `expired_coordinator_stalls_studies` | Fixed | [expired-coordinator-stalls-studies](bugs/expired-coordinator-stalls-studies.md) |
+| `follow_up_role_now_declined` | Intended | [trim-selects-by-covariate](bugs/trim-selects-by-covariate.md) |
+| `form_composite_detaches_variant` | Fixed | [form-composite-detaches-variant](bugs/form-composite-detaches-variant.md) |
+| `form_refuses_readmission` | Fixed | [form-refuses-readmission](bugs/form-refuses-readmission.md) |
+| `frequent_patients_confound_hazard_ratio` | Fixed | [frequent-patients-confounded-hazard-ratios](bugs/frequent-patients-confounded-hazard-ratios.md) |
+| `frequent_patients_shrink_table_one` | Partly fixed | [frequent-patients-shrank-the-counts](bugs/frequent-patients-shrank-the-counts.md) |
+| `frequent_patients_skew_headline` | Partly fixed | [frequent-patients-skewed-the-headline](bugs/frequent-patients-skewed-the-headline.md) |
+| `full_home_loses_revocation` | Fixed | [full-home-loses-revocation](bugs/full-home-loses-revocation.md) |
+| `full_home_silences_sites` | Partly fixed | [full-home-silences-sites](bugs/full-home-silences-sites.md) |
+| `grown_network_loses_envelopes` | Fixed | [grown-network-loses-envelopes](bugs/grown-network-loses-envelopes.md) |
+| `lacking_lab_moves_secondary_outcome` | Fixed | [lacking-lab-moves-secondary-outcome](bugs/lacking-lab-moves-secondary-outcome.md) |
+| `late_deaths_of_small_arm_pass` | Partly fixed | [late-deaths-of-small-arm-pass](bugs/late-deaths-of-small-arm-pass.md) |
+| `late_long_follow_up_skews_risks` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `late_site_fails_secondary_bounds` | Fixed | [late-site-fails-secondary-bounds](bugs/late-site-fails-secondary-bounds.md) |
+| `late_site_outcomes_cut_to_others_bounds` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `late_site_taken_for_other_units` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `late_small_site_erases_subgroup` | Fixed | [merger-blurs-a-later-version](bugs/merger-blurs-a-later-version.md) |
+| `late_strict_site_widens_headline` | Fixed | [merger-blurs-a-later-version](bugs/merger-blurs-a-later-version.md) |
+| `late_version_confounds_secondary_outcome` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
+| `mixed_clocks_refuse_age` | Fixed | [mixed-clocks-refuse-age](bugs/mixed-clocks-refuse-age.md) |
+| `new_lab_feed_drops_cohort` | Fixed | [new-lab-feed-drops-cohort](bugs/new-lab-feed-drops-cohort.md) |
+| `old_standby_undoes_rejoining` | Fixed | [old-standby-undoes-rejoining](bugs/old-standby-undoes-rejoining.md) |
+| `omop_dated_backup_read_as_part` | Fixed | [omop-dated-backup-read-as-part](bugs/omop-dated-backup-read-as-part.md) |
+| `omop_default_hour_moves_a_day` | Fixed | [omop-default-hour-moves-a-day](bugs/omop-default-hour-moves-a-day.md) |
+| `omop_exports_no_longer_read` | Fixed | [omop-exports-no-longer-read](bugs/omop-exports-no-longer-read.md) |
+| `omop_missing_part_read_as_whole` | Fixed | [omop-missing-part-read-as-whole](bugs/omop-missing-part-read-as-whole.md) |
+| `omop_renumbered_backup_read_as_part` | Partly fixed | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
+| `one_stray_record_ends_follow_up` | Fixed | [one-stray-record-ends-follow-up](bugs/one-stray-record-ends-follow-up.md) |
+| `postgres_infinity_is_a_date_unasked` | Fixed | [postgres-infinity-is-a-date-unasked](bugs/postgres-infinity-is-a-date-unasked.md) |
+| `predict_crashes_on_blank_date` | Fixed | [predict-crashes-on-blank-date](bugs/predict-crashes-on-blank-date.md) |
+| `predict_flat_beyond_tail` | Fixed | [predict-flat-beyond-tail](bugs/predict-flat-beyond-tail.md) |
+| `predict_ignores_declared_missing` | Fixed | [predict-ignores-declared-missing](bugs/predict-ignores-declared-missing.md) |
+| `records_begin_taken_for_filler` | Fixed | [records-begin-taken-for-filler](bugs/records-begin-taken-for-filler.md) |
+| `reject_before_restart_is_lost` | Fixed | [reject-before-restart-is-lost](bugs/reject-before-restart-is-lost.md) |
+| `release_log_put_back_is_cut` | Fixed | [release-log-put-back-is-cut](bugs/release-log-put-back-is-cut.md) |
+| `repeat_stays_make_age_a_code` | Not reached | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
+| `resized_network_drops_small_late_site` | Not reached | [short-batches](short-batches.md) |
+| `restore_after_replace_hides_growth` | Fixed | [restore-reuses-list-revision](bugs/restore-reuses-list-revision.md) |
+| `secondary_rows_in_wrong_arm` | Fixed | [secondary-rows-in-the-wrong-arm](bugs/secondary-rows-in-the-wrong-arm.md) |
+| `seldom_ordered_lab_widens_headline` | Not reached | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
+| `series_drops_secondary_time` | Fixed | [series-drops-secondary-time](bugs/series-drops-secondary-time.md) |
+| `skewed_row_counts_drown_in_noise` | Tried and failed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
+| `spare_descendant_holds_outcomes` | Not reached | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
+| `strata_taken_for_patients` | Fixed | [strata-taken-for-patients](bugs/strata-taken-for-patients.md) |
+| `table_one_mean_of_rare_count` | Fixed | [table-one-mean-of-rare-count](bugs/table-one-mean-of-rare-count.md) |
+| `unlike_hospital_accepts_first` | Fixed | [unlike-hospital-accepts-first](bugs/unlike-hospital-accepts-first.md) |
+| `unused_column_moves_dates` | Fixed | [unused-column-moves-dates](bugs/unused-column-moves-dates.md) |
+| `up_hangs_after_restore` | Partly fixed | [up-hangs-after-restore](bugs/up-hangs-after-restore.md) |
+| `upgrade_command_loses_rejection` | Fixed | [upgrade-command-loses-rejection](bugs/upgrade-command-loses-rejection.md) |
+| `upgrade_revives_ended_withdrawal` | Fixed | [upgrade-revives-ended-withdrawal](bugs/upgrade-revives-ended-withdrawal.md) |
+| `upgrade_splits_arbiters` | Not reached | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
+| `upgraded_omop_site_repeats_refused` | Fixed |  |
+| `variant_set_is_widened` | Fixed | [variant-set-is-widened](bugs/variant-set-is-widened.md) |
+| `zeroed_block_stops_site_for_good` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |
