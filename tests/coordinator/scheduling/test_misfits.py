@@ -109,6 +109,20 @@ def test_a_published_study_is_planned_again_for_a_site_whose_values_have_no_plac
         assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
 
 
+def test_it_is_planned_again_only_once_if_that_site_then_declines(simulated):
+    @simulated
+    async def _(net):
+        study, site = await published_without_it(net), net.sites["unlike"]
+        (task,) = (await site.work()).tasks
+        refusal = Refusal(status="not_estimable", reason=UNFORESEEN)
+        await site.call(lambda c: c.sites.refuse("unlike", key_of(task), refusal, "pin"))
+        site.refusal = Refusal(status="declined", reason="The policy no longer allows that column.")
+        site.start()
+        await asyncio.sleep(20)
+        assert (await net.analyst.status(study)).closed
+        assert (await steps_received(net, "s2")).count("score") <= 2
+
+
 def test_a_revision_outlasts_a_restart_and_keeps_every_earlier_site(simulated):
     @simulated
     async def _(net):

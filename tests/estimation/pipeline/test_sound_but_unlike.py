@@ -76,3 +76,16 @@ def test_a_lab_that_is_seldom_ordered_for_older_patients_widens_nothing():
             sites.append({"age": age, "lab": lab, "drug": drug, "y": random.random(30_000) < risk})
         found = estimated(sites, covariates=["age", "lab"])
         assert width(found.effect) < 1.25 * 3.92 * found.standard_error
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="P41: cluster_covariates_destroy_overlap")
+def test_a_practices_own_covariates_do_not_destroy_overlap():
+    random, sites = np.random.default_rng(0), []
+    for rows in (3000, 2000, 1000):
+        practice = random.integers(rows // 100, size=rows)
+        deprivation, size, chance = random.normal(size=(3, rows // 100))[:, practice]
+        age, drug = random.normal(65, 12, rows), chance + deprivation / 5 > 0
+        sites.append({"practice": practice, "deprivation": deprivation, "size": size, "age": age})
+        sites[-1] |= {"drug": drug, "y": random.random(rows) < expit((age - 85) / 20 - 0.3 * drug)}
+    adjusted = estimated(sites, cluster="practice", covariates=["age", "deprivation", "size"])
+    assert width(adjusted.effect) < 2 * width(estimated(sites, cluster="practice").effect)

@@ -360,7 +360,8 @@ class Stages:
         A study that falls short waits for any site whose answer could still save it.
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
-        if active.is_late and (placeless := rounds.unforeseen(closing.answers, active.stage.missed_planning)):
+        unplanned = {*active.stage.missed_planning} - {*active.stage.planned_for}
+        if active.is_late and (placeless := rounds.unforeseen(closing.answers, unplanned)):
             await self._discard_plan(active, participants, placeless, ["values"])
             return
         others = rounds.non_contributors(participants, closing.excuses)
