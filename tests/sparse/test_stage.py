@@ -72,6 +72,15 @@ def test_without_noise_it_reaches_the_pooled_lassos_optimum(tmp_path):
     assert np.abs(gradient)[signs == 0].max() < 1.1
 
 
+def test_a_site_of_many_pages_fits_on_all_of_them(tmp_path, monkeypatch):
+    sources = sources_of(make(0, sizes=(9000,))[0], tmp_path)
+    whole = network.fit(sources, Limits(), 0)
+    monkeypatch.setattr("fedeffect.learner.site.pages.PAGE_ROWS", 2000)
+    paged = network.fit(sources, Limits(), 0)
+    assert paged.information == pytest.approx(whole.information, rel=0.02)
+    assert np.corrcoef(scores_of(whole, sources)[0], scores_of(paged, sources)[0])[0, 1] > 0.99
+
+
 def test_no_request_lists_a_rare_concept(tmp_path):
     model = network.fit(sources_of(make(2)[0], tmp_path), Limits(), 0)
     cells = concept_hashes(np.arange(CONCEPTS)) >> np.uint64(64 - model.histories.bits)

@@ -1,4 +1,4 @@
-"""Rows beyond those fitted take a path of their own: they are made only when they are scored."""
+"""Rows beyond the first page take a path of their own: they are made only when they are read."""
 
 from dataclasses import replace
 
@@ -10,7 +10,7 @@ from fedeffect.cohort.flat import encoded, packing
 from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.learner.site import site_fit
+from fedeffect.learner.site import pages
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.site import answers
@@ -22,8 +22,8 @@ ROWS, FITTED = 30_000, 6000
 
 @pytest.mark.parametrize("name", ["bedside", "heavy-tails", "repeated", "censored", "missing", "latent"])
 def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monkeypatch, name):
-    for module in (packing, site_fit):
-        monkeypatch.setattr(module, "SITE_ROWS", FITTED)
+    monkeypatch.setattr(packing, "LEADING_ROWS", FITTED)
+    monkeypatch.setattr(pages, "PAGE_ROWS", FITTED)
     monkeypatch.setattr(cache, "LEAST_ROWS", 0)
     world = synth.make_world(name, ROWS / synth.make_world(name).site("hospital_01").rows)
     drawn = synth.sample(world, "hospital_01").table
@@ -39,7 +39,7 @@ def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monk
         patch.setattr(
             encoded.EncodedCohort, "block", lambda self, start, stop, only=None: real(self, start, stop)
         )
-        patch.setattr(packing, "SITE_ROWS", 2 * ROWS)
+        patch.setattr(packing, "LEADING_ROWS", 2 * ROWS)
         plain = answer(Workspace(tmp_path / "plain"))
     monkeypatch.setattr(blocks, "BLOCK_ROWS", 300)
     workspace = Workspace(tmp_path / "lazy", threads=3, table_cache=tmp_path / "common")

@@ -71,7 +71,7 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
                 patch.setattr(distinct, "MOST_VALUES", 512)
                 patch.setattr(masks, "_ROWS", 640)
                 patch.setattr(codes, "_ROWS", 256)
-                patch.setattr(packing, "SITE_ROWS", 500)
+                patch.setattr(packing, "LEADING_ROWS", 500)
                 patch.setattr(blocks, "BLOCK_ROWS", 101)
                 workspace = Workspace(folder / "reusing", threads, table_cache=shared)
                 reusing = answers.answer(step.request, "odd", tables["odd"], Limits(), workspace)

@@ -20,7 +20,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.random import hash64, mix
 from fedeffect.exact.rows import Bytes, count_bits, take_bits, unpack
 from fedeffect.messages.cohort.encoding import Category
-from fedeffect.messages.learner.request import SITE_ROWS
+from fedeffect.messages.learner.request import LEADING_ROWS
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
@@ -83,9 +83,9 @@ class Packer:
             for _, text in sorted(question.subgroups.items())
         ]
         self._sparsity = table.rows / rows
-        # Models read the leading rows many times over, and the rest are read once, to be scored.
+        # Models read the leading rows many times over, and the rest seldom.
         is_cheap = self.columns.are_listed and self._sparsity < _SPARSE
-        self._leading_rows = 1.02 * SITE_ROWS * self._sparsity
+        self._leading_rows = 1.02 * LEADING_ROWS * self._sparsity
         self._stored_rows = 0 if is_cheap else self._leading_rows
 
     @cached_property

@@ -11,7 +11,7 @@ from itertools import accumulate
 from fedeffect.exact.random import Stream, hash64
 from fedeffect.messages.learner.plan import SEARCH_ROWS
 from fedeffect.messages.learner.regressions import Problem
-from fedeffect.messages.learner.request import SITE_ROWS, Stage
+from fedeffect.messages.learner.request import LEADING_ROWS, Stage
 
 _LEAST_LARGE, _OTHERS = 8, 12  # sites in a panel
 _LEAST_SEARCHING, _MOST_SEARCHING = 3, 8
@@ -57,9 +57,9 @@ class Panel:
         for at, rows in enumerate(sorted(sizes[site] for site in self.sites)):
             share = left // (len(self.sites) - at)
             if rows > share:
-                return min(share, SITE_ROWS)
+                return share
             left -= rows
-        return SITE_ROWS
+        return max([LEADING_ROWS, *(sizes[site] for site in self.sites)])
 
 
 def _fitting_sites(problem: Problem, sizes: Mapping[str, int], rows: int) -> tuple[str, ...]:
@@ -84,8 +84,8 @@ def _fitting_sites(problem: Problem, sizes: Mapping[str, int], rows: int) -> tup
 
 
 def _needed(sites: list[str], sizes: Mapping[str, int], rows: float) -> int:
-    """How many of the leading sites it takes to read so many rows."""
-    return bisect_left([0, *accumulate(min(sizes[site], SITE_ROWS) for site in sites)], rows)
+    """How many of the leading sites it takes to read so many rows, at a page each."""
+    return bisect_left([0, *accumulate(min(sizes[site], LEADING_ROWS) for site in sites)], rows)
 
 
 def _searched_rows(rows: int) -> int:

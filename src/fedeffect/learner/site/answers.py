@@ -9,21 +9,20 @@ from fedeffect.cohort.model_rows import Cohort
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.site.balancing import Balancing
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own
+from fedeffect.learner.site.pages import Page, Sums, added, pages
 from fedeffect.learner.site.passes import Sample, rounded
 from fedeffect.learner.site.predictions import Predictions
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
-from fedeffect.messages.learner.request import SITE_ROWS, Request, triangle
+from fedeffect.messages.learner.request import Request, triangle
 from fedeffect.messages.learner.survey import Survey
 from fedeffect.messages.sums import Vector
 from fedeffect.support import checkpoints
-
-Sums = dict[str, Floats]
 
 _LEAST_WEIGHT = 0.1  # of a row in the curvature, as a share of the mean
 _BYTES_PER_SUM = 48  # to work one out and seal it: journal/wide-studies.md
@@ -31,10 +30,18 @@ _BYTES_PER_SUM = 48  # to work one out and seal it: journal/wide-studies.md
 
 def answer(request: Request, cohort: Cohort) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
-    models = request.models
+    problem = request.models.problem
     checkpoints.claim(_BYTES_PER_SUM * request.layout.size)
-    sample = Sample.of(cohort, models.problem, min(request.rows, SITE_ROWS))
-    return request.layout.pack(sample.patients, _sums(request, sample))
+
+    def of_page(page: Page) -> Sums:
+        sample = Sample.of(page, problem)
+        return _sums(request, sample) | {"arms": floats(sample.patients)}
+
+    read = pages(cohort, problem, request.rows)
+    sums = added(map(of_page, read))
+    for name in sums.keys() & {"own squares", "own freedom"}:  # in which a site counts once
+        sums[name] /= len(read)
+    return request.layout.pack(sums.pop("arms"), sums)
 
 
 def _sums(request: Request, sample: Sample) -> Sums:

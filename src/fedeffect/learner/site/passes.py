@@ -28,13 +28,12 @@ from fedeffect.messages.learner.regressions import EVENT, OUTCOME, Problem
 Result = TypeVar("Result")
 
 BLOCK_ROWS = 4096
-_MOST_CODES = 1 << 26  # in memory at once
 _DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
 
 
 @dataclass(frozen=True)
 class Sample:
-    """A cohort's leading rows, which are a uniform sample of it."""
+    """A page of a cohort's rows, in memory."""
 
     codes: Shorts
     labels: Floats  # (models, rows)
@@ -46,9 +45,9 @@ class Sample:
     """Each row's share of follow-up at risk, if the sample is to fit hazards, and otherwise empty."""
 
     @classmethod
-    def of(cls, cohort: Cohort, problem: Problem, most: int) -> "Sample":
+    def of(cls, cohort: Cohort, problem: Problem) -> "Sample":
         width = len(problem.covariates) + 1
-        count = min(cohort.rows, most, _MOST_CODES // width)
+        count = cohort.rows
         codes = np.empty((width, count), np.int16)
         labels = np.empty((len(problem.models), count))
         worth = np.empty_like(labels)

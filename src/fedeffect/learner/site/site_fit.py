@@ -1,14 +1,14 @@
 """The final models at one site: its own effects and terms, its balanced weights, and the evidence of bias."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.exact.features import FULL_SCALE
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted
 from fedeffect.learner.search.fit_sample import codes_of
 from fedeffect.learner.search.local import terms_beyond
@@ -16,6 +16,7 @@ from fedeffect.learner.search.newton import NotConverged
 from fedeffect.learner.search.state import mean_squares, means
 from fedeffect.learner.site.balancing import Balancing, corrected
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own, mean_of
+from fedeffect.learner.site.pages import pages
 from fedeffect.learner.site.passes import BLOCK_ROWS, Sample
 from fedeffect.learner.site.predictions import Predictions, tilt
 from fedeffect.messages.learner.bias_rule import least_strong
@@ -23,7 +24,7 @@ from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.models import LEADING, SharedModels
 from fedeffect.messages.learner.plan import enough_rows
 from fedeffect.messages.learner.regressions import CENSORED, GUIDES, OUTCOME
-from fedeffect.messages.learner.request import SITE_ROWS
+from fedeffect.messages.learner.request import LEADING_ROWS
 from fedeffect.messages.learner.terms import Term
 
 _ROWS_TO_SEARCH = 1000
@@ -71,7 +72,25 @@ def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:
 
 
 def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> SiteModels:
-    sample = Sample.of(cohort, models.problem, SITE_ROWS if found else _enough_rows(models, cohort))
+    """The mean of every page's fit. Weights that were fitted on some rows would carry those rows' chance
+    imbalance to all the others, and only the main outcome has a model to make up for that."""
+    every = pages(cohort, models.problem, cohort.rows)
+    first = _choosing_terms(Sample.of(every[0], models.problem), models, found)
+    fits = [first, *(_like(first, Sample.of(page, models.problem)) for page in every[1:])]
+    shares = floats([page.rows for page in every]) / cohort.rows
+
+    def mean(arrays: Sequence[Floats]) -> Floats:
+        return total([array * share for array, share in zip(arrays, shares, strict=True)], 0)
+
+    return replace(
+        first,
+        effects=mean([fit.effects for fit in fits]),
+        coarse_effects=mean([fit.coarse_effects for fit in fits]),
+        own_balance=mean([fit.own_balance for fit in fits]),
+    )
+
+
+def _choosing_terms(sample: Sample, models: SharedModels, found: Sequence[Term]) -> SiteModels:
     reweighed = _evident(models, sample.rows)
     design = OwnDesign(models, found, reweighed)
     fits = fit_own(sample, design, models.coefficients)
@@ -79,8 +98,20 @@ def fit_with(models: SharedModels, cohort: Cohort, found: Sequence[Term]) -> Sit
         found = list(dict.fromkeys([*found, *misfits]))
         design = OwnDesign(models, found, reweighed)
         fits = fit_own(sample, design, models.coefficients)
-    effects = np.array([fit.effects for fit in fits])
     coarse_design = OwnDesign(models.less_trained, _strong(found, fits[GUIDES], sample.rows), reweighed)
+    return _balanced(sample, design, coarse_design, fits)
+
+
+def _like(first: SiteModels, sample: Sample) -> SiteModels:
+    fits = fit_own(sample, first.design, first.design.models.coefficients)
+    return _balanced(sample, first.design, first.coarse_design, fits)
+
+
+def _balanced(
+    sample: Sample, design: OwnDesign, coarse_design: OwnDesign, fits: Sequence[OwnFit]
+) -> SiteModels:
+    models = design.models
+    effects = np.array([fit.effects for fit in fits])
     coarse_effects = np.array([fit.effects for fit in fit_own(sample, coarse_design, models.coarse)])
     guides = Predictions.of(sample, design, models.coefficients[GUIDES], effects)
     own_balance = Balancing(sample, design, guides).own_coefficients(_shared_correction(sample, guides))
@@ -102,8 +133,8 @@ def own_terms(models: SharedModels, cohort: Cohort) -> tuple[Term, ...]:
 
 
 def _enough_rows(models: SharedModels, cohort: Cohort) -> int:
-    """For the site's own effects, which are few and shrunk, and to tell whether it has terms of its own."""
-    return min(enough_rows(cohort.rows, models.treated_share) // 4, SITE_ROWS)
+    """To tell whether the site has terms of its own."""
+    return min(enough_rows(cohort.rows, models.treated_share) // 4, LEADING_ROWS)
 
 
 def _misfits(sample: Sample, models: SharedModels, guides: Sequence[OwnFit]) -> list[Term]:

@@ -28,8 +28,8 @@ Stage = Literal["propose", "train", "fit", "survey", "imbalance", "multiply"]
 PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 """The room for a large site's proposed terms."""
 
-SITE_ROWS = 400_000
-"""The most rows that a site fits on, which bounds its memory. Every row is scored."""
+LEADING_ROWS = 400_000
+"""Those that a site reads most often: its usual part of a shared fit, and the rows of its bridges."""
 
 LARGEST_RESIDUAL = 6.0
 """Huber's threshold, in a model's `residual_scales`, so that no extreme cost steers it or shows in it."""

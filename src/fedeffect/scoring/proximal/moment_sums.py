@@ -9,7 +9,7 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
-from fedeffect.messages.learner.request import SITE_ROWS
+from fedeffect.messages.learner.request import LEADING_ROWS
 from fedeffect.messages.proximal.moments import HEAVIEST, Moments
 from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.messages.score.plan import FURTHEST
@@ -81,7 +81,7 @@ class MomentSums:
 
 def _spans(cohort: Cohort) -> list[blocks.Span]:
     """Blocks of the leading rows, which never split a patient."""
-    stop = min(cohort.rows, SITE_ROWS)
+    stop = min(cohort.rows, LEADING_ROWS)
     firsts = []
     for start in range(0, stop, _BLOCK_ROWS):
         found = np.flatnonzero(cohort.block(start, min(start + _BLOCK_ROWS, stop), ()).first)

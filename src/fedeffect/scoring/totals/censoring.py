@@ -10,16 +10,18 @@ plan's `patient_scale`. So it is as good at a site of ten patients as at one of 
 own, since each has its own reasons for losing patients. journal/unequal-follow-up.md has the trials.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
-from itertools import product
+from itertools import chain, product
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedeffect.cohort.blocks import each_block
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats, exp, floats, total
-from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score.plan import FINE_EDGES, Measure, ScorePlan
 from fedeffect.scoring.totals import hazards
@@ -28,9 +30,10 @@ from fedeffect.scoring.totals.hazards import CELLS, Hazard
 from fedeffect.scoring.totals.intervals import MOST_RAISED, Uncensored
 from fedeffect.scoring.totals.loss import MOST_WEIGHT, Loss, accrued, middles, running, surviving
 from fedeffect.scoring.totals.measures import WIDTHS, Modelled, last_interval
+from fedeffect.study.conditions import Mask
 
-_FIT_ROWS = 1 << 15
-"""Of each arm. The score is doubly robust, so the errors of this fit enter only as a product."""
+_PAGE_ROWS = 1 << 15
+_LAST, _STRUCK, _IN_ARM, _INDICES = 0, 1, 2, slice(3, None)  # what an `_ArmFit` is told of each row
 _TILE_ROWS = 8192  # whose figures for every interval stay in the processor's cache
 _EVENTS_TO_RAISE = 10.0
 """For every so many events, a site's level is its own enough to be carried through once more unseen time."""
@@ -82,6 +85,53 @@ class _Prospects:
         return event / leaving * (1 - staying), staying
 
 
+class _ArmFit:
+    """One arm's Cox model, as the mean of its pages' models.
+
+    It needs every row, since hazard ratios, curves and further outcomes rest on its weights alone.
+    """
+
+    def __init__(self) -> None:
+        self.leading = np.zeros((0, 0))
+        self._waiting: list[Floats] = []
+        self._sizes: list[int] = []
+        self._pages: list[Hazard] = []
+
+    def add(self, columns: Floats, in_arm: Mask) -> None:
+        if sum(part.shape[1] for part in self._waiting) >= _PAGE_ROWS:
+            self._fit_page()
+        self._waiting.append(columns.compress(in_arm, axis=1))
+
+    def loss(self, clock: Clock) -> Loss:
+        self._fit_page()
+        shares = floats(self._sizes) / sum(self._sizes)
+        slopes = total(floats([page.slopes for page in self._pages]) * shares[:, None, None], 0)
+        baseline = total(floats([page.baseline for page in self._pages]) * shares[:, None], 0)
+        hazard = Hazard(self._pages[0].centre, slopes, baseline)
+        return Loss.of(hazard, clock, self.leading[_INDICES], self.leading[_IN_ARM])
+
+    def _fit_page(self) -> None:
+        columns, self._waiting = np.hstack(self._waiting), []
+        if not self._pages:
+            self.leading = columns[:, :_PAGE_ROWS]
+        centre = self._pages[0].centre if self._pages else None
+        last, struck = columns[_LAST].astype(np.intp), columns[_STRUCK] > 0
+        self._pages.append(hazards.fit_hazard(columns[_INDICES], last, struck, _CENSORED, centre))
+        self._sizes.append(max(len(last), 1))
+
+
+def _predicted(cohort: Cohort, models: SiteFit) -> Iterator[tuple[Block, Fitted]]:
+    def of_block(start: int, stop: int) -> tuple[Block, Fitted]:
+        return cohort.block(start, stop, ()), models.predict(cohort.read(start, stop))
+
+    return each_block(of_block, chain(*cohort.runs()), cohort.workspace)
+
+
+def _endings(lived: Floats, known: Mask, ending: NDArray[np.uint8]) -> Floats:
+    last = hazards.last_at_risk_of_censoring(hazards.cells_of(lived, known), ending)
+    return floats([last, ending == Ending.CENSORED])
+
+
 @dataclass(frozen=True)
 class Censoring:
     """A site's Cox model of censoring in each arm."""
@@ -96,60 +146,43 @@ class Censoring:
 
     @classmethod
     def fit(cls, cohort: Cohort, models: SiteFit, plan: ScorePlan) -> "Censoring":
-        """From each arm's leading rows, which are a random sample."""
-        samples: tuple[list[Floats], list[Floats]] = ([], [])
-        leading = cohort.block(0, _FIT_ROWS, ())
+        leading = cohort.block(0, _PAGE_ROWS, ())
         clock = Clock.of(leading.outcome, leading.ending == Ending.EVENT)
-        for start in range(0, min(cohort.rows, 8 * _FIT_ROWS), _FIT_ROWS):
-            block = cohort.block(start, start + _FIT_ROWS, ())
-            fitted = models.predict(cohort.read(start, start + _FIT_ROWS))
+        fits = _ArmFit(), _ArmFit()
+        for block, fitted in _predicted(cohort, models):
             indices = _log_hazards(fitted.means)
-            last = hazards.last_at_risk_of_censoring(
-                hazards.cells_of(block.outcome, block.known), block.ending
-            )
-            for arm, sample in enumerate(samples):
-                columns = np.vstack([last, block.ending == Ending.CENSORED, fitted.weights, indices[:, arm]])
-                sample.append(columns.compress(block.treated == arm, axis=1))
-            if all(sum(part.shape[1] for part in sample) >= _FIT_ROWS // 2 for sample in samples):
-                break
+            endings = _endings(block.outcome, block.known, block.ending)
+            for arm, fit in enumerate(fits):
+                fit.add(np.vstack([endings, fitted.weights, indices[:, arm]]), block.treated == arm)
         scale = floats(plan.patient_scale)
-        arms = []
+        arms = tuple(fit.loss(clock) for fit in fits)
         levels = []
         unseen = []
-        for sample in samples:
-            columns = np.hstack(sample)[:, :_FIT_ROWS]
-            indices = columns[3:]
-            hazard = hazards.fit_hazard(indices, columns[0].astype(np.intp), columns[1] > 0, _CENSORED)
-            arms.append(Loss.of(hazard, clock, indices, columns[2]))
-            levels.append(_level(indices, columns[0] / CELLS, scale))
-            unseen.append(_unseen(hazard, indices, _Prospects.of(indices, scale, levels[-1])))
-        return cls(tuple(arms), clock, scale, floats(levels), floats(unseen))
+        for fit, loss in zip(fits, arms, strict=True):
+            indices = fit.leading[_INDICES]
+            levels.append(_level(indices, fit.leading[_LAST] / CELLS, scale))
+            unseen.append(_unseen(loss.hazard, indices, _Prospects.of(indices, scale, levels[-1])))
+        return cls(arms, clock, scale, floats(levels), floats(unseen))
 
     def of_others(self, cohort: Cohort, models: SiteFit) -> "dict[Alike, Censoring]":
         """For the further outcomes whose follow-up has its own end. They give only `retention`."""
-        block = cohort.block(0, _FIT_ROWS, ())
-        if not block.leaving or block.at_risk is None:
-            return {}
-        predicted = models.predict(cohort.read(0, _FIT_ROWS))
-        fitted = {}
-        for places, leaving in block.leaving:
-            first = block.others[places[0]]
-            followed = first.of_everyone(block.at_risk)
-            recorded = np.ones(len(leaving), bool)
-            recorded[first.missing] = False
-            last = hazards.last_at_risk_of_censoring(
-                hazards.cells_of(followed.lived, recorded), followed.ending
-            )
-            indices = _with_own_index(predicted.means, leaving)
-            struck = followed.ending == Ending.CENSORED
-            members = [recorded & ~block.treated, recorded & block.treated]
-            arms = []
-            for arm, rows in enumerate(members):
-                theirs = indices[:, arm].compress(rows, axis=1)
-                hazard = hazards.fit_hazard(theirs, last[rows], struck[rows], _CENSORED)
-                arms.append(Loss.of(hazard, self.clock, theirs, predicted.weights[rows]))
-            fitted[places] = replace(self, arms=tuple(arms))
-        return fitted
+        fits = {places: (_ArmFit(), _ArmFit()) for places, _ in cohort.block(0, _PAGE_ROWS, ()).leaving}
+        for block, predicted in _predicted(cohort, models) if fits else ():
+            assert block.at_risk is not None
+            for places, leaving in block.leaving:
+                first = block.others[places[0]]
+                followed = first.of_everyone(block.at_risk)
+                recorded = np.ones(len(leaving), bool)
+                recorded[first.missing] = False
+                endings = _endings(followed.lived, recorded, followed.ending)
+                indices = _with_own_index(predicted.means, leaving)
+                for arm, fit in enumerate(fits[places]):
+                    columns = np.vstack([endings, predicted.weights, indices[:, arm]])
+                    fit.add(columns, recorded & (block.treated == arm))
+        return {
+            places: replace(self, arms=tuple(fit.loss(self.clock) for fit in arms))
+            for places, arms in fits.items()
+        }
 
     def evening(self, measure: Measure) -> Floats:
         """(arms, intervals): weights that give the site the same share of both arms' patients at risk.

@@ -74,14 +74,15 @@ def _ratio(slopes: Floats, centred: Floats) -> Floats:
     return _ratios(slopes[None], centred)[0]
 
 
-def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int) -> Hazard:
+def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, centre: Floats | None = None) -> Hazard:
     """Cox models for grouped times, one for each piece of follow-up.
 
     Their slopes are drawn towards those for the whole of it, and those towards 1 on the `own` index alone.
     `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
     there by this cause.
     """
-    centre = total(indices) / max(len(last), 1)
+    if centre is None:
+        centre = total(indices) / max(len(last), 1)
     centred = _terms(indices, centre)
     overall = _RiskSets(centred, last, struck).fit(np.eye(len(centred))[own])
     slopes, jumps = [], np.zeros(CELLS + 1)

@@ -6,6 +6,7 @@ does likewise for being censored, where a timed outcome's follow-up does not end
 
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 import numpy as np
 
@@ -21,8 +22,9 @@ from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.study.conditions import Mask
+from fedeffect.support import checkpoints
 
-_FIT_ROWS = 1 << 16
+_PAGE_ROWS = 1 << 16
 _FEW_BLANK = 0.005  # of the rows: too few to bias an estimate
 _INTERCEPT_PRECISION = 0.1
 _SLOPE_PRECISION = 0.25
@@ -50,34 +52,30 @@ class WithRecording:
     def fit(cls, cohort: Cohort, problem: Problem) -> "WithRecording":
         design = DesignColumns(problem.covariates)
         basis = Basis.of(design, [(), *linear_terms(design)])
-        stop = min(cohort.rows, _FIT_ROWS)
+        stop = min(cohort.rows, _PAGE_ROWS)
         block = cohort.block(0, stop)
         places = [at for at, each in enumerate(block.others) if _FEW_BLANK * stop < len(each.missing) < stop]
         censored = _censored_apart(block)
         if not (places or censored):
             return cls(cohort, basis, {}, {}, {})
-        sample = Sample.of_block(cohort.read(0, stop))
-        columns = _columns(sample, basis)
-
-        def fitted(rows: Sample, labels: Floats, link: str, precision: float) -> Floats:
-            precisions = np.append(_INTERCEPT_PRECISION, np.full(len(basis), precision))
-            by_arm = [Regression(labels, floats(block.treated == arm), link, precisions) for arm in (0, 1)]
-            return floats([newton(rows, each, columns, np.zeros(stop)).effects for each in by_arm])
-
-        effects, unrecorded = {}, {}
+        unrecorded = {}
         for place in places:
-            recorded = np.ones(stop)
-            recorded[block.others[place].missing] = 0.0
+            recorded = _recorded(block, place)
             blank = [arm for arm in (~block.treated, block.treated) if arm.any() and not recorded[arm].any()]
             if blank:
                 unrecorded[place] = int(np.count_nonzero(blank[0] & block.first))
-            else:
-                effects[place] = fitted(sample, recorded, "logistic", _SLOPE_PRECISION)
-        leaving = {}
-        for alike, followed in censored.items():
-            exposed = replace(sample, exposure=np.fmax(followed.lived, _SAME_TIME))
-            is_lost = (followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived)
-            leaving[alike] = fitted(exposed, floats(is_lost), "log", _LEAVING_PRECISION)
+
+        count = -(-cohort.rows // _PAGE_ROWS)
+        effects = {place: np.zeros((2, len(basis) + 1)) for place in places if place not in unrecorded}
+        leaving = {alike: np.zeros((2, len(basis) + 1)) for alike in censored}
+        for span in pairwise(cohort.rows * at // count for at in range(count + 1)):
+            checkpoints.check()
+            sample = Sample.of_block(cohort.read(*span))
+            page = _Page(cohort.block(*span), sample, _columns(sample, basis))
+            for place in effects:
+                effects[place] += page.recording(place) / count
+            for alike in leaving:
+                leaving[alike] += page.leaving(alike[0]) / count
         return cls(cohort, basis, effects, leaving, unrecorded)
 
     @property
@@ -112,6 +110,36 @@ class WithRecording:
             others[place] = replace(others[place], missing=np.arange(len(block.first)))
         leaving = tuple((places, predicted(effects)) for places, effects in self.leaving.items())
         return replace(block, others=tuple(others), leaving=leaving)
+
+
+@dataclass(frozen=True)
+class _Page:
+    """Some rows. Each model is the mean of all the pages' fits."""
+
+    block: Block
+    sample: Sample
+    columns: OwnColumns
+
+    def recording(self, place: int) -> Floats:
+        return self._fitted(self.sample, _recorded(self.block, place), "logistic", _SLOPE_PRECISION)
+
+    def leaving(self, place: int) -> Floats:
+        assert self.block.at_risk is not None
+        followed = _End.of_other(self.block.others[place], self.block.at_risk).followed
+        exposed = replace(self.sample, exposure=np.fmax(followed.lived, _SAME_TIME))
+        is_lost = (followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived)
+        return self._fitted(exposed, floats(is_lost), "log", _LEAVING_PRECISION)
+
+    def _fitted(self, rows: Sample, labels: Floats, link: str, precision: float) -> Floats:
+        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(self.columns.scales) - 1, precision))
+        by_arm = [Regression(labels, floats(self.block.treated == arm), link, precisions) for arm in (0, 1)]
+        return floats([newton(rows, each, self.columns, np.zeros(rows.rows)).effects for each in by_arm])
+
+
+def _recorded(block: Block, place: int) -> Floats:
+    recorded = np.ones(len(block.first))
+    recorded[block.others[place].missing] = 0.0
+    return recorded
 
 
 class _End:
@@ -155,10 +183,10 @@ class _End:
         return np.asarray(~agrees & self._comparable[rows])
 
 
-def _censored_apart(block: Block) -> dict[Alike, FollowUp]:
-    """The follow-up of the outcomes that often do not end with the main one."""
+def _censored_apart(block: Block) -> list[Alike]:
+    """The outcomes whose follow-up often does not end with the main one's."""
     if block.at_risk is None:
-        return {}
+        return []
     comparable = block.known if block.excluded is None else block.known & ~block.excluded
     main = _End(FollowUp(block.outcome, block.ending), comparable, block.at_risk)
     ends: list[_End] = []
@@ -170,7 +198,7 @@ def _censored_apart(block: Block) -> dict[Alike, FollowUp]:
             end = _End.of_other(other, block.at_risk)
             ends.append(end)
         end.places.append(place)
-    return {tuple(end.places): end.followed for end in ends}
+    return [tuple(end.places) for end in ends]
 
 
 def _columns(sample: Sample, basis: Basis) -> OwnColumns:

@@ -19,7 +19,6 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,
     SHARE_UNIT,
-    SITE_ROWS,
     Request,
     sparse_models,
 )
@@ -64,7 +63,7 @@ class State:
 
 def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
     """`sizes` has the cohorts' rows, as far as they are known."""
-    rows = sum(min(size, SITE_ROWS) for size in sizes.values())
+    rows = sum(sizes.values())
     bits = min(max(int(rows).bit_length() + 4, 14), 18)
     none = np.zeros(0, np.int32)
     histories = Histories(bits, none, windows)

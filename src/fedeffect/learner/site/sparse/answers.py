@@ -11,6 +11,7 @@ from fedeffect.cohort.flat.spill import Fields, Spill
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.learner.site.pages import Sums, added, pages
 from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
@@ -20,14 +21,12 @@ from fedeffect.messages.learner.sparse.columns import breadth, discretion, with_
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,
     MOST_SCORE,
-    SITE_ROWS,
     Request,
     sparse_models,
 )
 from fedeffect.messages.sums import Vector
 
 Result = TypeVar("Result")
-Sums = dict[str, Floats]
 
 _ONE = 2.0**20  # each row's value is rounded to one part in this
 _STARTS, _COLUMNS, _WEIGHTS, _BREADTH = range(4)
@@ -35,7 +34,13 @@ _STARTS, _COLUMNS, _WEIGHTS, _BREADTH = range(4)
 
 def answer(request: Request, source: CohortHistory, site: str) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
-    sample = Sample.of(source.cohort, request.problem, SITE_ROWS)
+    every = pages(source.cohort, request.problem, source.cohort.rows)
+    sums = added(_of_page(request, source.of_page(page), site) for page in every)
+    return request.layout.pack(sums.pop("arms"), sums)
+
+
+def _of_page(request: Request, source: CohortHistory, site: str) -> Sums:
+    sample = Sample.of(source.cohort, request.problem)
     rows = sample.rows
     if request.stage == "count":
         sums = {"cells": floats(source.patients(rows, request.histories.bits))}
@@ -43,7 +48,7 @@ def answer(request: Request, source: CohortHistory, site: str) -> Vector:
         sums = _tally(request, source, rows)
     else:
         sums = _step(request, _Design.of(request, source, rows), sample, site in request.contrary)
-    return request.layout.pack(sample.patients, sums)
+    return sums | {"arms": floats(sample.patients)}
 
 
 def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
@@ -76,7 +81,7 @@ def _tally(request: Request, source: CohortHistory, rows: int) -> Sums:
 
 @dataclass(frozen=True)
 class _Design:
-    """The fitted columns of the leading rows, and the rows' weights. Every step reads them from disk."""
+    """The fitted columns of a page, and the rows' weights. Every step reads them from disk."""
 
     stored: Spill
     spans: list[blocks.Span]  # of its chunks

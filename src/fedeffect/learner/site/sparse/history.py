@@ -10,6 +10,7 @@ from fedeffect.cohort.flat import spill
 from fedeffect.cohort.model_rows import Cohort
 from fedeffect.exact.message import Message, sha256
 from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.learner.site.pages import Page
 from fedeffect.messages.learner.sparse.columns import Histories
 from fedeffect.study.omop.events import History, Rows
 
@@ -24,6 +25,12 @@ class CohortHistory:
     table_rows: Callable[[int, int], Rows]  # of a range of the cohort's rows
     name: str
     """It differs between any two cohorts, or encodings, that may share a workspace."""
+
+    def of_page(self, page: Page) -> "CohortHistory":
+        def table_rows(start: int, stop: int) -> Rows:
+            return self.table_rows(page.start + start, page.start + stop)
+
+        return CohortHistory(page, self.history, table_rows, f"{self.name} {page.start} {page.stop}")
 
     def patients(self, rows: int, bits: int) -> Whole:
         """Of the leading rows, in each cell."""

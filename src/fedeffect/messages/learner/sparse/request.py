@@ -23,9 +23,6 @@ from fedeffect.support.caching import cached_property
 
 Stage = Literal["count", "tally", "step"]
 
-SITE_ROWS = 500_000
-"""The most rows that a site reads in a round. Every row is scored, but the others are less well balanced."""
-
 COEFFICIENT_UNIT = 2.0**-12
 SHARE_UNIT = 2.0**-24
 CELL_NOISE = 10.0
