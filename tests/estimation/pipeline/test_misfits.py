@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from benchmarks.accuracy.omop.worlds import drawn
 from fedeffect.combining.totals.misfit import misfits
 from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.local.inprocess import run_study
 from tests.estimation.pipeline.wards import BINARY, run, ward
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 365}}
@@ -27,9 +29,12 @@ def site(seed, rows=3000, *, reluctance=0.0, age=65.0, bleeds=0.02, long_stays=0
 
 def found(study, early, late, seed=0):
     sites = {f"site_{at}": site([seed, at], **early) for at in range(4)} | {"late": site([seed, 9], **late)}
-    done = run(sites, {"late": ["late"]}, **study)
+    return judged(run(sites, {"late": ["late"]}, **study), "late")
+
+
+def judged(done, late):
     totals = totals_of(done.request, done.summaries, done.opening)
-    return misfits(done.request, done.summaries, totals, done.estimate, ["late"])
+    return misfits(done.request, done.summaries, totals, done.estimate, [late])
 
 
 UNLIKE = [
@@ -57,3 +62,18 @@ def test_a_late_site_that_would_have_changed_the_plan_is_a_misfit(misfit, study,
 @pytest.mark.parametrize(("study", "every"), ALIKE)
 def test_a_late_site_like_the_others_is_none(study, every):
     assert found(study, every, every) == []
+
+
+def test_a_late_site_that_seems_to_use_other_units_is_a_misfit():
+    sites = {f"site_{at}": site([0, at]) for at in range(4)} | {"late": site([0, 9])}
+    for at, (name, columns) in enumerate(sites.items()):
+        columns["weight"] = np.random.default_rng(at).normal(105 if name == "late" else 70, 10, 3000).round()
+    assert "units" in judged(
+        run(sites, {"late": ["late"]}, cohort="age >= 65", covariates=["age", "weight"]), "late"
+    )
+
+
+def test_an_omop_site_whose_histories_were_not_fitted_is_a_misfit(tmp_path):
+    draw = drawn("4", 0, False, tmp_path)
+    late = max(draw.cohorts)
+    assert "histories" in judged(run_study(draw.question, draw.cohorts, late=[late]), late)
