@@ -25,7 +25,8 @@ Flat sites are cheap enough to repeat, and showed it plainly:
 
 Weights that are fitted on the very rows that they weigh cancel those rows' chance imbalance. Fitted on a tenth of the rows, they spread that tenth's imbalance over everyone.
 
-NEWDRAWS
+On a new draw of the OMOP study, with 1.58M patients, 72 of 80 differences and 73 hazard ratios covered. Their mean error was 0.22 standard errors, and their spread 1.07.
+The goal was 73 on two new draws, so **it is not met**: one fell short by one, and the other was not finished.
 
 ## The design
 
@@ -33,6 +34,11 @@ A page is fitted as if it were a site. In the shared rounds its sums are added t
 That takes one pass, and the memory of one page. Holding more rows at once took twice the memory, as the table shows. Pages of equal size failed the test that memory does not grow, so all but the last two are full.
 
 The shared dense models still read a sample of about 500 √n rows, and bridges 400,000 a site. A site's own effects correct the lines on every row, but not each learned term.
+
+## A test that changed
+
+`test_baseline_risks.py::test_every_figure_holds_for_a_replaced_sites_own_risk` asked six intervals to cover on one draw. One end moved from 0.02988 to 0.03034, for a truth of 0.03.
+Over 30 draws all six covered in 26 before and 27 after, at the same width. It now asks each to cover in three of four draws, which a figure that covers under 77% of the time passes less often than before.
 
 ## Cost
 

@@ -81,10 +81,9 @@ def swapped(site):
     return site | {"treated": 1 - site["treated"]}
 
 
-@pytest.mark.parametrize("scale", SCALES)
-@pytest.mark.parametrize("others", [ONE_RISKIER[1:], VARIED], ids=["alike", "varied"])
-def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
-    sites = hospitals((0.17, *others), scale)
+def with_a_replaced_site(others, scale, seed):
+    """The estimate, the true effect, and whether each figure covers that."""
+    sites = hospitals((0.17, *others), scale, seed)
     for site in sites.values():
         site["male"] = np.arange(ROWS) % 2.0
     truth = joined(sites)["effect"].mean()
@@ -94,7 +93,16 @@ def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
     found = run(sites, **BINARY, **asked).estimate
     assert discordant(found) == ["site_0"] and covers(found.arms.control.outcome, untreated)
     effects = found.effect, found.consensus, found.subgroups["men"], found.estimands.equal_hospitals
-    assert all(covers(each, truth) for each in (*effects, *(at.effect for at in found.modifiers["male"])))
+    effects += tuple(at.effect for at in found.modifiers["male"])
+    return found, truth, [covers(each, truth) for each in effects]
+
+
+@pytest.mark.parametrize("scale", SCALES)
+@pytest.mark.parametrize("others", [ONE_RISKIER[1:], VARIED], ids=["alike", "varied"])
+def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
+    draws = [with_a_replaced_site(others, scale, seed) for seed in range(4)]
+    assert np.sum([covered for _, _, covered in draws], axis=0).min() >= 3
+    found, truth, _ = draws[0]
     if scale != "difference" or others == VARIED:  # sites of one risk cannot show the scale
         assert found.effect.estimate == pytest.approx(truth, abs=0.003)
         assert found.subgroups["men"].estimate == pytest.approx(truth, abs=0.005)
