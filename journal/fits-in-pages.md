@@ -25,8 +25,8 @@ Flat sites are cheap enough to repeat, and showed it plainly:
 
 Weights that are fitted on the very rows that they weigh cancel those rows' chance imbalance. Fitted on a tenth of the rows, they spread that tenth's imbalance over everyone.
 
-On a new draw of the OMOP study, with 1.58M patients, 72 of 80 differences and 73 hazard ratios covered. Their mean error was 0.22 standard errors, and their spread 1.07.
-The goal was 73 on two new draws, so **it is not met**: one fell short by one, and the other was not finished.
+On two new draws of the OMOP study, with 1.58M and 1.34M patients, 72 and 74 of 80 differences covered, and 73 hazard ratios in each. Mean errors were 0.22 and -0.03 standard errors, with spreads of 1.07 and 1.02.
+The goal was 73 on both, so **one draw misses it by one.**
 
 ## The design
 
