@@ -191,6 +191,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [budget-over-many-cohorts](budget-over-many-cohorts.md) | Why the budget held ordinary OMOP work |
 | [correcting-and-carrying](correcting-and-carrying.md) | Correcting for a lacking covariate, and carrying an effect to a site's own baseline |
 | [farewells](farewells.md) | A farewell at an orderly stop |
+| [fits-in-pages](fits-in-pages.md) | Fits read every row, a page at a time |
 | [frequent-patients](frequent-patients.md) | Patients with many rows |
 | [hazards-follow-events](hazards-follow-events.md) | Hazard ratios and curves that follow the events |
 | [leaderless-by-default](leaderless-by-default.md) | Paxos is the default arbiter |

@@ -1,5 +1,45 @@
 # What became of 0.5.0's faults
 
+The ids are those of the list of known bugs, and of [the known issues](../docs/known-issues.md). The testers were language models.
+
+## Who checked what
+
+Three testers tried 0.5.0 itself, and made 31 finds. One kept a record of 20,357 calls under 228 faults, in which nothing that was acknowledged was lost or changed.
+Seven more each read a group of fixes, and tried it on real nodes. Most of their finds were new faults of the fixes. No tester has tried the last few fixes: those for numbered parts, lost deaths,
+a costly centre, a secondary outcome's correction, and the seal on a full disk. Fits in pages were tried only for their memory.
+
+Not run on the final code: the accuracy benchmark, the promises' check with `--cold`, an hour of faults, and 1,000 sites. The figures in `docs/accuracy.md` and `docs/performance.md` are mostly those of 0.5.0.
+
+## Tests that are less strict
+
+The testers read the changes to existing tests, and named these.
+
+| Test | What changed |
+|---|---|
+| The loaded test of a bad link | It keeps its 2 s on the new default arbiter. On etcd, that limit is now an expected failure |
+| The simulator's "no needless doubt" | It is checked only at the end, with more excuses. It still fails on 7 of about 270 schedules, none of them among the tests' seeds (H23) |
+| Tests of restores and old disks | Several now include the confirmation that the design asks of a person |
+| `late_sites_only_add`, `versions_never_change`, `one_summary_a_site` | They allow a version that was planned again, and the summary of a site that was set aside |
+| Digests against those of `run` | They are compared with a network that has the same secrets |
+| A skewed confounder at many small sites | Four draws of the noise are pooled, against the same limit |
+
+Two new tests were also changed after they failed, and no tester read that. A replaced site's figures must now cover in three draws of four, where it was one of one. W46's expected failure has three draws, and is no longer strict.
+
+## What the fixes cost
+
+These are seconds for `fedeffect run` on synthetic hospitals: the median and range of three runs, on an idle machine with 32 cores.
+
+| Hospitals | 0.5.0 | Now |
+|---|---|---|
+| `demo` | 5.7 (5.0 to 5.9) | 5.3 (4.6 to 5.7) |
+| `omop --scale 0.5` | 8.1 (7.9 to 8.2) | 8.7 (8.3 to 9.1) |
+| `meridian --scale 0.1` | 14.7 (14.6 to 14.8) | 16.3 (16.0 to 17.2) |
+
+Together they take 6% more time and 10% more computing. [The largest sites](fits-in-pages.md) compute two to three times as much.
+
+Over 580 random sound studies, the median widths were 1.00 to 1.02 times those of 0.5.0. That was before the fits in pages. Three kinds of sound study are well over 5% wider:
+those with [a long tail of stays](bugs/skewed-row-counts-drown-in-noise.md), some with [a lab that is seldom ordered](bugs/seldom-ordered-lab-widens-headline.md), and a version that [takes in a tiny late site](short-batches.md).
+
 ## Every fault
 
 The ids come first, then the outside cases, and then the testers' finds.
@@ -18,7 +58,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W1 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
 | W2 | Not reached | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
 | W3 | Not reached |  |
-| W4 | Fixed |  |
+| W4 | Cause removed. Two new draws cover 72 and 74 of 80, for a goal of 73 | [large-sites-intervals-too-narrow](bugs/large-sites-intervals-too-narrow.md) |
 | W5 | Not reached |  |
 | W6 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
 | W7 | Fixed | [lacking-bias-stays-in-the-estimate](bugs/lacking-bias-stays-in-the-estimate.md) |
@@ -56,7 +96,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W39 | Did not reproduce, and has no expected failure |  |
 | W40 | Did not reproduce, and has no expected failure |  |
 | W41 | Did not reproduce, and has no expected failure |  |
-| W42 | Tried and failed | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
+| W42 | Cause removed, and coverage not measured again | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
 | W43 | Not reached | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
 | W44 | Fixed | [subgroup-by-a-secondary-outcome](bugs/subgroup-by-a-secondary-outcome.md) |
 | W45 | Fixed | [deaths-after-the-main-outcome](bugs/deaths-after-the-main-outcome.md) |
@@ -164,7 +204,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | P18 | Not reached |  |
 | P19 | Not reached |  |
 | P20 | Not reached, and has no expected failure |  |
-| P21 | Fixed |  |
+| P21 | Fixed | [large-site-interval-too-wide](bugs/large-site-interval-too-wide.md) |
 | P22 | Tried and failed |  |
 | P23 | Not reached, and has no expected failure |  |
 | P24 | Not reached, and has no expected failure |  |
@@ -238,7 +278,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `stray_quotes_swallow_records` | Fixed | [stray-quotes-swallow-records](bugs/stray-quotes-swallow-records.md) |
 | `year_of_birth_zero` | Fixed | [year-of-birth-zero](bugs/year-of-birth-zero.md) |
 | `zero_date_gives_everyone_the_outcome` | Fixed | [zero-date-gives-everyone-the-outcome](bugs/zero-date-gives-everyone-the-outcome.md) |
-| `cluster_covariates_destroy_overlap` | Fixed |  |
+| `cluster_covariates_destroy_overlap` | Not reached |  |
 | `eunomia_curve_jumps_at_horizon` | Fixed | [curve-jumped-at-the-horizon](bugs/curve-jumped-at-the-horizon.md) |
 | `eunomia_time_free_and_time_lost` | Fixed | [noise-passed-for-deaths](bugs/noise-passed-for-deaths.md) |
 | `hazard_ratio_early_events` | Fixed | [hazard-ratio-with-early-events](bugs/hazard-ratio-with-early-events.md) |
@@ -292,6 +332,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `damaged_budget_row_declines_all` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |
 | `date_plus_hours_misses_tie` | Fixed | [date-plus-hours-misses-tie](bugs/date-plus-hours-misses-tie.md) |
 | `declared_category_refuses_late_site` | Fixed | [declared-category-refuses-late-site](bugs/declared-category-refuses-late-site.md) |
+| `declining_late_site_replans_for_ever` | Fixed | [declining-late-site-replans-for-ever](bugs/declining-late-site-replans-for-ever.md) |
 | `entry_earlier_episodes_unadjusted` | Fixed | [entry-earlier-episodes-unadjusted](bugs/entry-earlier-episodes-unadjusted.md) |
 | `entry_event_history_unadjusted` | Fixed | [entry-event-history-unadjusted](bugs/entry-event-history-unadjusted.md) |
 | `expired_coordinator_stalls_studies` | Fixed | [expired-coordinator-stalls-studies](bugs/expired-coordinator-stalls-studies.md) |
@@ -332,6 +373,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `repeat_stays_make_age_a_code` | Not reached | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
 | `resized_network_drops_small_late_site` | Not reached | [short-batches](short-batches.md) |
 | `restore_after_replace_hides_growth` | Fixed | [restore-reuses-list-revision](bugs/restore-reuses-list-revision.md) |
+| `revision_drops_refreshed_contributor` | Not reached | [revision-drops-refreshed-contributor](bugs/revision-drops-refreshed-contributor.md) |
 | `secondary_rows_in_wrong_arm` | Fixed | [secondary-rows-in-the-wrong-arm](bugs/secondary-rows-in-the-wrong-arm.md) |
 | `seldom_ordered_lab_widens_headline` | Not reached | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
 | `series_drops_secondary_time` | Fixed | [series-drops-secondary-time](bugs/series-drops-secondary-time.md) |
@@ -345,6 +387,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `upgrade_command_loses_rejection` | Fixed | [upgrade-command-loses-rejection](bugs/upgrade-command-loses-rejection.md) |
 | `upgrade_revives_ended_withdrawal` | Fixed | [upgrade-revives-ended-withdrawal](bugs/upgrade-revives-ended-withdrawal.md) |
 | `upgrade_splits_arbiters` | Not reached | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
-| `upgraded_omop_site_repeats_refused` | Fixed |  |
+| `upgraded_omop_site_repeats_refused` | Fixed | [upgraded-omop-site-repeats-refused](bugs/upgraded-omop-site-repeats-refused.md) |
+| `variant_death_becomes_composite` | Intended | [variant-death-becomes-composite](bugs/variant-death-becomes-composite.md) |
 | `variant_set_is_widened` | Fixed | [variant-set-is-widened](bugs/variant-set-is-widened.md) |
 | `zeroed_block_stops_site_for_good` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |

@@ -13,3 +13,5 @@ A site's follow-up is a mixture of stopping after each interval. So it could sen
 
 **W42** is probably the error of the model of loss, which is fitted on 32,768 rows of a site however large that is. With all of its 167,000 rows, the spread was 0.0014 and 93% covered (`paths/longer-fit-of-own-loss.patch`).
 Thirty draws cannot tell that from chance, and any fixed number of rows only moves the fault to larger sites, so it was not kept.
+
+The model of loss has since come to [read every row](fits-in-pages.md), and W42's test passes. Its coverage at 500,000 rows was not measured again.

@@ -679,6 +679,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [deaths-after-the-main-outcome](deaths-after-the-main-outcome.md) | Deaths after the main outcome passed for losses to follow-up (W45) |
 | [deaths-with-no-date](deaths-with-no-date.md) | Undated deaths counted as alive |
 | [declared-category-refuses-late-site](declared-category-refuses-late-site.md) | A late site was refused for its own codes in a declared category |
+| [declining-late-site-replans-for-ever](declining-late-site-replans-for-ever.md) | A published study was planned again without end |
 | [difference-across-zones](difference-across-zones.md) | Instants in two zones were subtracted as clock times |
 | [doomed-study-waits-for-tiny-site](doomed-study-waits-for-tiny-site.md) | A study that could not meet its rule waited for a tiny site (H10) |
 | [doubted-summaries-are-published](doubted-summaries-are-published.md) | A site in doubt was in a new version |
@@ -692,6 +693,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [excluded-id-unknown](excluded-id-unknown.md) | A mistyped excluded id excluded nothing |
 | [expired-coordinator-stalls-studies](expired-coordinator-stalls-studies.md) | A coordinator whose certificate had ended went on driving studies |
 | [expired-site-shows-as-offline](expired-site-shows-as-offline.md) | A site whose certificate had ended showed as offline |
+| [farewell-hides-the-seal](farewell-hides-the-seal.md) | A full disk could not use its ballast to seal an epoch |
 | [first-plan-loses-envelopes](first-plan-loses-envelopes.md) | A study that went back to its first plan lost its envelopes |
 | [folder-partition-being-rewritten](folder-partition-being-rewritten.md) | A study published without a partition that was being rewritten |
 | [form-advice-does-not-work](form-advice-does-not-work.md) | The form's advice did not work |
@@ -725,6 +727,8 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [lacking-bias-stays-in-the-estimate](lacking-bias-stays-in-the-estimate.md) | The bias from a lacking covariate stayed in the estimate |
 | [lacking-lab-moves-secondary-outcome](lacking-lab-moves-secondary-outcome.md) | A lacking lab moved a secondary outcome away from its truth |
 | [lacking-sites-with-a-proxy-stay-in](lacking-sites-with-a-proxy-stay-in.md) | Sites that lacked a confounder, but had its proxy, stayed in |
+| [large-site-interval-too-wide](large-site-interval-too-wide.md) | The headline of one site of 8M rows was 1.6 times as wide as its standard error implied (P21) |
+| [large-sites-intervals-too-narrow](large-sites-intervals-too-narrow.md) | At a large site, figures that rest on weights alone had intervals that were too narrow (W4) |
 | [late-centre-skews-effect-on-treated](late-centre-skews-effect-on-treated.md) | A late site was scored with limits, bounds and models that were made for other patients |
 | [late-deaths-of-small-arm-pass](late-deaths-of-small-arm-pass.md) | Late deaths in a small arm passed for censoring |
 | [late-site-fails-secondary-bounds](late-site-fails-secondary-bounds.md) | A study failed because the one site whose outcome varied was down |
@@ -795,6 +799,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [restore-reshuffles-seats](restore-reshuffles-seats.md) | A restore dealt out the seats afresh |
 | [restore-reuses-list-revision](restore-reuses-list-revision.md) | A restore used a revision of the coordinators' list twice |
 | [restored-home-lets-revoked-in](restored-home-lets-revoked-in.md) | A restore on an old home served a revoked analyst |
+| [revision-drops-refreshed-contributor](revision-drops-refreshed-contributor.md) | A version that is planned again can lose a hospital of the one before |
 | [risk-past-its-bound-looked-certain](risk-past-its-bound-looked-certain.md) | A risk that overshot 0 or 1 looked certain |
 | [running-site-keeps-old-certificate](running-site-keeps-old-certificate.md) | A running site went on showing its old certificate |
 | [saving-lives-failed-the-controls](saving-lives-failed-the-controls.md) | A drug that lowered mortality failed a sound negative control |
@@ -834,6 +839,8 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [upgrade-command-loses-rejection](upgrade-command-loses-rejection.md) | A new command beside an old node condemned a sound database |
 | [upgrade-revives-ended-withdrawal](upgrade-revives-ended-withdrawal.md) | An upgrade revived a withdrawal that had ended |
 | [upgrade-splits-arbiters](upgrade-splits-arbiters.md) | An upgrade stops a network in which only some coordinators name etcd |
+| [upgraded-omop-site-repeats-refused](upgraded-omop-site-repeats-refused.md) | An upgraded site sent answers that it had kept from 0.5.0 |
+| [variant-death-becomes-composite](variant-death-becomes-composite.md) | A variant's `death = true` now adds to the set |
 | [variant-drops-stop](variant-drops-stop.md) | A variant reset the neighbours of the key that it changed |
 | [variant-overwrites-outcome-concepts](variant-overwrites-outcome-concepts.md) | "kidney, narrow" was a study of heart failure |
 | [variant-set-is-widened](variant-set-is-widened.md) | A variant that narrowed a concept set kept the whole of it |

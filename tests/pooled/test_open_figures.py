@@ -57,9 +57,8 @@ def test_a_handful_of_patients_with_very_many_rows_count_in_full():
     assert estimate.rows == pytest.approx(len(columns["age"]), rel=0.01)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W42: the fit of loss has an error of its own")
 def test_a_secondary_risk_allows_for_loss_being_fitted_on_a_sample(monkeypatch):
-    """The sample is a fortieth of the rows, as it is at a site of 1.3 million."""
+    """A page is a fortieth of the rows, as it is at a site of 1.3 million."""
     moves = []
     for seed in range(3):
         rng = np.random.default_rng(seed)
@@ -69,7 +68,7 @@ def test_a_secondary_risk_allows_for_loss_being_fitted_on_a_sample(monkeypatch):
         columns["to_bleed"] = np.minimum(columns["to_bleed"], lost)
         found = []
         for rows in (30_000, 750):
-            monkeypatch.setattr(censoring, "_FIT_ROWS", rows)
+            monkeypatch.setattr(censoring, "_PAGE_ROWS", rows)
             arms = Hospitals({"only": columns}).run(STUDY).estimate.secondary_outcomes["bleed"].arms
             found.append((arms.control.outcome, arms.treated.outcome))
         moves += [errors(sampled, whole.estimate) for whole, sampled in zip(*found, strict=True)]

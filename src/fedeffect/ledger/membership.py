@@ -318,14 +318,11 @@ class Membership:
     async def _move_fence(self, request: Seal) -> Standing:
         epoch = request.epoch
         ticket = epoch.members.get(self._mesh.name)
-
-        def seal() -> Standing:
-            self._store.review_farewells(epoch)
-            return self._store.seal(epoch.number, epoch.nonce, ticket, request.straight_from)
-
         self._busy += 1
         try:
-            return await self._disk(seal)
+            return await self._disk(
+                self._store.seal, epoch.number, epoch.nonce, ticket, request.straight_from, epoch
+            )
         finally:
             self._busy -= 1
             if self._part and self._latest and self._latest.number < self._store.sealed:

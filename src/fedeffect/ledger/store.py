@@ -106,9 +106,6 @@ class Store:
         self.check_installed(nonce)
         self._farewells = *(each for each in self._farewells if each.name != farewell.name), farewell
 
-    def review_farewells(self, proposal: Epoch) -> None:
-        self._farewells = tuple(filter(None, (each.after(proposal) for each in self._farewells)))
-
     def progress(self) -> tuple[int, int, int]:
         """It only ever grows."""
         return self.sealed, self.installed, self._own.position()
@@ -167,8 +164,17 @@ class Store:
         with self._transaction(self.sealed, self.installed, origin):
             pass
 
-    def seal(self, number: int, nonce: str, ticket: str | None, straight_from: str | None = None) -> Standing:
+    def seal(
+        self,
+        number: int,
+        nonce: str,
+        ticket: str | None,
+        straight_from: str | None = None,
+        proposal: Epoch | None = None,
+    ) -> Standing:
         """Refuses every other epoch up to this number, from now on."""
+        if proposal:
+            self._farewells = tuple(filter(None, (each.after(proposal) for each in self._farewells)))
         if nonce != self.nonce:
             if straight_from:
                 self.check_installed(straight_from)

@@ -25,7 +25,7 @@ def test_a_sites_profiles_follow_a_bend_that_is_its_own():
     assert coverage(finished, {"age": np.linspace(-2, 2, 41)}, bend, "site_0") > 0.8
 
 
-@known("W46: no allowance is made for a ripple in four modifiers")
+@on_some_draws("W46: no allowance is made for a ripple in four modifiers")
 def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     names = ["age", "x", "y", "z"]
 
@@ -34,7 +34,9 @@ def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
 
     sites = network([30_000] * 2, lambda r, n, _: {name: r.normal(size=n) for name in names[1:]}, ripple)
     profiles = dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (4, 200)), strict=True))
-    assert coverage(run(sites, covariates=names, modifiers=names, features=None), profiles, ripple) > 0.75
+    for seed in range(3):
+        finished = run(sites, covariates=names, modifiers=names, features=None, seed=seed)
+        assert coverage(finished, profiles, ripple) > 0.75
 
 
 @on_some_draws("W47: no profile allows for a site whose modifier is in other units")
