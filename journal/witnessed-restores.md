@@ -63,3 +63,5 @@ goes for a revocation, which `network confirm` brings back. A decision's receipt
 A restore that follows another within its 10 s of waiting leaves the first unjudged, and hospitals must confirm though nothing was lost
 (`test_a_second_restore_during_the_hearing_of_the_first_needs_no_person`). The simulator restores that fast. In a run from seed 60 that was stopped after seed 328,
 "no needless doubt" failed on seeds 95, 161, 204, 205, 252, 290 and 328, each of which has such a restore, and no other checker failed.
+
+Two tests pinned the vouching, and went with it: `test_a_home_vouches_for_its_decisions_only_if_it_is_the_original_and_whole` and `test_a_home_of_an_earlier_release_vouches_only_if_that_kept_withdrawals`.

@@ -16,7 +16,6 @@ import threadpoolctl
 import uvloop
 
 from fedeffect.identity.full_disk import run_despite_full_disk
-from fedeffect.identity.home import write_file
 from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
@@ -137,7 +136,6 @@ class SiteNode:
         self._cursor, self._ahead, self._term = "", False, 0
         self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
-        self._waits_to_seal: str | None = None
         self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
@@ -216,7 +214,7 @@ class SiteNode:
             self._catch_up.heard(work.horizon)
         self._take(work, asked_at)
         await self._look_for_decisions()
-        await self._note_waits_to_seal()
+        await self._worker.note_waits_to_seal()
         self._worker.stirred.set()
 
     async def _exchange(self, exchange: Exchange) -> Exchanged:
@@ -341,13 +339,6 @@ class SiteNode:
             for job in held:
                 if job.task.study not in waiting or self._approval != before:
                     job.state = "queued"
-
-    async def _note_waits_to_seal(self) -> None:
-        studies = "\n".join(job.task.study for job in self._scheduler.in_state("waits_to_seal"))
-        if studies != self._waits_to_seal:
-            with suppress(OSError):
-                await asyncio.to_thread(write_file, self._home.waits_to_seal_file, studies.encode())
-                self._waits_to_seal = studies
 
     def _drop_work(self) -> None:
         self._scheduler.update((), time.monotonic())

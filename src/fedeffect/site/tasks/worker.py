@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.selection import SMALL_ARM
 from fedeffect.identity.addresses import HomeError
+from fedeffect.identity.home import write_file
 from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy, PolicyError, Resources
 from fedeffect.site.events import Events, cause
@@ -76,6 +77,8 @@ class Worker:
         self._kills = Kills(self.home.in_hand_file)
         self._coordinators = Coordinators(self.home)
         self._objection: str | None = None
+        self._waits_to_seal: str | None = None
+        self._noting = asyncio.Lock()
 
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""
@@ -98,6 +101,15 @@ class Worker:
     def aside(self) -> AbstractContextManager[None]:
         """Within `call`: lets tasks use the responder meanwhile."""
         return self._task_threads.aside()
+
+    async def note_waits_to_seal(self) -> None:
+        """For `site held`, which is another process."""
+        async with self._noting:
+            studies = "\n".join(job.task.study for job in self.scheduler.in_state("waits_to_seal"))
+            if studies != self._waits_to_seal:
+                with suppress(OSError):
+                    await asyncio.to_thread(write_file, self.home.waits_to_seal_file, studies.encode())
+                    self._waits_to_seal = studies
 
     async def _next_job(self) -> Job:
         while not (await self.may_answer.wait() and self.scheduler.jobs and (job := self._take())):
@@ -143,6 +155,7 @@ class Worker:
         except _WaitsToSeal:
             self.scheduler.got_through(job)
             job.state = "waits_to_seal"
+            await self.note_waits_to_seal()
             self.events.log("waits_to_seal", **names, cause=self._objection)
         except PinLost:
             self.scheduler.got_through(job)
