@@ -103,6 +103,11 @@ def content_hashes(columns: Iterable[tuple[str, Values]], rows: int) -> Keys:
     return hashes
 
 
+def tie_breakers(keys: Keys, content: Keys) -> Keys:
+    """What orders one patient's rows. By content alone, like patients would all put the same row first."""
+    return mix(keys ^ content)
+
+
 def separate_twins(ranked: Keys) -> Keys:
     """Give rows with equal content, whose hashes are sorted, different keys by numbering them.
 

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
 from fedeffect.study.dates import Temporal, as_numbers, kind_of
-from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes
+from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes, tie_breakers
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold, to_precision
 from fedeffect.support.caching import cached_property
@@ -37,7 +37,7 @@ class MemoryTable:
             keys[by_content] = separate_twins(content[by_content])
         else:
             keys = text_hashes(fold_texts(pa.array(identifiers)))
-        order = np.lexsort((content, keys))
+        order = np.lexsort((tie_breakers(keys, content), keys))
         return cls(keys[order], {name: column[order] for name, column in values.items()})
 
     @property

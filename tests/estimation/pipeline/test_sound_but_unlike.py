@@ -52,7 +52,6 @@ def test_a_long_tail_of_stays_costs_little_width():
     assert width(estimated(sites).effect) < 1.25 * width(estimated(sites, Limits(mu=math.inf)).effect)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="R22: repeat_stays_make_age_a_code")
 def test_age_is_no_code_in_a_narrow_table_of_admissions():
     for random in map(np.random.default_rng, range(1, 4)):
         ages = random.normal(65, 12, (10, 30_000)).round().clip(18, 100)

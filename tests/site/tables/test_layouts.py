@@ -45,6 +45,15 @@ def assert_same_rows(ours, theirs):
         np.testing.assert_array_equal(left, right, name)
 
 
+def with_ties_sorted(table):
+    """Earlier releases put one patient's rows in another order."""
+    read = {name: table.read(name, 0, table.rows) for name in sorted(table.kinds.keys() - table.problems.keys())}
+    cells = [each.codes if isinstance(each, Labels) else each for each in read.values()]
+    order = np.lexsort([*cells, table.keys(0, table.rows)])
+    same = {name: getattr(table, name) for name in ("rows", "kinds", "problems", "keys")}
+    return SimpleNamespace(**same, read=lambda name, *_: read[name][order])
+
+
 def upgraded_site(tmp_path, version):
     """One whose unfinished study `s` is pinned to that version."""
     database = Database(Path(":memory:"))
@@ -67,7 +76,7 @@ def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, 
         snapshots.current(),
     )
     assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 5)
-    assert_same_rows(pinned, fresh)
+    assert_same_rows(*map(with_ties_sorted, (pinned, fresh)))
     assert pins.snapshot(SimpleNamespace(study="s", pin=None, submitted=0)).version == fresh.version
 
 

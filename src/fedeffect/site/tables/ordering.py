@@ -15,7 +15,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.study.keys import content_hashes, separate_twins
+from fedeffect.study.keys import content_hashes, separate_twins, tie_breakers
 from fedeffect.support.caching import cached_property
 
 RUN_ROWS = 1 << 19
@@ -60,7 +60,8 @@ class Sorter:
         keys = self.scratch.load(KEYS, *span)
         if (repeats := keys[1:] == keys[:-1]).any():
             order, tied = np.arange(len(keys)), np.flatnonzero(np.r_[repeats, False] | np.r_[False, repeats])
-            patient, by_content = np.r_[0, np.cumsum(~repeats)][tied], ranking(self._content(span, tied))
+            patient = np.r_[0, np.cumsum(~repeats)][tied]
+            by_content = ranking(tie_breakers(keys[tied], self._content(span, tied)))
             order[tied] = tied[by_content][ranking(patient[by_content].astype(np.uint64) << 32)]
             for column in self._stored[:-1]:
                 self.scratch.write_at(column.file, [(span[0], self.scratch.load(column, *span).take(order))])
