@@ -16,11 +16,11 @@ Testers found twelve such ways to halve or triple a risk, with no word in the re
 
 | Question | Options | Why |
 |---|---|---|
-| How large a loss counts | A share of the standard error; a fixed share | A site does not know the network's standard error when it decides. Losing 2% of events moves a risk by 2% of itself, which is half a standard error at 600 events. In larger studies a tolerated loss can still matter. Other sets get 10%, since refusing would do more harm. All are judgements |
+| How large a loss counts | A share of the standard error; a fixed share | A site does not know the network's standard error when it decides. Losing 2% of events moves a risk by 2% of itself, which is half a standard error at 600 events. A fixed share let larger studies be moved, and competing deaths had 10% (W63). So an outcome's share now shrinks with the root of the site's events, and deaths have the same. Many sites that each lose just under it can still move a network's risk by 2% of itself. Other sets get 10%, since refusing would do more harm. All are judgements |
 | Deaths just after observation | Extend those periods to the death; ask | The living's periods end at their last visit too, so extending only the dead's overstates mortality. Only the hospital knows who is covered |
 | Records of nobody | Count all; allow for withheld people | A hospital may apply opt-outs to `person` alone. Then the arms have strangers at the same rate |
 | An outage of a secondary outcome | End everyone's follow-up, as 0.5.0 did; leave the site out of that outcome | Adding an outcome must not change the main cohort. It costs that outcome the site's sound years |
-| A few descendants in an unseen table | Always refuse; do without them | Refusing would cost every site with no devices many large sets. So up to 5% of the concepts may belong in an absent or empty table, though they could be common ones. A table that is not allowed may hold such records, and looking would break the policy, so that still refuses |
+| A few descendants in an unseen table | Always refuse; do without them | Refusing would cost every site with no devices many large sets. So up to 5% of the concepts may belong in an absent or empty table, unless another site finds many of the set's records there. A table that is not allowed may hold such records, and looking would break the policy, so that still refuses |
 | An absent `concept_ancestor` | Each concept stands alone, as 0.5.0 said; refuse | An absent table and an empty one give the same wrong risks. `include_only` says that no descendants are meant |
 
 ## Outages

@@ -282,3 +282,22 @@ def test_numbered_files_that_are_not_plainly_a_whole_table_are_asked_about(
         pq.write_table(rows[at::2], folder / f"{CONDITIONS}{ending}.parquet")
     with pytest.raises(Unreadable, match="If it is a part of it"):
         cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.parametrize("endings", [("", "_2"), ("_1", "_2"), ("/june", "/may"), ("_1/part", "_2/part")])
+def test_an_earlier_export_is_known_by_its_records(tmp_path, folder, database, endings):
+    rows = database.table(CONDITIONS).to_pandas()
+    for ending, kept in zip(endings, (1, 0.8), strict=True):
+        (file := folder / f"{CONDITIONS}{ending}.parquet").parent.mkdir(exist_ok=True)
+        rows.sample(frac=kept, random_state=len(ending), ignore_index=True).reset_index().to_parquet(file)
+        rows = rows[::-1]
+    with pytest.raises(Unreadable, match="earlier export"):
+        cdm.compiled(folder, tmp_path)
+    cdm.compiled(Source(path=str(folder), accept=("repeated parts",)), tmp_path)
+
+
+def test_parts_may_share_records_that_the_table_repeats(tmp_path, folder, database, clean):
+    rows = pd.concat([database.table(CONDITIONS).to_pandas()] * 3).sample(frac=1, random_state=0)
+    for part in (0, 1):
+        rows[part::2].to_parquet(folder / f"{CONDITIONS}_{part}.parquet")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).rows == clean.rows

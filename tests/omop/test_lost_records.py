@@ -9,6 +9,7 @@ import pytest
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop.manifest import Access, Unusable
 from fedeffect.data.sources.source import Source
+from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
@@ -249,10 +250,11 @@ def test_a_site_is_asked_if_no_competing_death_joins_a_person(tmp_path):
         vetted(spoilt("death", lambda who, day: (who + 10**6, day)), tmp_path)
 
 
-def test_late_deaths_are_weighed_against_their_own_arm(tmp_path):
+@pytest.mark.parametrize("deaths", [140, 35])
+def test_late_deaths_are_weighed_against_their_own_arm(tmp_path, deaths):
     database = cdm.Database()
     for person in range(2000):
-        day0, is_treated, dies = person % 500, person < 400, person < 140
+        day0, is_treated, dies = person % 500, person < 400, person < deaths
         end = day0 + 20 if dies else LAST_DAY
         records = (
             (cdm.TARGET if is_treated else cdm.COMPARATOR, day0),
@@ -263,10 +265,50 @@ def test_late_deaths_are_weighed_against_their_own_arm(tmp_path):
         vetted(database, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W63: spare_descendant_holds_outcomes")
 def test_an_outcomes_one_descendant_in_an_absent_table_is_accounted_for(tmp_path):
     database = hospital()
     database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
     database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
     (database.write(tmp_path / "cdm") / "observation.parquet").unlink()
     assert cdm.compiled(tmp_path / "cdm", tmp_path).provenance.losses
+
+
+@pytest.mark.parametrize(
+    ("parent", "noted", "status"),
+    [(cdm.BLEED, 200, "not_estimable"), (cdm.ULCER, 200, "not_estimable"), (cdm.BLEED, 3, "included")],
+)
+def test_other_sites_records_say_whether_a_table_can_be_spared(tmp_path, parent, noted, status):
+    database, document = hospital(), cdm.study(cohort="NOT ulcer")
+    database.rows["concept"] += [(each, "Rare", "Condition", "S") for each in range(100, 140)]
+    database.rows["concept_ancestor"] += [(parent, each) for each in (cdm.SMOKER, *range(100, 140))]
+    tables = {"lacking": cdm.compiled(database, tmp_path, document)}
+    database.rows["observation"] += [(person, cdm.SMOKER, 700) for person in range(noted)]
+    del database.rows["person"][1000:]
+    tables["whole"] = cdm.compiled(database, tmp_path, document)
+    lacking, whole = run_study(parse_study(document), tables).estimate.sites
+    assert (lacking.status, whole.status) == (status, "included")
+    assert status == "included" or "records in observation" in lacking.reason
+
+
+def test_a_site_is_asked_if_half_of_the_competing_deaths_join_nobody(tmp_path):
+    with pytest.raises(NotEstimable, match="deaths of nobody"):
+        vetted(spoilt("death", lambda who, day: (who + 10**6, day), 2), tmp_path)
+
+
+def test_undated_outcomes_of_one_arm_are_not_diluted_by_the_rest_of_the_database(tmp_path):
+    database = spoilt(
+        CONDITIONS, lambda who, what, day: (who, what, None if who % 6 == 1 and what != cdm.NAIL else day)
+    )
+    for person in range(2000, 8000):
+        database.patient(person, (cdm.BLEED, person % 900))
+    with pytest.raises(NotEstimable, match="undated records"):
+        vetted(database, tmp_path)
+
+
+def test_a_larger_study_may_lose_a_smaller_share(tmp_path):
+    database = cdm.Database()
+    for person in range(8000):
+        drug = cdm.TARGET if person % 2 else cdm.COMPARATOR, person % 499
+        database.patient(person, drug, (cdm.BLEED, person % 499 + 1 + person % 360 if person % 67 else None))
+    with pytest.raises(NotEstimable, match="undated records"):
+        vetted(database, tmp_path)

@@ -13,6 +13,7 @@ from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
+from fedeffect.study.omop.events import Domain
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import without_unused
 from fedeffect.support.caching import once_for_each
@@ -39,6 +40,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     features: int = 0
     usual_outcomes: dict[str, UsualOutcome] = {}
     """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
+    homes: dict[str, tuple[Domain, ...]] = {}
+    """Likewise: the domains in which sites find many records of each concept set's descendants."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
     totals: ScorePlan | None = None
@@ -97,6 +100,7 @@ def core_of(request: Message) -> Message:
             totals=None,
             conventions=(),
             usual_outcomes={},
+            homes={},
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),
         ),

@@ -47,7 +47,9 @@ def assert_same_rows(ours, theirs):
 
 def with_ties_sorted(table):
     """Earlier releases put one patient's rows in another order."""
-    read = {name: table.read(name, 0, table.rows) for name in sorted(table.kinds.keys() - table.problems.keys())}
+    read = {
+        name: table.read(name, 0, table.rows) for name in sorted(table.kinds.keys() - table.problems.keys())
+    }
     cells = [each.codes if isinstance(each, Labels) else each for each in read.values()]
     order = np.lexsort([*cells, table.keys(0, table.rows)])
     same = {name: getattr(table, name) for name in ("rows", "kinds", "problems", "keys")}

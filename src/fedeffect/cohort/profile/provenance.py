@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes
-from fedeffect.disclosure.decisions import are_enough, raised
+from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
@@ -61,6 +61,11 @@ def with_provenance(
     arrays["omop_measurements"][:] = np.reshape(
         [columns.measured(name) or () for name in measurements], (-1, 2)
     )
+    for home in stated.homes:
+        about = "home", home.domain, stated.set_hashes[home.concept_set]
+        if home.concept_set not in unused_sets(question):
+            is_home = is_enough(home.patients, limits, *about, least=home.tolerated)
+            arrays["omop_homes"][sets.index(home.concept_set)] |= is_home << DOMAINS.index(home.domain)
     _state_outcomes(arrays, header, stated, limits)
     _state_sight(arrays, SparseModel.of(request), stated, limits)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, **arrays}))

@@ -36,7 +36,7 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     """Each with its cause."""
     least = max(SURELY_EXPECTED, 2 * always_enough(limits))
     common = are_common(stated, limits)
-    lost = _lost(header.question, stated, limits)
+    lost = _lost(header, stated, limits)
     causes = {name: lost[name] for name in stated.outcomes if name in lost}
     for name, usual in header.usual_outcomes.items():
         if common[name] or name in causes or name not in stated.set_hashes:
@@ -54,14 +54,16 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     return causes
 
 
-def _lost(question: Question, stated: Provenance, limits: Limits) -> dict[str | None, str]:
+def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[str | None, str]:
     """The causes of the losses that could move the answer, by concept set."""
     causes: dict[str | None, str] = {}
     for loss in stated.losses:
+        if loss.domain and loss.domain not in header.homes.get(loss.concept_set or "", ()):
+            continue
         about = "loss", loss.cause, stated.set_hashes.get(loss.concept_set or "")
         if loss.patients is None or is_enough(loss.patients, limits, *about, least=loss.tolerated):
             causes.setdefault(loss.concept_set, loss.cause)
-    for name, concepts in design_of(question).concepts.items() if causes else ():
+    for name, concepts in design_of(header.question).concepts.items() if causes else ():
         if concepts.during and concepts.during in causes:
             causes.setdefault(
                 name, f"it counts only during {concepts.during!r}, and {causes[concepts.during]}"
@@ -85,7 +87,7 @@ def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTab
     main = header.question.outcome
     if main in causes:
         raise NotEstimable(f"The site does not record the outcome {main!r} in full: {causes[main]}.")
-    if lost := _lost(header.question, table.provenance, limits):
+    if lost := _lost(header, table.provenance, limits):
         _check_cohort(header.question, lost)
     return cast(CohortTable, _WithoutOutcomes(table, causes)) if causes else table
 

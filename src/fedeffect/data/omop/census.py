@@ -21,6 +21,7 @@ class Tally(NamedTuple):
 
     domains: tuple[Domain, ...] = ()  # that hold any record, the one with most patients last
     homes: tuple[Domain, ...] = ()  # those of them that hold more than strays
+    held: tuple[int, ...] = ()  # the patients in each of the `domains`
     patients: int = 0  # who are in `person`
     dated: int = 0  # those of them with any date
     undated: int = 0
@@ -86,7 +87,12 @@ def _counted(
     )
     engine.run("DROP TABLE tallied")
     return {
-        place: Tally(tuple(held[place]), _homes(held[place]), *(each or 0 for each in rest))
+        place: Tally(
+            tuple(held[place]),
+            _homes(held[place]),
+            tuple(held[place].values()),
+            *(each or 0 for each in rest),
+        )
         for place, *rest in tallies
     }
 

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.losses import find_losses
-from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest, Unusable
+from fedeffect.data.omop.losses import count_losses, find_homes, weigh_losses
+from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest
 from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.shelf import Shelf
@@ -44,12 +44,9 @@ def compile_cohort(
     """
     with opening.opened(source, allowance, folder / "spill", shelf, copies) as (engine, tables):
         resolved = vocabulary.resolve(engine, tables, design, access)
-        for name in (*design.arms, design.outcomes[0], *design.censoring):
-            if name in resolved.problems:
-                raise Unusable(resolved.problems[name])
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
-        losses = tuple(find_losses(engine, design, resolved, gaps, source.accept))
+        lost = [*count_losses(engine, tables, design, resolved, gaps, source.accept)]
         for used in ("starts", "persons", "deaths", "periods", "observed"):
             engine.run(f"DROP TABLE {used}")
         checked.write(folder / "keys", [keys])
@@ -58,11 +55,12 @@ def compile_cohort(
         sparse = _write_sparse(engine, design, folder / "sparse")
         write_history(engine, tables, len(keys), folder)
         vocabulary_version, release = vocabulary.versions(engine, tables)
+        struck = records.set_patients(engine, design)
         provenance = Provenance(
             vocabulary=vocabulary_version,
             release=release,
             set_hashes={name: _hash(ids) for name, ids in resolved.members.items()},
-            set_patients=records.set_patients(engine, design),
+            set_patients=struck,
             measurement_names=_measurement_names(engine, tables, sparse),
             unmapped=records.unmapped(engine),
             people=records.people(engine, tables),
@@ -73,7 +71,8 @@ def compile_cohort(
             has_deaths=tables.has_rows(cdm.DEATH),
             has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
-            losses=losses,
+            losses=tuple(weigh_losses(lost, design, resolved, struck, source.accept)),
+            homes=tuple(find_homes(design, resolved, struck)),
         )
     checked.write(folder / "members", resolved.members.values())
     edges = accumulate(map(len, resolved.members.values()), initial=0)

@@ -8,6 +8,7 @@ import secrets
 import zlib
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 from functools import lru_cache
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -16,18 +17,21 @@ import pyarrow.parquet as pq
 
 from fedeffect.data.omop import cdm, fields
 from fedeffect.data.omop.engine import Engine, quoted
+from fedeffect.data.omop.exports import is_repeated
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among, Store
 from fedeffect.data.sources import cells, datetimes, delimited, folders
 from fedeffect.data.sources.files import Stamp, stamp
 from fedeffect.data.sources.readers import open_parquet, parquet_batches
 from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
+from fedeffect.study.spelling import some_of
 from fedeffect.study.table import USUAL_BLANKS, fold
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
 _BATCH_ROWS = 1 << 17
 _MOST_PARTS = 1 << 15  # whose descriptions are remembered
+_MOST_NAMED = 3  # files in a message
 _TABLES = {table.name: table for table in cdm.TABLES}
 _BLANKS = ", ".join(quoted(fold(blank)) for blank in USUAL_BLANKS)
 _AS_STORED = {
@@ -44,12 +48,14 @@ class Part:
     def __init__(self, version: Stamp, table: str, keys: tuple[Any, ...], spelling: fields.Spelling) -> None:
         """`keys` are the names and values of its Hive partition."""
         self.identity = version, spelling
-        self.size = version.size
+        self.size, self.written = version.size, version.modified_ns
         self.path = Path(version.path)
         self._table = _TABLES[table]
         self._wanted = {field.column for field in self._table.fields.values()}
         self._keys = {fold(key): value for key, value in keys if fold(key) in self._wanted}
         self._spelling = spelling
+        self.distinct_among: set[int] = set()
+        """A hash of each set of parts in which it was found to repeat no other."""
         self.columns = frozenset(next(self._stored()))
         fields.check_columns(self._table, self.columns, self.path)
 
@@ -176,6 +182,7 @@ class FileStore:
         if table.name not in self._views:
             view = f"stored_{secrets.token_hex(8)}"
             self._engine.run(f"CREATE TEMP VIEW {view} AS {' UNION ALL '.join(self._scans(table, view))}")
+            self._check_one_export(table, view)
             self._views[table.name] = view
         return self._views[table.name]
 
@@ -191,6 +198,24 @@ class FileStore:
     def only(self, table: cdm.CdmTable, parts: Collection[Hashable]) -> Store:
         files = [part.path for part in self._parts(table) if part.identity in parts]
         return FileStore(self._engine, {table.name: files}, self._source)
+
+    def _check_one_export(self, table: cdm.CdmTable, view: str) -> None:
+        """If there are two, the oldest or the newest file is mostly repeated by others."""
+        parts = sorted(filter(attrgetter("has_rows"), self._parts(table)), key=attrgetter("written"))
+        if len(parts) < 2 or "person" not in table.fields or "repeated parts" in self._source.accept:
+            return
+        together = hash(tuple(part.identity for part in parts))
+        for part in (each for each in (parts[0], parts[-1]) if together not in each.distinct_among):
+            if is_repeated(
+                self._engine, table, self.only(table, [part.identity]).relation(table, None), view
+            ):
+                others = some_of((str(each.path) for each in parts if each is not part), _MOST_NAMED)
+                raise Unreadable(
+                    f"Most records of {part.path} are also in {others}, as if one were an earlier export. "
+                    'Move that out. If all are current, add `accept = ["repeated parts"]` to [source].',
+                    reason=f"The site's table {table.name} seems to hold two exports.",
+                )
+            part.distinct_among.add(together)
 
     def _parts(self, table: cdm.CdmTable) -> list[Part]:
         def part(file: Path) -> Part:

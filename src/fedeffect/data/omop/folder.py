@@ -68,10 +68,7 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
 
 
 def _numbered(endings: dict[Path, str], own: list[Path]) -> list[Path]:
-    """Parts are numbered in an unbroken run, in which the table's own file is the first.
-
-    Another export has a date, or repeats that file.
-    """
+    """Parts are numbered in an unbroken run, in which the table's own file is the first. None has a date."""
     numbers = {
         path: int(re.findall(r"\d+", ending)[0])
         for path, ending in endings.items()
@@ -81,18 +78,12 @@ def _numbered(endings: dict[Path, str], own: list[Path]) -> list[Path]:
     stated = {int(count) for path in numbers for count in re.findall(r"of[ ._-]*(\d+)", endings[path])}
     if not numbers or not _is_whole(run) or stated - {len(run)} or (own and min(numbers.values()) < 2):
         return []
-    files = [stamp(path) for path in (*own, *numbers) if path.is_file()]
-    return [] if len(files) > 1 and _share_rows(files[0], files[-1]) else [*numbers]
+    return [*numbers]
 
 
 def _is_whole(run: set[int]) -> bool:
     """It has no gap, and begins at the beginning unless it is of years."""
     return max(run) - min(run) < len(run) and (min(run) <= 1 or min(run) >= 1900)
-
-
-@lru_cache(maxsize=2 * len(_NAMES))
-def _share_rows(file: Stamp, other: Stamp) -> bool:
-    return folders.share_rows(Path(file.path), Path(other.path))
 
 
 def _within(path: Path) -> list[Path]:

@@ -4,24 +4,30 @@
 Whether another leaves the site out tells of patients, so `cohort/vetting` decides that.
 """
 
-from collections.abc import Iterator, Mapping
+import math
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import Outage
+from fedeffect.data.omop.patients import EXPOSED
+from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.data.sources.source import LossKind
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import Loss
+from fedeffect.study.omop.events import Home, Loss
 
 _DECIDING, _ADJUSTING, _RESULTS = 0.02, 0.1, 0.5
-"""The shares that may be lost: of what decides who has an outcome or an arm, of anything else, and of tests'
+"""The most that may be lost: of what decides an outcome, an arm or follow-up, of anything else, and of tests'
 coded results, which sound tables often lack. journal/seeing-and-counting.md has the reasons."""
+_MOST_MOVED = 0.5  # standard errors of a risk, at which its interval covers 92%
 _SOON_DAYS = (30, 180)
+_ARMS = "(SELECT person, treated FROM starts WHERE treated IS NOT NULL)"
+_END_OF_DATA = "SELECT last_day FROM observed GROUP BY last_day ORDER BY count(*) DESC, last_day DESC LIMIT 1"
 
-_CAUSES: Mapping[LossKind, str] = {
+_CAUSES: Mapping[str, str] = {
     "undated records": "many of its records have no date, or one that stands for unknown",
     "undated deaths": "many deaths have no date, or one that stands for unknown",
     "records of nobody": "many of its records have a person_id that is blank, or not in the table person",
@@ -31,42 +37,89 @@ _CAUSES: Mapping[LossKind, str] = {
     "early deaths": "many deaths are dated long before the patient's treatment or entry event",
     "faulty periods": "many observation periods have no start, or end before they start",
     "absent periods": "many patients have no observation period",
+    "absent tables": "other sites have many of its records in {}, which is absent or empty here",
     "shared ids": "many rows of the table person share a person_id, but not a year of birth",
 }
 
 
-class _Lost(NamedTuple):
-    kind: LossKind
+class Lost(NamedTuple):
+    """So many `patients`, `among` so many that it bears on. A risk can be wrong by that share of itself."""
+
+    cause: str
     concept_set: str | None
     patients: float
-    tolerated: float
+    among: int
+    share: float | None = None  # that may be lost, if not the usual one for its set
 
 
-def find_losses(
+def count_losses(
     engine: Engine,
+    tables: Tables,
     design: Design,
     resolved: Resolved,
     gaps: Mapping[str, list[Outage]],
     accepted: tuple[LossKind, ...],
-) -> Iterator[Loss]:
+) -> Iterator[Lost]:
     """`gaps` are the outages that only some of the other outcomes have."""
     [(patients, days)] = engine.rows("SELECT count(*), sum(at_risk) FROM cohort")
+    for name, outages in gaps.items():
+        if lost := _days_in(engine, outages):
+            cause = "a table that holds it has no records for months, though observation periods go on"
+            yield Lost(cause, name, patients * lost // days, patients)
+    for each in (
+        *_of_records(design, resolved),
+        *_undated_in_arms(engine, tables, design, resolved),
+        *_of_deaths(engine, design, resolved),
+        *_of_people(engine),
+    ):
+        if each.cause not in accepted:
+            yield each._replace(cause=_in_words(each.cause))
+
+
+def weigh_losses(
+    counted: Iterable[Lost],
+    design: Design,
+    resolved: Resolved,
+    struck: Mapping[str, int],
+    accepted: tuple[LossKind, ...],
+) -> Iterator[Loss]:
+    """Those that could move the answer. `struck` has the cohort's patients with a record of each set."""
     for name, domain in resolved.unfilled.items():
         cause = (
             f"some of its concepts belong in {cdm.EVENTS[domain].name}, which is absent, empty or not allowed"
         )
         yield Loss(cause, name, None, 0)
-    for name, outages in gaps.items():
-        if lost := _days_in(engine, outages):
-            cause = "a table that holds it has no records for months, though observation periods go on"
-            yield Loss(cause, name, patients * lost // days, int(_DECIDING * patients))
-    for each in (*_of_records(design, resolved), *_of_deaths(engine, design, resolved), *_of_people(engine)):
-        if each.patients >= max(int(each.tolerated), 1) and each.kind not in accepted:
-            cause = (
-                f"{_CAUSES[each.kind]}. The hospital must correct that, or else add "
-                f'`accept = ["{each.kind}"]` to [source] in site.toml'
-            )
-            yield Loss(cause, each.concept_set, int(each.patients), int(each.tolerated))
+    for name, domains in resolved.unlisted.items() if "absent tables" not in accepted else ():
+        for domain in sorted(domains.difference(resolved.filled)):
+            yield Loss(_in_words("absent tables").format(cdm.EVENTS[domain].name), name, None, 0, domain)
+    for each in counted:
+        tolerated = int((each.share or _harmless(design, each.concept_set, struck)) * each.among)
+        if each.patients >= max(tolerated, 1):
+            yield Loss(each.cause, each.concept_set, int(each.patients), tolerated)
+
+
+def find_homes(design: Design, resolved: Resolved, struck: Mapping[str, int]) -> Iterator[Home]:
+    """What this site would lose without a table, which tells a site that lacks it."""
+    for name, tally in resolved.tallies.items():
+        tolerated = int(_harmless(design, name, struck) * tally.patients)
+        for domain, patients in zip(tally.domains, tally.held, strict=True):
+            if domain in resolved.unlisted[name] and patients >= tolerated:
+                yield Home(name, domain, patients, tolerated)
+
+
+def _harmless(design: Design, name: str | None, struck: Mapping[str, int]) -> float:
+    """The share that may be lost. A risk's standard error is about itself over the root of its events."""
+    if name and name not in design.with_settings(design.outcomes):
+        return _DECIDING if name in design.with_settings([*design.arms, *design.censoring]) else _ADJUSTING
+    events = struck[name if name and name in design.outcomes else design.outcomes[0]]
+    return min(_DECIDING, _MOST_MOVED / math.sqrt(max(events, 1)))
+
+
+def _in_words(kind: str) -> str:
+    return (
+        f'{_CAUSES[kind]}. The hospital must correct that, or else add `accept = ["{kind}"]` to [source] in '
+        "site.toml"
+    )
 
 
 def _days_in(engine: Engine, outages: list[Outage]) -> int:
@@ -76,16 +129,30 @@ def _days_in(engine: Engine, outages: list[Outage]) -> int:
     return sum(engine.rows(query, **outage._asdict())[0][0] or 0 for outage in outages)
 
 
-def _of_records(design: Design, resolved: Resolved) -> Iterator[_Lost]:
-    deciding = design.with_settings([*design.arms, *design.outcomes, *design.censoring])
+def _of_records(design: Design, resolved: Resolved) -> Iterator[Lost]:
     for name, tally in resolved.tallies.items():
-        share = _DECIDING if name in deciding else _ADJUSTING
-        yield _Lost("undated records", name, tally.undated, share * tally.patients)
+        yield Lost("undated records", name, tally.undated, tally.patients)
         other = design.outcomes[0] if name in design.openers else design.arms[0]
         like = resolved.tallies[other] if len(resolved.members[other]) else resolved.deaths
-        yield _Lost("records of nobody", name, _unjoined(tally, like), share * tally.patients)
+        yield Lost("records of nobody", name, _unjoined(tally, like), tally.patients)
         if design.concepts[name].results:
-            yield _Lost("blank results", name, tally.resultless, _RESULTS * tally.patients)
+            yield Lost("blank results", name, tally.resultless, tally.patients, _RESULTS)
+
+
+def _undated_in_arms(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Iterator[Lost]:
+    """A few in the whole database may be many in one arm."""
+    names = [name for name, tally in resolved.tallies.items() if tally.undated and name not in design.openers]
+    read = [
+        f"SELECT person, concept, day FROM {tables.read(cdm.EVENTS[domain], EXPOSED)}"
+        for domain in resolved.domains_of(names)
+    ]
+    query = f"""SELECT place, sum(undated) // 1000, count(*) FROM (
+        SELECT place, treated, 1000 * count(*) FILTER ({cdm.IS_UNDATED}) // count(*) AS undated
+        FROM ({" UNION ALL ".join(read)}) JOIN members USING (concept) JOIN {_ARMS} USING (person)
+        WHERE list_contains($places::BIGINT[], place) GROUP BY place, treated, person
+    ) GROUP BY place, treated ORDER BY place, treated"""
+    for place, undated, patients in engine.rows(query, places=design.places(names)) if read else ():
+        yield Lost("undated records", [*design.concepts][place], undated, patients)
 
 
 def _unjoined(tally: Tally, like: Tally) -> float:
@@ -94,33 +161,35 @@ def _unjoined(tally: Tally, like: Tally) -> float:
     return tally.nameless + max(tally.strangers - withheld, 0)
 
 
-def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[_Lost]:
-    """Where death only competes, a lost one moves a risk far less than a lost outcome does."""
-    [(patients, dead, undated, early)] = engine.rows(
-        f"""SELECT count(*), count(deaths.person), count(deaths.person) FILTER ({cdm.IS_UNDATED}),
-            count(*) FILTER (day < day0 - {cdm.DAYS_AFTER_DEATH})
-        FROM starts LEFT JOIN deaths USING (person)"""
-    )
-    [(counted,)] = engine.rows(
-        "SELECT count(*) FROM cohort JOIN deaths USING (person) WHERE day = day0 + at_risk"
-    )
-    late = _late_deaths(engine, design)
+def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[Lost]:
+    """In each arm, and in both. A lost death that only competes passes for censoring.
+
+    Deaths of nobody are taken to hide among those who left, or anywhere in an arm that has no death.
+    """
     unjoined = _unjoined(resolved.deaths, resolved.tallies[design.arms[0]])
-    for name in (name for name in resolved.tallies if design.concepts[name].death):
-        yield _Lost("undated deaths", name, undated, _DECIDING * dead)
-        yield _Lost("early deaths", name, early, _DECIDING * dead)
-        yield _Lost("late deaths", name, late, _DECIDING * counted)
-        yield _Lost("deaths of nobody", name, unjoined, _DECIDING * resolved.deaths.patients)
-    yield _Lost("early deaths", None, early, _DECIDING * patients)
-    yield _Lost("undated deaths", None, undated, _ADJUSTING * patients)
-    yield _Lost("deaths of nobody", None, 0 if dead else unjoined, _ADJUSTING * patients)
-    arms = "SELECT treated, count(*) FROM starts WHERE treated IS NOT NULL GROUP BY treated ORDER BY treated"
-    for arm, in_arm in engine.rows(arms):  # a loss in one arm moves the effect, however small that arm is
-        yield _Lost("late deaths", None, _late_deaths(engine, design, arm), _ADJUSTING * in_arm)
-
-
-def _late_deaths(engine: Engine, design: Design, arm: bool | None = None) -> int:
-    return max(_bunched(engine, design, days, arm) for days in _SOON_DAYS)
+    unjoined_share = unjoined / max(unjoined + resolved.deaths.patients, 1)
+    fatal = [name for name in resolved.tallies if design.concepts[name].death]
+    for arm, patients, dead, undated, early, counted, followed, left in engine.rows(
+        f"""SELECT treated, count(*), count(deaths.person), count(deaths.person) FILTER ({cdm.IS_UNDATED}),
+            count(*) FILTER (day < starts.day0 - {cdm.DAYS_AFTER_DEATH}),
+            count(*) FILTER (day = cohort.day0 + at_risk), count(at_risk),
+            count(*) FILTER (at_risk < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
+        FROM starts LEFT JOIN deaths USING (person) LEFT JOIN cohort USING (person)
+        WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
+        horizon=design.horizon,
+    ):
+        late = max(_bunched(engine, design, days, arm) for days in _SOON_DAYS)
+        for name in fatal:
+            yield Lost("undated deaths", name, undated, dead)
+            yield Lost("early deaths", name, early, dead)
+            yield Lost("late deaths", name, late, counted)
+        yield Lost("undated deaths", None, undated, patients)
+        yield Lost("early deaths", None, early, patients, _DECIDING)
+        yield Lost("late deaths", None, late, followed)
+        hidden = min(unjoined_share * (left if dead else followed), unjoined)
+        yield Lost("deaths of nobody", None, hidden, followed)
+    for name in fatal:
+        yield Lost("deaths of nobody", name, unjoined, resolved.deaths.patients)
 
 
 def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int:
@@ -129,13 +198,11 @@ def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int
     Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
     """
     [(soon, later)] = engine.rows(
-        """SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + $horizon),
+        f"""SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + $horizon),
             count(*) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
-        FROM cohort JOIN observed USING (person) JOIN deaths USING (person)
-        JOIN (SELECT person FROM starts WHERE treated = coalesce($arm::BOOLEAN, treated)) USING (person)
-        WHERE last_day = day0 + at_risk AND at_risk < $horizon AND day > last_day AND last_day NOT IN (
-            SELECT last_day FROM observed GROUP BY last_day ORDER BY count(*) DESC, last_day DESC LIMIT 1
-        )""",
+        FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {_ARMS} USING (person)
+        WHERE treated = coalesce($arm::BOOLEAN, treated) AND last_day = day0 + at_risk
+            AND at_risk < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",
         days=days,
         arm=arm,
         horizon=design.horizon,
@@ -143,15 +210,17 @@ def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int
     return int(soon - 2 * later)
 
 
-def _of_people(engine: Engine) -> Iterator[_Lost]:
-    [(patients, unobserved, faulty, shared)] = engine.rows(
+def _of_people(engine: Engine) -> Iterator[Lost]:
+    """In each arm, and in both."""
+    for patients, unobserved, faulty, shared in engine.rows(
         """SELECT count(*), count(*) FILTER (person NOT IN (SELECT person FROM periods)),
             count(*) FILTER (person NOT IN (SELECT person FROM cohort) AND person IN (
                 SELECT person FROM periods WHERE NOT coalesce(first_day <= last_day, false)
             )),
             coalesce(sum(greatest(births - 1, 0)), 0)
-        FROM starts JOIN persons USING (person)"""
-    )
-    yield _Lost("faulty periods", None, faulty, _DECIDING * patients)
-    yield _Lost("absent periods", None, unobserved, _ADJUSTING * patients)
-    yield _Lost("shared ids", None, shared, _DECIDING * patients)
+        FROM starts JOIN persons USING (person) WHERE treated IS NOT NULL
+        GROUP BY ROLLUP (treated) ORDER BY treated"""
+    ):
+        yield Lost("faulty periods", None, faulty, patients, _DECIDING)
+        yield Lost("absent periods", None, unobserved, patients, _ADJUSTING)
+        yield Lost("shared ids", None, shared, patients, _DECIDING)

@@ -23,16 +23,22 @@ class Sight:
     has_ancestry: bool
 
 
-def needed_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]) -> set[Domain]:
-    """`domains` has that of each member. Large sets often have a few descendants of a kind that few record.
-
-    A table that is not allowed may hold their records, and the site may not look.
-    """
+def unlisted_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]) -> set[Domain]:
+    """Those that a set reaches only through descendants. `domains` has that of each member."""
     listed = {sight.domain_of.get(concept) for concept in concepts.included}
+    return {domain for domain in DOMAINS if domain in domains and domain not in listed}
+
+
+def needed_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]) -> set[Domain]:
+    """Those without which the site declines the set at once. Other sites' records say if it needs the rest.
+
+    A table that is not allowed may hold the set's records, and the site may not look.
+    """
+    unlisted = unlisted_domains(sight, concepts, domains)
 
     def is_spare(domain: Domain) -> bool:
         is_closed = domain not in sight.allowed and sight.tables.has(cdm.EVENTS[domain])
-        are_few = domain not in listed and domains.count(domain) <= _FEW * len(domains)
+        are_few = domain in unlisted and domains.count(domain) <= _FEW * len(domains)
         return are_few and domain not in sight.filled and not is_closed
 
     return {domain for domain in DOMAINS if domain in domains and not is_spare(domain)}

@@ -15,7 +15,7 @@ from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.census import DEATHS, Tally, take_census
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access, Problem, Unusable
-from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains
+from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains, unlisted_domains
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Domain
@@ -38,13 +38,16 @@ class Resolved:
     problems: dict[str, Problem]
     unfilled: dict[str, Domain]
     """For some outcomes, a domain of their concepts whose table has no rows."""
+    unlisted: dict[str, set[Domain]]
+    """Those that each set reaches only through descendants."""
+    filled: list[Domain]
 
     def domains_of(self, names: Iterable[str]) -> list[Domain]:
         return sorted({domain for name in names for domain in self.domains.get(name, ())})
 
 
 def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> Resolved:
-    """Raises `Unusable` if the policy cannot be applied."""
+    """Raises `Unusable` if the policy cannot be applied, or a set that decides the cohort cannot be used."""
     if unenforceable(engine, tables, access):
         raise Unusable(Problem(_UNENFORCEABLE, is_denied=True))
     _expand(engine, tables, list(design.concepts.values()), access)
@@ -61,7 +64,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     )
     by_place = {place: rest for place, *rest in expanded}
     places = {name: place for place, name in enumerate(design.concepts)}
-    members, placed = {}, {}
+    members, placed, unlisted = {}, {}, {}
     problems: dict[str, Problem] = {}
     for name, concepts in sorted(design.concepts.items(), key=lambda each: bool(each[1].during)):
         ids, domains, is_barred = by_place.get(places[name], ([], [], False))
@@ -79,6 +82,10 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         else:
             members[name] = np.array(ids, np.int64)
             placed[name] = needed
+            unlisted[name] = unlisted_domains(sight, concepts, domains)
+    for name in (*design.arms, design.outcomes[0], *design.censoring):
+        if name in problems:
+            raise Unusable(problems[name])
     engine.run(
         "DELETE FROM members WHERE list_contains($places::BIGINT[], place)", places=design.places(problems)
     )
@@ -90,7 +97,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         for name in design.outcomes
         if (lacking := placed.get(name, set()).difference(sight.filled))
     }
-    return Resolved(members, held, tallies, census[DEATHS], problems, unfilled)
+    return Resolved(members, held, tallies, census[DEATHS], problems, unfilled, unlisted, sight.filled)
 
 
 def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sight:

@@ -82,14 +82,14 @@ def _check_runs(files: Sequence[Path]) -> None:
             runs.setdefault(file.parent, {}).setdefault(run[0], file)
     shared = (sorted(each.values(), key=os.path.getmtime) for each in runs.values() if len(each) > 1)
     for *_, earlier, later in islice(shared, _MOST_COMPARED):
-        if share_rows(earlier, later):
+        if _share_rows(earlier, later):
             raise Unreadable(
                 f"{later} repeats most of the rows of {earlier.name}, as when a table is exported twice to "
                 "one folder. Empty the folder, and export it once."
             )
 
 
-def share_rows(file: Path, other: Path) -> bool:
+def _share_rows(file: Path, other: Path) -> bool:
     """Whether most of one's first rows are among the other's."""
     try:
         some, others = _varied_rows(file), _varied_rows(other)

@@ -26,6 +26,8 @@ LossKind = Literal[
     "faulty periods",
     "absent periods",
     "shared ids",
+    "absent tables",
+    "repeated parts",
 ]
 
 

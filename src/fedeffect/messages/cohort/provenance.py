@@ -78,6 +78,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_versions": ("uint8", (2, VERSION_BYTES)),
         "omop_set_hashes": ("int64", (sets,)),
         "omop_recorded_sets": ("uint8", (sets,)),
+        "omop_homes": ("uint8", (sets,)),  # a bit for each domain
         "omop_unmapped_percent": ("uint8", (len(HISTORY_DOMAINS),)),
         "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
         "omop_measurements": ("int64", (OFFERED_MEASUREMENTS * describes, 2)),
@@ -135,6 +136,16 @@ def usual_outcomes(question: Question, summaries: Iterable[Message]) -> dict[str
             shares, domains = zip(*stated, strict=True)
             usual[name] = UsualOutcome(min(shares), tuple(sorted({*domains})))
     return usual
+
+
+def homes_of_sets(question: Question, summaries: Iterable[Message]) -> dict[str, tuple[Domain, ...]]:
+    """The domains, other than those of its listed ids, in which any site has many of a set's records."""
+    marks = np.bitwise_or.reduce([summary.arrays["omop_homes"] for summary in summaries])
+    return {
+        name: tuple(domain for at, domain in enumerate(DOMAINS) if mark >> at & 1)
+        for name, mark in zip(sorted(question.concepts or ()), marks.tolist(), strict=True)
+        if mark
+    }
 
 
 def measurements_of(question: Question) -> list[str]:

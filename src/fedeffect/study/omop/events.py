@@ -48,13 +48,24 @@ class History(Protocol):
         """It reads from the first of the rows to the last, so give it a block at a time."""
 
 
-class Loss(Struct, frozen=True):
+class Loss(Struct, frozen=True, omit_defaults=True):
     """Records that a study needs, and that the site cannot use or cannot see."""
 
     cause: str  # which may be released
     concept_set: str | None  # None if it bears on the whole cohort
     patients: int | None  # None if it is everyone's, whatever their records
     tolerated: int  # the most patients that could not move the answer
+    domain: Domain | None = None
+    """One that the site lacks. The loss is real only if other sites find the set's records there."""
+
+
+class Home(Struct, frozen=True):
+    """A table that holds some of a set's records, though none of the ids that the set lists belongs there."""
+
+    concept_set: str
+    domain: Domain
+    patients: int
+    tolerated: int  # as for a `Loss`
 
 
 class Provenance(Struct, frozen=True, omit_defaults=True):
@@ -85,6 +96,7 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     barred_hashes: tuple[int, ...]
     """Of the concepts that the policy lists as barred. The first bits of each are its cell."""
     losses: tuple[Loss, ...] = ()
+    homes: tuple[Home, ...] = ()
 
 
 class CohortTable(Table, Protocol):
