@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import numpy as np
+import pytest
 
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
@@ -20,9 +21,12 @@ def test_a_study_with_proxies_may_have_further_outcomes():
     assert accepted == keys
 
 
-@on_some_draws("W17: no allowance is made for two bridges that are both far from linear")
-def test_intervals_cover_where_both_bridges_are_curved():
-    world = Hidden(sizes=(10_000,) * 4, curved_outcome=True, curved_treatment=True)
+FEW_TERMS = on_some_draws("W17: a small study has too few terms to show that both bridges are curved")
+
+
+@pytest.mark.parametrize("rows", [10_000, pytest.param(2000, marks=FEW_TERMS)])
+def test_intervals_cover_where_both_bridges_are_curved(rows):
+    world = Hidden(sizes=(rows,) * 4, curved_outcome=True, curved_treatment=True)
     effects = [run(world.study(), world.draw(seed)).estimate.effect for seed in range(5)]
     assert sum(covers(effect, world.effect) for effect in effects) >= 4
 

@@ -89,6 +89,13 @@ def solve(moments: Moments, terms: Terms, usable: Mask | None = None) -> Bridges
     return replace(plain, outcome=plain.outcome + added).stepped(moments, sides, fading(sides))
 
 
+def coarser(moments: Moments, terms: Terms, usable: Mask) -> Bridges:
+    """The solution with half as many kinds of term."""
+    sides = terms.afforded(strengths(moments, terms.sides(1, usable)).min(), usable)
+    kinds = int(terms.kind[sides.regressors].max()) + 1
+    return solve(moments, Terms(terms.measures, max(kinds // 2, 1)), usable)
+
+
 def two_stage_influence(solved: Bridges, moments: Moments, linear: Sides, plan: MomentPlan) -> Floats:
     """Each row moves the effect by Y - h times these coefficients of its terms, through the gap that the
     treatment bridges leave to two-stage least squares. With that in the scores, their variance is right."""

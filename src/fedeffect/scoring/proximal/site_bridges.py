@@ -10,7 +10,7 @@ import numpy as np
 
 from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.exact.linalg import matmul
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.bias_rule import further_move
@@ -45,6 +45,7 @@ def moment_parts(request: Message, cohort: Cohort, models: SiteFit) -> dict[str,
 @dataclass(frozen=True)
 class SiteBridges:
     expansion: Expansion
+    coarse: Bridges
     shared: Bridges
     by_fold: Bridges
     faint: Floats
@@ -72,7 +73,8 @@ class SiteBridges:
         borrowed = linear.least_strength / (linear.least_strength + strength)
         further = Findings.of(moments, expansion.plan).further * float(expansion.scales[0])
         faint = bridges.two_stage_influence(start, moments, linear, expansion.plan)
-        return cls(expansion, start, by_fold, faint, borrowed, further)
+        coarse = bridges.coarser(moments, terms, expansion.usable)
+        return cls(expansion, coarse, start, by_fold, faint, borrowed, further)
 
     def scores(
         self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled
@@ -80,17 +82,25 @@ class SiteBridges:
         """The scores, and `fitted` as they change it.
 
         The site's step is a last refinement, so what it moved is evidence of bias. So is `further`, scaled
-        so that the rule for bias gives it back. The effect that the shared models expect is confounded, and
-        so cannot allow for a site's mix of patients.
+        so that the rule for bias gives it back, and what the last doubling of the terms moved, which is about
+        what all further ones would. The effect that the shared models expect is confounded, and so cannot
+        allow for a site's mix of patients.
         """
         rows = self.expansion(block, fitted)
-        before = self._scores(self.shared, outcome, block, rows, plain)
-        after = self._scores(self.by_fold, outcome, block, rows, plain)
-        control, treated = after.means - before.means
-        errors = fitted.weights * plain.recorded * (after.residual - before.residual)
+        coarse, before, after = (
+            self._scores(each, outcome, block, rows, plain)
+            for each in (self.coarse, self.shared, self.by_fold)
+        )
+
+        def move_from(start: Modelled) -> Floats:
+            control, treated = after.means - start.means
+            errors = fitted.weights * plain.recorded * (after.residual - start.residual)
+            return floats(treated - control + np.where(block.treated, errors, -errors))
+
         evidence = fitted.evidence.copy()
-        evidence[-1] += self.borrowed * (treated - control + np.where(block.treated, errors, -errors))
-        evidence[-1] += self.further / further_move(np.ones(1), np.zeros(1))
+        evidence[-1] += self.borrowed * move_from(before)
+        by_finer_terms = move_from(coarse) - move_from(before)
+        evidence[-1] += (self.further + by_finer_terms) / further_move(np.ones(1), np.zeros(1))
         return replace(fitted, evidence=evidence, expected=np.zeros_like(fitted.expected)), after
 
     def _scores(
