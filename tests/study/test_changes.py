@@ -129,6 +129,7 @@ def test_an_empty_text_takes_a_key_away_at_any_depth():
     ("main", "changes", "expected"),
     [
         ({"only": ["a", "b", "c"]}, {"exclude": ["c"]}, SiteChoice(only=("a", "b"))),
+        ({"only": ["a", "b"]}, {"exclude": ["c"]}, SiteChoice(only=("a", "b"))),
         ({"only": ["a"]}, {"exclude": ["a"]}, SiteChoice(exclude=("a",))),
         ({"exclude": ["a"]}, {"only": ["b"]}, SiteChoice(only=("b",))),
     ],

@@ -39,6 +39,7 @@ def changed(base: Document, changes: Document) -> Document:
 
 
 def _changed(base: Document, changes: Document) -> dict[str, Any]:
+    changes = with_its_time(base, changes)
     edits = {key: value for key, value in changes.items() if key in Edits.__struct_fields__}
     study = _merged(base, {key: value for key, value in changes.items() if key not in edits}, _STUDY)
     if changes.get("outcome_type", "survival") != "survival" and "follow_up" not in changes:
@@ -55,6 +56,17 @@ def _changed(base: Document, changes: Document) -> dict[str, Any]:
     if "outcome" in changes and "outcome" in stale:
         _part_from_outcome(base, study, changes)
     return study
+
+
+def with_its_time(base: Document, changes: Document) -> Document:
+    """An event that becomes the main outcome brings its own time, unless the change gives another."""
+    times = table_in(table_in(base, "follow_up"), "times")
+    outcome, given = changes.get("outcome"), changes.get("follow_up", {})
+    is_timed = changes.get("outcome_type", "survival") == "survival"
+    if not (times and is_timed and isinstance(outcome, str) and isinstance(given, dict)):
+        return changes
+    own = [time for text, time in times.items() if folded_condition(text) == folded_condition(outcome)]
+    return {**changes, "follow_up": {"time": own[0], **given}} if own else changes
 
 
 def _check_ids_are_restated(study: Study, changes: Document) -> None:
@@ -150,7 +162,7 @@ def _choose_sites(study: dict[str, Any], choice: SiteChoice, given: Document) ->
     if not choice.only and not choice.exclude:
         del study["sites"]
     elif choice.only and choice.exclude:
-        is_narrowed = "only" not in given and 0 < len(rest) < len(choice.only)
+        is_narrowed = rest and "only" not in given
         study["sites"] = {"only": rest} if is_narrowed else given
 
 
@@ -171,12 +183,13 @@ def _edit(study: dict[str, Any], whole: Study, edits: Edits, *, keeps_modifiers:
 
 
 def _part_from_outcome(base: Document, study: dict[str, Any], changes: Document) -> None:
-    """The former outcome's bounds go with it. Secondary outcomes that shared its time keep that time."""
+    """The former outcome's bounds go with it. It keeps its time, as do the outcomes that shared that."""
     if "outcome_bounds" not in changes:
         study.pop("outcome_bounds", None)
     before, after = (subjects(each)["time_unit"] for each in (base, study))
     if before and after and fold(before) != fold(after):
         own = table_in(study["follow_up"], "times")
-        times = dict.fromkeys(map(folded_condition, base.get("secondary_outcomes", ())), before)
+        events = (base["outcome"], *base.get("secondary_outcomes", ()))
+        times = dict.fromkeys(map(folded_condition, events), before)
         times |= {folded_condition(text): time for text, time in own.items()}
         study["follow_up"] = study["follow_up"] | {"times": times}

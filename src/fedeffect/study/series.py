@@ -5,15 +5,16 @@ A screen has all of those for each pair of its arms.
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import msgspec
 from msgspec import UNSET, UnsetType, structs
 
-from fedeffect.study.changes import REMOVED, Edits, changed, with_outcome
+from fedeffect.study.changes import REMOVED, Edits, changed, with_its_time, with_outcome
 from fedeffect.study.differences import differences
 from fedeffect.study.grammar import as_term
-from fedeffect.study.meanings import meanings, outdated, subjects, table_in
+from fedeffect.study.meanings import Meanings, meanings, outdated, subjects, table_in
 from fedeffect.study.model import Study, StudyError, Terms
 from fedeffect.study.omop.checks import unused_sets, without_others_sets
 from fedeffect.study.omop.design import design_of
@@ -105,12 +106,14 @@ def _members(
     read: dict[tuple[str, str], set[str]] = defaultdict(set)  # derived columns, by section and name
     used: dict[tuple[str, str], set[str]] = defaultdict(set)  # and concept sets
     is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
-    for outcome, of_outcome in {"": {}, **outcomes}.items():
-        for variant, of_variant in {"": {}, **variants}.items():
+    outcomes = {"": {}} | {name: with_its_time(base, each) for name, each in outcomes.items()}
+    labelled = {name: _labelled(base, outcomes, each) for name, each in {"": {}, **variants}.items()}
+    for outcome, of_outcome in outcomes.items():
+        for variant in labelled:
+            of_variant = labelled[variant][outcome]
             name = ", ".join(filter(None, (pair.name if pair else "", outcome, variant))) or MAIN
             has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
-            if is_followed and not has_follow_up and of_variant.keys() - {"title", "labels"} == {"follow_up"}:
-                continue
+            is_partial = is_followed and not has_follow_up and of_variant.pop("follow_up", None) is not None
             if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
             timed = _TIMED & table_in(of_variant, "follow_up").keys()
@@ -121,6 +124,8 @@ def _members(
                 study = _parsed(written, comparison.in_an_arm)
                 first = firsts.setdefault(outcome, study)
                 if not _defining(first, of_outcome) <= _defining(study, of_outcome):  # it is another outcome
+                    continue
+                if is_partial and (study.question(), study.coverage) == (first.question(), first.coverage):
                     continue
                 origin = first if variant else main
                 _check_units(origin, study, of_variant or of_outcome)
@@ -144,6 +149,32 @@ def _members(
     if not pair:  # a set may be another pair's
         _check_are_read(document, "concepts", "concept set", used)
     return members
+
+
+def _labelled(
+    base: Document, outcomes: Mapping[str, Document], variant: Document
+) -> dict[str, dict[str, object]]:
+    """The variant for each outcome, with those of its labels that name something in that outcome's study.
+
+    A label names the first thing that the variant redefines under it, or else the main study's.
+    """
+    found = {outcome: dict(variant) for outcome in outcomes}
+    labels = table_in(variant, "labels")
+    meant: dict[str, Meanings] = {}
+    redefined: Meanings = {}
+    for outcome in outcomes if labels else ():
+        with suppress(StudyError):  # which the study's own turn reports, with its name
+            before = with_outcome(base, outcomes[outcome])
+            keys = variant.keys() - ({"follow_up"} - before.keys() if outcome else set())
+            after = changed(before, {key: value for key, value in variant.items() if key in keys})
+            meant[outcome] = meanings(after)
+            redefined = {key: meant[outcome][key] for key in outdated(meanings(before), after)} | redefined
+    named = meant.get("", {}) | redefined
+    for outcome, its in meant.items():
+        found[outcome]["labels"] = {
+            key: text for key, text in labels.items() if its.get(key) == named.get(key)
+        }
+    return found
 
 
 def _check_are_read(
