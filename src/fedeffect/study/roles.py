@@ -133,6 +133,14 @@ def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], st
             yield "treatment", [plan.treatment_time], "follow_up.treatment_time"
 
 
+def unadjusted_subgroups(question: Question) -> list[int]:
+    """The places, by name, of the subgroups that the covariates do not decide."""
+    derived = formulas(question)
+    others = {name: formula for name, formula in derived.items() if name not in question.covariates}
+    tested = (parse_condition(condition).columns() for _, condition in sorted(question.subgroups.items()))
+    return [at for at, columns in enumerate(tested) if not sources(columns, others) <= {*question.covariates}]
+
+
 def profile_sources(question: Question) -> list[str]:
     """The table's columns from which derived modifiers and subgroups are worked out."""
     read = {column for role, column in uses(question) if role in ("modifier", "subgroup")}

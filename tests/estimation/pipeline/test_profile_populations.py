@@ -5,7 +5,7 @@ import pytest
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import by_kind, curve, is_near, network
-from tests.estimation.pipeline.wards import on_some_draws, run
+from tests.estimation.pipeline.wards import run
 
 
 @pytest.mark.parametrize("rows", [600, 20_000])
@@ -55,12 +55,9 @@ def test_a_dates_curve_has_the_step_of_a_period():
         assert abs(effect.estimate - 2 * (day >= start.astype(int))) < 0.25
 
 
-OWN_SLOPE = on_some_draws("the site's own confounded slope counts: -0.1 to 2.1, where 0.4.0 gave 2.3")
-
-
 @pytest.mark.parametrize(
     ("is_recorded", "is_covariate"),
-    [(True, True), (False, False), pytest.param(True, False, marks=OWN_SLOPE)],
+    [(True, True), (False, False), (True, False)],
     ids=["never treated", "lacking", "never treated and not adjusted for"],
 )
 def test_a_subgroup_that_a_site_does_not_send_goes_with_the_modifiers_as_elsewhere(is_recorded, is_covariate):
