@@ -77,7 +77,6 @@ def test_a_lab_that_is_seldom_ordered_for_older_patients_widens_nothing():
         assert width(found.effect) < 1.25 * 3.92 * found.standard_error
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="P41: cluster_covariates_destroy_overlap")
 def test_a_practices_own_covariates_do_not_destroy_overlap():
     random, sites = np.random.default_rng(0), []
     for rows in (3000, 2000, 1000):

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.flat.extremes import distances_from
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.selection import as_outcome
+from fedeffect.cohort.profile.clustering import design_doublings
 from fedeffect.cohort.profile.describing import describe
 from fedeffect.cohort.profile.sample import PatientSample
 from fedeffect.cohort.workspace import Workspace
@@ -30,7 +31,7 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     arrays = layout.zeros(shapes(header))
     arrays["rows"][:], arrays["attrition"][:] = census.rows, census.attrition(limits)
     outcomes = described_outcomes(header)
-    if header.counts_only and not outcomes:
+    if header.counts_only and not outcomes and "design_doublings" not in arrays:
         arrays["sampled"][:] = limits.min_cell
         _pack([], arrays["levels"])
         return Draft(Message({}, arrays), census.cells(limits))
@@ -38,6 +39,8 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     conditions = question.cohort, question.treatment, question.outcome
     kept = is_kept(np.arange(len(sample.outcome)), IN_SHAPES, limits, conditions)
     arrays["sampled"][:] = rounded(max(int(kept.sum()), limits.min_cell), limits)
+    if "design_doublings" in arrays:
+        arrays["design_doublings"][:] = design_doublings(question, sample, kept, census.eligible_patients)
     levels: Levels = []
     cells, entries = [], 0
     described = () if header.counts_only else question.described

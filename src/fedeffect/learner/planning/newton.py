@@ -190,7 +190,7 @@ class Choice:
         search = Stepwise(matrices, np.array([guide.target for guide in guides]), len(fixed))
         for term in range(len(models.learned) - offered):
             search.toggle(term)
-        costs = KEEP * floats([_cost(term) for term in models.learned])
+        costs = KEEP * floats([_cost(term) * models.columns.design_effect(term) for term in models.learned])
         gain = search.select(costs, room)
         kept = np.append(fixed, search.kept)
         search.select(np.where(search.kept, costs * least_strong(models.rows, scored) / KEEP, np.inf), room)

@@ -124,4 +124,5 @@ def by_relevance(state: State) -> list[int]:
         if term:
             worth[term[0].source[0][0]] += size
     ranked = np.argsort(-worth[:-1], kind="stable").tolist()
-    return [index for index in ranked if index not in state.columns.tails][:_MOST_SCREENED]
+    unsearched = {*state.columns.tails, *state.columns.design_effects}
+    return [index for index in ranked if index not in unsearched][:_MOST_SCREENED]

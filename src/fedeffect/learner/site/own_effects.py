@@ -78,7 +78,8 @@ class OwnDesign:
         found = np.ones((len(variances), len(self.found)))
         reweighed = np.square(_REWEIGHING * models.coefficients[:, list(self.reweighed)])
         chosen = np.hstack([variances[:, models.varied], reweighed, found]) * models.allowed(self._terms)
-        return 1 / np.maximum(np.hstack([chosen, variances[:, -1:]]), 1e-12)
+        chosen /= list(map(models.columns.design_effect, self._terms))
+        return 1 / np.maximum(np.column_stack([chosen, variances[:, -1] / models.design_effects]), 1e-12)
 
     @property
     def _terms(self) -> list[Term]:

@@ -145,6 +145,7 @@ def _misfits(sample: Sample, models: SharedModels, guides: Sequence[OwnFit]) -> 
     information = np.outer([total(fit.weights) for fit in guides], variances)
     chi_squares = total(np.square(scores) * models.shared[GUIDES] / (information + 1), axis=0)
     chi_squares[variances == 0] = 0.0
+    chi_squares /= floats(list(map(models.columns.design_effect, models.terms)))
     ranked = np.argsort(-chi_squares, kind="stable")[:LEADING]
     return [models.terms[place] for place in ranked if chi_squares[place] > _MISFIT]
 

@@ -220,6 +220,8 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
     """How many of `plain`, just before the tails, repeat a date for its place in the year and the week."""
     others: tuple[Outcome, ...] = ()
     """The scaling of each continuous secondary outcome."""
+    design_effects: tuple[tuple[int, int], ...] = ()
+    """Each covariate that describes a cluster, and its `Covariate.design_effect`."""
 
     @property
     def described(self) -> tuple[Number | Category, ...]:

@@ -35,6 +35,7 @@ class Profile:
     outcomes: tuple[Description, ...]  # the continuous ones, or else one that is blank
     distances: Floats  # for each of those, as `distances.histogram` counts them, with noise
     distance_noise: float  # its variance in each count
+    design_doublings: tuple[int, ...] = ()  # of each covariate's design effect, if the study has clusters
 
     @property
     def outcome(self) -> Description:
@@ -57,8 +58,10 @@ def shapes(header: Header) -> layout.Shapes:
         "distances": ("int32", (outcomes, *distances.SHAPE)),
         "distance_noise": ("float64", (1,)),
     }
+    clusters: layout.Shapes = {"design_doublings": ("uint8", (len(header.question.covariates),))}
     return {
         **(tails if outcomes else {}),
+        **(clusters if header.question.cluster and not header.dry_run else {}),
         "rows": ("int64", (2,)),
         "attrition": ("int64", (len(STEPS),)),
         "sampled": ("int64", (1,)),
@@ -88,6 +91,8 @@ def check(summary: Message) -> None:
     layout.require((np.diff(summary.arrays["quantiles"]) >= 0).all(), "its quantiles are out of order")
     if "distance_noise" in summary.arrays:
         layout.check_range(summary, "distance_noise", 0, layout.MOST_ROWS)
+    if "design_doublings" in summary.arrays:
+        layout.check_range(summary, "design_doublings", 0, layout.MOST_ROWS.bit_length())
     columns = len(summary.arrays["kinds"])
     layout.require(all(entry[0] < columns for entry in _unpack(summary)), "a level belongs to no column")
 
@@ -112,4 +117,5 @@ def read_profile(summary: Message) -> Profile:
         outcomes=tuple(columns[-len(far) :]),
         distances=far,
         distance_noise=float(arrays.get("distance_noise", [0.0])[0]),
+        design_doublings=tuple(map(int, arrays.get("design_doublings", ()))),
     )

@@ -206,7 +206,18 @@ class SharedModels:
     def _balanced(self) -> fourier.Sines:
         stream = Stream(self.problem.seed, "balance")
         drawn = self.frequencies((self.features + 1) // 2, stream)
-        return fourier.balanced(drawn, self.features, len(self.leading_numbers), stream)
+        sines = fourier.balanced(drawn, self.features, len(self.leading_numbers), stream)
+        # Quick waves in what describes a cluster would tell clusters apart, so no weights could balance them.
+        of_columns = [self.columns.design_effects.get(at, 1) for at in self.leading.tolist()]
+        return replace(sines, frequencies=sines.frequencies / np.append(of_columns, self.design_effects[:2]))
+
+    @cached_property
+    def design_effects(self) -> Floats:
+        """(models,): of each shared predictor, by the share of it that describes clusters."""
+        of_terms = floats(list(map(self.columns.design_effect, self.terms)))
+        parts = (np.square(self.coefficients) * self.mean_squares)[:, FIRST_LINE:]
+        shares = total(parts * (of_terms[FIRST_LINE:] > 1)) / np.maximum(total(parts), 1e-12)
+        return 1 + (float(of_terms.max()) - 1) * shares * shares
 
     @cached_property
     def fourier_basis(self) -> Basis:

@@ -33,6 +33,8 @@ class Covariate(msgspec.Struct, frozen=True):
     is_tail: bool | msgspec.UnsetType = msgspec.UNSET  # so that it takes no bytes in most requests
     overfit: float | msgspec.UnsetType = msgspec.UNSET
     """For a score fitted to these rows: what chance alone makes a code add to the log odds of treatment."""
+    design_effect: int | msgspec.UnsetType = msgspec.UNSET
+    """For a number that describes a cluster: how many rows tell as much of it as one independent row."""
 
 
 class Model(msgspec.Struct, frozen=True):

@@ -68,5 +68,11 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
     covariates = tuple(column.covariate() for column in encoding.columns)
     covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
     covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)
+    if effects := dict(encoding.design_effects):
+        sources = *range(len(encoding.columns)), *encoding.plain, *encoding.crowded
+        covariates = tuple(
+            msgspec.structs.replace(covariate, design_effect=effects.get(source, msgspec.UNSET))
+            for covariate, source in zip(covariates, sources, strict=True)
+        )
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return Problem(covariates, tuple(models), question.features, seed, estimand, question.trim or None)

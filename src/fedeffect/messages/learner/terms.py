@@ -96,6 +96,10 @@ class DesignColumns:
         self.tails = [index for index, (j, _) in enumerate(pairs) if covariates[j].is_tail is True]
         self.curved = [index for index in range(self.numbers) if index not in self.tails]
         """The numbers in which a map may have any shape. A tail has only its line."""
+        self.design_effects = {
+            index: effect for index, (j, _) in enumerate(pairs) if (effect := covariates[j].design_effect)
+        }
+        """Of the numbers that describe clusters. Flexible terms in those would tell the clusters apart."""
         for j, covariate in enumerate(covariates):
             pairs += [(j, BLANK)] * (covariate.blanks and not covariate.levels)
             pairs += [(j, level) for level in range(covariate.levels <= 2, covariate.levels)]
@@ -118,6 +122,10 @@ class DesignColumns:
         if index >= _FIRST_UNIT:
             return _unit_scale(index) / CODE_UNIT
         return (4 if index < self.numbers else 1) / FULL_SCALE
+
+    def design_effect(self, term: Term) -> int:
+        """By how much clusters inflate the term's chi-squared."""
+        return max((self.design_effects.get(at, 1) for atom in term for at, _ in atom.source), default=1)
 
     def is_indicator(self, source: Source) -> bool:
         return len(source) == 1 and source[0][0] >= self.numbers

@@ -4,6 +4,7 @@ journal/encoding.md gives the design. Constants that name no source are judgemen
 """
 
 import math
+import operator
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -168,7 +169,16 @@ class AgreedColumns(Struct, frozen=True):
         outcome = replace(outcome, unknown=unknown)
         seasons = [at for at in dated if isinstance(columns[at], Number) for _ in range(SEASON_TERMS)]
         extra = (*plain, *seasons, *tails)
-        return Encoding(columns, outcome, proxies, extra, self.crowded, far, len(tails), len(seasons))
+        encoding = Encoding(columns, outcome, proxies, extra, self.crowded, far, len(tails), len(seasons))
+        return replace(encoding, design_effects=_design_effects(profiles))
+
+
+def _design_effects(profiles: Sequence[Profile]) -> tuple[tuple[int, int], ...]:
+    """The sites' mean, by their rows, since the variances of their sums add up."""
+    rows = [profile.rows for profile in profiles]
+    by_covariate = zip(*(profile.design_doublings for profile in profiles), strict=True)
+    means = (sum(map(operator.lshift, rows, doublings)) // sum(rows) for doublings in by_covariate)
+    return tuple((at, mean) for at, mean in enumerate(means) if mean > 1)
 
 
 def _reaches(column: Number | Category, deviations: float) -> bool:
