@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from typing import Any
 
 import msgspec
 from msgspec import UNSET, UnsetType, structs
@@ -106,7 +107,7 @@ def _members(
     read: dict[tuple[str, str], set[str]] = defaultdict(set)  # derived columns, by section and name
     used: dict[tuple[str, str], set[str]] = defaultdict(set)  # and concept sets
     is_followed = main.follow_up or any("follow_up" in each for each in outcomes.values())
-    outcomes = {"": {}} | {name: with_its_time(base, each) for name, each in outcomes.items()}
+    outcomes = {"": {}, **{name: with_its_time(base, each) for name, each in outcomes.items()}}
     labelled = {name: _labelled(base, outcomes, each) for name, each in {"": {}, **variants}.items()}
     for outcome, of_outcome in outcomes.items():
         for variant in labelled:
@@ -153,7 +154,7 @@ def _members(
 
 def _labelled(
     base: Document, outcomes: Mapping[str, Document], variant: Document
-) -> dict[str, dict[str, object]]:
+) -> dict[str, dict[str, Any]]:
     """The variant for each outcome, with those of its labels that name something in that outcome's study.
 
     A label names the first thing that the variant redefines under it, or else the main study's.

@@ -38,4 +38,4 @@ def _excess(values: Floats, clusters: NDArray[np.intp]) -> float:
     """The design effect less 1: the correlation within clusters, times the others in a patient's cluster."""
     deviations = values - total(values) / max(len(values), 1)
     together = total(np.square(np.bincount(clusters, deviations)))
-    return float(together / max(total(deviations * deviations), 1e-9)) - 1
+    return float(together) / max(float(total(deviations * deviations)), 1e-9) - 1
