@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
+from fedeffect.data.omop import files
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from tests.omop import hospitals
 from tests.omop import records as cdm
@@ -301,3 +302,27 @@ def test_parts_may_share_records_that_the_table_repeats(tmp_path, folder, databa
     for part in (0, 1):
         rows[part::2].to_parquet(folder / f"{CONDITIONS}_{part}.parquet")
     assert cdm.compiled(folder, tmp_path, hospitals.STUDY).rows == clean.rows
+
+
+def with_midnights_in_utc(rows, zone):
+    stamped = pc.assume_timezone(rows[2].cast(pa.timestamp("us")), zone)
+    return rows.set_column(2, rows.column_names[2], stamped.cast(pa.timestamp("us", "UTC")))
+
+
+@pytest.mark.parametrize("zone", ["Europe/London", "Europe/Berlin"])
+@pytest.mark.parametrize("rows_each", [4, 10_000])
+def test_midnights_are_known_by_the_whole_column(
+    tmp_path, folder, database, clean, monkeypatch, zone, rows_each
+):
+    monkeypatch.setattr(files, "_BATCH_ROWS", 4)
+    rows = with_midnights_in_utc(database.table(CONDITIONS).sort_by("condition_start_date"), zone)
+    (folder / CONDITIONS).mkdir()
+    for start in range(0, len(rows), rows_each):
+        pq.write_table(rows[start : start + rows_each], folder / CONDITIONS / f"{start}.parquet")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
+def test_a_stated_zone_moves_no_column_of_midnights(tmp_path, folder, database, clean):
+    pq.write_table(with_midnights_in_utc(database.table(CONDITIONS), "UTC"), folder / f"{CONDITIONS}.parquet")
+    source = Source(path=str(folder), time_zone="America/New_York")
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version

@@ -312,3 +312,11 @@ def test_a_larger_study_may_lose_a_smaller_share(tmp_path):
         database.patient(person, drug, (cdm.BLEED, person % 499 + 1 + person % 360 if person % 67 else None))
     with pytest.raises(NotEstimable, match="undated records"):
         vetted(database, tmp_path)
+
+
+def test_an_end_that_stands_for_unknown_gives_way_to_the_supply_or_is_asked_about(tmp_path):
+    document, never = cdm.study(new_users={"on_treatment": {}}), 2_921_939
+    blank, filled = (spoilt("drug_exposure", lambda *row, end=end: (*row, end, 40)) for end in (None, never))
+    assert cdm.compiled(filled, tmp_path, document).version == cdm.compiled(blank, tmp_path, document).version
+    with pytest.raises(NotEstimable, match="unended records"):
+        vetted(spoilt("drug_exposure", lambda *row: (*row, never)), tmp_path, document)

@@ -192,3 +192,25 @@ def test_a_schema_that_is_half_reloaded_is_waited_for(server, tmp_path):
     execute(server, "DELETE FROM halved.condition_occurrence WHERE person_id >= 300")
     with pytest.raises(TableError, match="unfinished"):
         cohorts.compiled(design, open_policy())
+
+
+def test_a_schema_that_is_swapped_meanwhile_is_read_again(server, tmp_path, monkeypatch):
+    source = loaded(server, "live", cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.BLEED, 4)))
+    loaded(server, "staged", cdm.Database().patient(2, (cdm.TARGET, 0), (cdm.BLEED, 4)))
+    execute(server, "GRANT staged TO live")
+
+    def meanwhile(*arguments, find_patients=compiler.find_patients):
+        execute(server, "ALTER SCHEMA live RENAME TO former", "ALTER SCHEMA staged RENAME TO live")
+        return find_patients(*arguments)
+
+    with monkeypatch.context() as patched, pytest.raises(TableError, match="reloaded while it was read"):
+        patched.setattr(compiler, "find_patients", meanwhile)
+        cdm.compiled(source, tmp_path)
+    assert cdm.values(cdm.compiled(source, tmp_path), 2, "days_to_bleed") == (4,)
+
+
+def test_a_stated_zone_moves_no_column_of_midnights(server, tmp_path):
+    source = loaded(server, "western", cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.BLEED, 4)))
+    execute(server, "ALTER TABLE western.drug_exposure ALTER drug_exposure_start_date TYPE timestamptz")
+    source = replace(source, time_zone="Pacific/Honolulu")
+    assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)

@@ -2,7 +2,10 @@
 
 import filecmp
 import zipfile
+from contextlib import nullcontext
 
+import numpy as np
+import pandas as pd
 import pytest
 
 from fedeffect.data.sources.site_folder import find_sources
@@ -168,3 +171,16 @@ def test_many_empty_parts_are_not_each_compared_with_all_the_others(tmp_path, mo
     for at in range(30):
         part(tmp_path / "t" / f"{at}.parquet", 60)
     assert snapshot_of(tmp_path / "t").rows == 30 > len(compared)
+
+
+@pytest.mark.parametrize("is_narrow", [False, True])
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_a_second_export_is_known_in_any_order_and_with_any_stamp(tmp_path, is_repeat, is_narrow):
+    random = np.random.default_rng(0)
+    everyone = pd.DataFrame(random.integers(0, [60, 2, 2, 2 if is_narrow else 900], (12_000, 4)))
+    everyone.columns = ["age", "sex", "died", "lab"]
+    for day, rows in enumerate([everyone[:6000], everyone[:6300] if is_repeat else everyone[6000:]]):
+        shuffled = rows.sample(frac=1, random_state=day).assign(row=range(len(rows)), exported=day)
+        shuffled.to_parquet(tmp_path / "t", partition_cols=["sex"], index=False)
+    with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
+        assert snapshot_of(tmp_path / "t").rows == 12_000

@@ -1,6 +1,6 @@
 """Gives stored rows of an OMOP table the names and types that queries use."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -23,6 +23,9 @@ _WANTED = {
     "text": "text in the source's `encoding`",
 }
 _SETTINGS = {"day": "date_order", "number": "decimal"}
+
+Shifts = dict[str, zones.Shift]
+"""By column, for those whose dates are not the ones written."""
 
 
 class Spelling(NamedTuple):
@@ -59,28 +62,39 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
             )
 
 
-def is_moved(table: CdmTable, column: str, head: Any, spelling: Spelling, where: object) -> bool:
-    """Whether a column of dates, by its first cells, holds the midnights of a zone further east."""
-    verdict = not spelling.time_zone and zones.are_eastern_midnights(head)
-    if verdict is None:
-        fault = (
-            f"{table.name}.{column} has all its times at one hour in UTC, which is the next day's midnight "
-            "further east. Give the source the hospital's `time_zone`."
-        )
-        raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}")
-    return verdict
+def dated(table: CdmTable) -> list[str]:
+    return [field.column for field in table.fields.values() if field.kind == "day"]
+
+
+def shifts(
+    table: CdmTable, parts: Sequence[Mapping[str, zones.Stamps]], spelling: Spelling, where: object
+) -> list[Shifts]:
+    """For each part of a table. Raises `Unreadable` if only the hospital can tell."""
+    found: list[Shifts] = [{} for _ in parts]
+    for column in dated(table):
+        stamps = [part.get(column) or zones.Stamps() for part in parts]
+        for of_part, shift in zip(found, zones.shifts(stamps, bool(spelling.time_zone)), strict=True):
+            if shift == "unknown":
+                fault = (
+                    f"{table.name}.{column} has all its times at one hour in UTC, which is the next day's "
+                    "midnight further east. Give the source the hospital's `time_zone`."
+                )
+                raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}")
+            if shift:
+                of_part[column] = shift
+    return found
 
 
 def typed(
-    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, moved: Collection[str], where: object
+    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, moved: Shifts, where: object
 ) -> Any:
-    """One batch, from its columns by name. The `moved` ones hold the midnights of a zone further east."""
+    """One batch, from its columns by name."""
     rows = max(map(len, stored.values()), default=0)
     columns = {}
     for name, field in table.fields.items():
         try:
             cells = stored.get(field.column, pa.nulls(rows))
-            columns[name] = _values(field, cells, spelling, field.column in moved)
+            columns[name] = _values(field, cells, spelling, moved.get(field.column))
         except reading.UNREADABLE as error:
             fault = f"{table.name}.{field.column} {_fault(field, error)}"
             raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
@@ -96,13 +110,13 @@ def _fault(field: Field, error: Exception) -> str:
     return fault
 
 
-def _values(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any:
+def _values(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | None) -> Any:
     if cells.null_count == len(cells):
         return pa.nulls(len(cells), _TYPES[field.kind])
     if pa.types.is_dictionary(cells.type):
         cells = cells.dictionary_decode()
     if not reading.is_string(cells.type):
-        return _converted(field, cells, spelling, is_moved)
+        return _converted(field, cells, spelling, shift)
     cells = cells.cast(pa.string())
     if field.kind == "id":
         if not pc.ascii_is_decimal(cells).false_count:
@@ -111,12 +125,12 @@ def _values(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any
         return reading.as_ids(reading.blanked(cells, USUAL_BLANKS))
     coded = cells.dictionary_encode()  # so that each different cell is read once
     coded.dictionary.validate(full=True)
-    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, is_moved).take(
+    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, shift).take(
         coded.indices
     )
 
 
-def _converted(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> Any:
+def _converted(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | None) -> Any:
     """The source's codes for a blank do not apply to ids: 999 may be a patient's number."""
     if field.kind == "id":
         return reading.as_ids(cells)
@@ -129,8 +143,8 @@ def _converted(field: Field, cells: Any, spelling: Spelling, is_moved: bool) -> 
             as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
         )
     dates = reading.as_dates(cells, spelling.date_order)
-    if spelling.time_zone:
+    if shift == "zone" and spelling.time_zone:
         dates = zones.in_zone(dates, cells, spelling.time_zone)
-    days = datetimes.as_days(pc.add(dates, datetimes.FURTHEST_EAST) if is_moved else dates)
+    days = datetimes.as_days(pc.add(dates, datetimes.FURTHEST_EAST) if shift == "east" else dates)
     blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
     return pc.if_else(pc.is_in(days, blanks), None, days)

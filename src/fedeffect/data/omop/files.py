@@ -20,7 +20,7 @@ from fedeffect.data.omop.engine import Engine, quoted
 from fedeffect.data.omop.exports import is_repeated
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among, Store
-from fedeffect.data.sources import cells, datetimes, delimited, folders
+from fedeffect.data.sources import cells, datetimes, delimited, folders, zones
 from fedeffect.data.sources.files import Stamp, stamp
 from fedeffect.data.sources.readers import open_parquet, parquet_batches
 from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
@@ -61,16 +61,14 @@ class Part:
 
     @cached_property
     def has_rows(self) -> bool:
-        return bool(self._head())
+        return any(len(column) for batch in self._stored() for column in batch.values())
 
     @cached_property
     def plain_types(self) -> str | None:
         """Its columns' types, if a bare cast reads every value as `fields` does."""
-        if is_text(self.path) or self._keys or self._spelling.missing or self._moved:
+        if is_text(self.path) or self._keys or self._spelling.missing:
             return None
         types = {name: column.type for name, column in next(self._stored()).items()}
-        if self._spelling.time_zone and any(getattr(stored, "tz", None) for stored in types.values()):
-            return None
         kinds = {field.column: field.kind for field in self._table.fields.values()}
         doubted = [name for name, stored in types.items() if not _is_exact(kinds[name], stored)]
         if not all(kinds[name] == "id" and _is_exact("number", types[name]) for name in doubted):
@@ -84,22 +82,21 @@ class Part:
             return None
         return str(sorted(types.items()))
 
-    def batches(self) -> Iterator[Any]:
+    def batches(self, shifts: fields.Shifts) -> Iterator[Any]:
         """At least one."""
         for batch in self._stored():
-            yield fields.typed(self._table, batch, self._spelling, self._moved, self.path)
+            yield fields.typed(self._table, batch, self._spelling, shifts, self.path)
 
     @cached_property
-    def _moved(self) -> frozenset[str]:
-        dated = {field.column for field in self._table.fields.values() if field.kind == "day"}
-        return frozenset(
-            name
-            for name, head in self._head().items()
-            if name in dated and fields.is_moved(self._table, name, head, self._spelling, self.path)
-        )
-
-    def _head(self) -> dict[str, Any]:
-        return next((batch for batch in self._stored() if any(map(len, batch.values()))), {})
+    def stamps(self) -> dict[str, zones.Stamps]:
+        """From all its rows, since the first may lie in one season."""
+        found = {name: zones.Stamps() for name in fields.dated(self._table) if name in self.columns}
+        for batch in self._stored():
+            for name in (name for name in found if not found[name].is_settled):
+                found[name].add(batch[name])
+            if all(each.is_settled for each in found.values()):
+                break
+        return found
 
     def _stored(self) -> Iterator[dict[str, Any]]:
         """Batches of the wanted columns, as they are stored. The first has no rows."""
@@ -171,6 +168,7 @@ class FileStore:
         self._source = source
         self._found: dict[str, list[Part]] = {}
         self._views: dict[str, str] = {}
+        self._shifts: dict[Path, fields.Shifts] = {}
 
     def has(self, table: cdm.CdmTable) -> bool:
         return table.name in self._files
@@ -190,14 +188,26 @@ class FileStore:
         return any(part.has_rows for part in self._parts(table))
 
     def is_columnar(self, table: cdm.CdmTable) -> bool:
-        return all(part.plain_types for part in self._parts(table))
+        return all(self._plain_types(table, part) for part in self._parts(table))
 
     def parts(self, table: cdm.CdmTable) -> Parts:
         return {part.identity: part.size for part in self._parts(table)}
 
     def only(self, table: cdm.CdmTable, parts: Collection[Hashable]) -> Store:
         files = [part.path for part in self._parts(table) if part.identity in parts]
-        return FileStore(self._engine, {table.name: files}, self._source)
+        store = FileStore(self._engine, {table.name: files}, self._source)
+        store._shifts = {file: self._shifts_of(table, file) for file in files}
+        return store
+
+    def _shifts_of(self, table: cdm.CdmTable, file: Path) -> fields.Shifts:
+        if file not in self._shifts:
+            stamps = [part.stamps for part in self._parts(table)]
+            found = fields.shifts(table, stamps, fields.Spelling.of(self._source), self._source.path)
+            self._shifts.update(zip(self._files[table.name], found, strict=True))
+        return self._shifts[file]
+
+    def _plain_types(self, table: cdm.CdmTable, part: Part) -> str | None:
+        return None if self._shifts_of(table, part.path) else part.plain_types
 
     def _check_one_export(self, table: cdm.CdmTable, view: str) -> None:
         """If there are two, the oldest or the newest file is mostly repeated by others."""
@@ -230,7 +240,7 @@ class FileStore:
         """Only files of the same types are scanned together, or the engine would cast one to another's."""
         alike: dict[str | None, list[Part]] = {}
         for part in self._parts(table):
-            alike.setdefault(part.plain_types, []).append(part)
+            alike.setdefault(self._plain_types(table, part), []).append(part)
         if others := alike.pop(None, None):
             yield _scan([self._copied(others, view)])
         for parts in alike.values():
@@ -244,7 +254,7 @@ class FileStore:
 
     def _copied(self, parts: Sequence[Part], name: str) -> Path:
         copy = self._engine.folder() / name
-        batches = (batch for part in parts for batch in part.batches())
+        batches = (batch for part in parts for batch in part.batches(self._shifts[part.path]))
         with pq.ParquetWriter(copy, next(batches).schema, use_dictionary=False) as writer:
             for batch in batches:
                 writer.write_table(batch)

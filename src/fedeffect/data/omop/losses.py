@@ -11,17 +11,18 @@ from typing import NamedTuple
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import Outage
 from fedeffect.data.omop.patients import EXPOSED
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.data.sources.source import LossKind
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import Home, Loss
+from fedeffect.study.omop.events import DOMAINS, Home, Loss
 
-_DECIDING, _ADJUSTING, _RESULTS = 0.02, 0.1, 0.5
-"""The most that may be lost: of what decides an outcome, an arm or follow-up, of anything else, and of tests'
-coded results, which sound tables often lack. journal/seeing-and-counting.md has the reasons."""
+_DECIDING, _ADJUSTING, _MOST = 0.02, 0.1, 0.5
+"""The most that may be lost: of what decides an outcome, an arm or follow-up, of anything else, and of
+coded results and ends, which sound tables often lack. journal/seeing-and-counting.md has the reasons."""
 _MOST_MOVED = 0.5  # standard errors of a risk, at which its interval covers 92%
 _SOON_DAYS = (30, 180)
 _ARMS = "(SELECT person, treated FROM starts WHERE treated IS NOT NULL)"
@@ -37,6 +38,7 @@ _CAUSES: Mapping[str, str] = {
     "early deaths": "many deaths are dated long before the patient's treatment or entry event",
     "faulty periods": "many observation periods have no start, or end before they start",
     "absent periods": "many patients have no observation period",
+    "unended records": "many of its records end on a date that stands for unknown, and would last for ever",
     "absent tables": "other sites have many of its records in {}, which is absent or empty here",
     "shared ids": "many rows of the table person share a person_id, but not a year of birth",
 }
@@ -69,6 +71,7 @@ def count_losses(
     for each in (
         *_of_records(design, resolved),
         *_undated_in_arms(engine, tables, design, resolved),
+        *_unended(engine, design),
         *_of_deaths(engine, design, resolved),
         *_of_people(engine),
     ):
@@ -136,7 +139,7 @@ def _of_records(design: Design, resolved: Resolved) -> Iterator[Lost]:
         like = resolved.tallies[other] if len(resolved.members[other]) else resolved.deaths
         yield Lost("records of nobody", name, _unjoined(tally, like), tally.patients)
         if design.concepts[name].results:
-            yield Lost("blank results", name, tally.resultless, tally.patients, _RESULTS)
+            yield Lost("blank results", name, tally.resultless, tally.patients, _MOST)
 
 
 def _undated_in_arms(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Iterator[Lost]:
@@ -153,6 +156,21 @@ def _undated_in_arms(engine: Engine, tables: Tables, design: Design, resolved: R
     ) GROUP BY place, treated ORDER BY place, treated"""
     for place, undated, patients in engine.rows(query, places=design.places(names)) if read else ():
         yield Lost("undated records", [*design.concepts][place], undated, patients)
+
+
+def _unended(engine: Engine, design: Design) -> Iterator[Lost]:
+    """Some may truly be going on, but hardly most, nor a visit that another has followed."""
+    for place, patients, unended, superseded in engine.rows(
+        f"""SELECT place, count(*), count(opened), count(*) FILTER (is_visit AND opened < latest) FROM (
+            SELECT place, min(day) FILTER (last_day >= {cdm.NEVER}) AS opened, max(day) AS latest,
+                bool_and(domain = $visit) AS is_visit
+            FROM matches SEMI JOIN starts USING (person) WHERE {in_sets(design, design.lasting)}
+            GROUP BY place, person
+        ) GROUP BY place ORDER BY place""",
+        visit=DOMAINS.index("visit"),
+    ):
+        yield Lost("unended records", [*design.concepts][place], unended, patients, _MOST)
+        yield Lost("unended records", [*design.concepts][place], superseded, patients)
 
 
 def _unjoined(tally: Tally, like: Tally) -> float:

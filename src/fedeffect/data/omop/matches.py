@@ -13,8 +13,9 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 
 _LAST_DAYS: dict[Domain, str] = {
-    "drug": """CASE WHEN last_day >= day THEN last_day
-        WHEN supply > 0 AND supply < 1e9 THEN day + ceil(supply)::BIGINT - 1 ELSE day END""",
+    "drug": f"""CASE WHEN last_day >= day AND last_day < {cdm.NEVER} THEN last_day
+        WHEN supply > 0 AND supply < 1e9 THEN day + ceil(supply)::BIGINT - 1
+        ELSE greatest(day, last_day) END""",
     "visit": "greatest(day, last_day)",
 }
 

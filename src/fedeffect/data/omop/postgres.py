@@ -1,15 +1,16 @@
 """OMOP tables in a PostgreSQL schema. One read-only transaction copies just the rows that a query needs."""
 
 from collections.abc import Collection, Hashable
+from functools import partial
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from fedeffect.data.omop import cdm, fields, sources
-from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.engine import Engine, quoted
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among
-from fedeffect.data.sources import datetimes
+from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, TableError
 
 _CATALOGUE = """
@@ -29,11 +30,11 @@ class _Column(NamedTuple):
     name: str  # quoted
     kind: str
 
-    @property
-    def copied(self) -> str:
-        """How the server gives it. An instant is read on the server's clock."""
+    def copied(self, zone: str | None) -> str:
+        """How the server gives it. An instant is read on that zone's clock, or else on the server's."""
         if self.kind in _DATED:
-            return f"({datetimes.WITHIN_TIME.format(self.name)})::timestamp"
+            clock = f" AT TIME ZONE {quoted(zone)}" if zone else "::timestamp"
+            return f"({datetimes.WITHIN_TIME.format(self.name)}){clock}"
         return (
             f"{self.name}::{'int8' if self.kind in _WHOLE else self.kind if self.kind in _FLOATS else 'text'}"
         )
@@ -46,13 +47,11 @@ class SchemaStore:
         self._spelling = fields.Spelling.of(source)
         self.looked_at: set[str] = set()
         self._names: dict[str, str] = {}
+        self._shifts: dict[str, fields.Shifts] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
         cursor.execute("SET LOCAL DateStyle = ISO")
         self.state = sources.schema_state(cursor, source)
         self._moment = source.postgres, source.schema, self._spelling, self.state or object()
-        if source.time_zone:
-            cursor.execute("SELECT set_config('TimeZone', $1, true)", (source.time_zone,))
-            cursor.fetchall()
         assert source.schema is not None
         self._list(source.schema, [table for table in cdm.TABLES if not table.is_vocabulary])
         self._list(
@@ -80,8 +79,9 @@ class SchemaStore:
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
         read = [field.column for field in table.fields.values() if field.column in self.columns(table)[0]]
-        moved = [name for name in read if self._is_moved(table, columns[name])]
-        selected = [f"{columns[name].copied} AS {name}" for name in read] or ["1 AS one"]
+        moved = self._shifts_of(table)
+        clocks = {name: self._spelling.time_zone for name in moved if moved[name] == "zone"}
+        selected = [f"{columns[name].copied(clocks.get(name))} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
         if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
             query += f" WHERE {key.name} IN (SELECT unnest({self._array(among, key)}))"
@@ -105,15 +105,27 @@ class SchemaStore:
         [(listed,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({ids})")
         return f"'{{{listed or ''}}}'::{'int8' if key.kind in _WHOLE else 'numeric'}[]"
 
-    def _is_moved(self, table: cdm.CdmTable, column: _Column) -> bool:
-        if column.kind != "timestamptz":
-            return False
-        query = f"SELECT {column.name}::text AS head FROM {self._names[table.name]} LIMIT {_HEAD_ROWS}"
-        self._engine.watched(lambda: self._cursor.execute(query), self._cursor.adbc_cancel)
-        head = self._cursor.fetch_arrow_table()["head"].combine_chunks()
-        return fields.is_moved(
-            table, column.name.strip('"').lower(), head, self._spelling, self._names[table.name]
-        )
+    def _shifts_of(self, table: cdm.CdmTable) -> fields.Shifts:
+        if table.name not in self._shifts:
+            name, columns = self._names[table.name], self._columns[table.name]
+            stamps = {
+                key: self._stamps(name, column)
+                for key, column in columns.items()
+                if key in fields.dated(table) and column.kind == "timestamptz"
+            }
+            [self._shifts[table.name]] = fields.shifts(table, [stamps], self._spelling, name)
+        return self._shifts[table.name]
+
+    def _stamps(self, table: str, column: _Column) -> zones.Stamps:
+        """The first rows may settle it. If not, they may lie in one season."""
+        stamps = zones.Stamps()
+        for rows in (f"(SELECT {column.name} FROM {table} LIMIT {_HEAD_ROWS}) head", table):
+            if not stamps.is_settled:
+                distinct = f"SELECT DISTINCT {column.name} AS cell FROM {rows} LIMIT {_HEAD_ROWS}"
+                query = f"SELECT cell::text FROM ({distinct}) cells"
+                self._engine.watched(partial(self._cursor.execute, query), self._cursor.adbc_cancel)
+                stamps.add(self._cursor.fetch_arrow_table()["cell"].combine_chunks())
+        return stamps
 
     def has_rows(self, table: cdm.CdmTable) -> bool:
         self.looked_at.add(table.name)

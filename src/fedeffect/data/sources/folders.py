@@ -8,7 +8,6 @@ import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
-from typing import Any
 from urllib.parse import unquote
 
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, TableError, Unreadable, is_text
@@ -20,7 +19,7 @@ COPY_MARK = re.compile(
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
 _SAMPLE_ROWS, _ENDING_BYTES = 4096, 1 << 16
 _RUN = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
-_MOST_COMPARED, _SAMPLE_COLUMNS, _LEAST_SHARED = 4, 32, 20  # partitions, columns and rows; judgements
+_MOST_COMPARED = 4  # partitions; a judgement
 _FINISHED = "_SUCCESS"
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
@@ -76,48 +75,18 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
 
 def _check_runs(files: Sequence[Path]) -> None:
     """pandas and Spark name each run's files afresh, so a second export lands beside the first."""
-    runs: dict[Path, dict[str, Path]] = {}
-    for file in files:
+    from fedeffect.data.sources.exports import share_rows
+
+    runs: dict[Path, dict[str, list[Path]]] = {}
+    for file in sorted(files, key=os.path.getmtime):
         if (run := _RUN.search(file.name)) and not is_text(file):
-            runs.setdefault(file.parent, {}).setdefault(run[0], file)
-    shared = (sorted(each.values(), key=os.path.getmtime) for each in runs.values() if len(each) > 1)
-    for *_, earlier, later in islice(shared, _MOST_COMPARED):
-        if _share_rows(earlier, later):
+            runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
+    for *earlier, later in islice((each.values() for each in runs.values() if len(each) > 1), _MOST_COMPARED):
+        if share_rows(earlier[-1], later) or (len(earlier) > 1 and share_rows(earlier[0], later)):
             raise Unreadable(
-                f"{later} repeats most of the rows of {earlier.name}, as when a table is exported twice to "
-                "one folder. Empty the folder, and export it once."
+                f"{later[0]} repeats most of the rows of an older file beside it, as when a table is "
+                "exported twice to one folder. Empty the folder, and export it once."
             )
-
-
-def _share_rows(file: Path, other: Path) -> bool:
-    """Whether most of one's first rows are among the other's."""
-    try:
-        some, others = _varied_rows(file), _varied_rows(other)
-    except (ValueError, EOFError):  # which its reader will explain
-        return False
-    return len(some & others) > max(min(len(some), len(others)) / 2, _LEAST_SHARED)
-
-
-def _varied_rows(file: Path) -> set[str]:
-    """Its first rows, unless they repeat one another so often that two files could share them by chance."""
-    import pyarrow.parquet as pq
-
-    if is_text(file):
-        rows = [*map(repr, _first_lines(file))]
-    else:
-        with pq.ParquetFile(file) as parquet:
-            batches = parquet.iter_batches(_SAMPLE_ROWS, columns=parquet.schema_arrow.names[:_SAMPLE_COLUMNS])
-            rows = [
-                repr(row)
-                for batch in islice(batches, 1)
-                for row in zip(*map(_raw, batch.columns), strict=True)
-            ]
-    return {*rows} if len({*rows}) > 0.9 * len(rows) else set()
-
-
-def _raw(cells: Any) -> list[object]:
-    """Through NumPy, which unlike Python can hold any date."""
-    return list(cells.to_numpy(zero_copy_only=False).tolist())
 
 
 def _ending(file: Path) -> tuple[int, int]:

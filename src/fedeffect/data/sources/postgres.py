@@ -37,13 +37,16 @@ _DIGITS = "CASE WHEN {0} = trunc({0}) THEN trunc({0})::text ELSE (" + _DOUBLE + 
 _AS_CODES = {"numeric": _DIGITS, "timestamptz": f"({WITHIN_TIME})::timestamp"}
 _REPLACED = """
     SELECT count(*) FROM pg_locks LEFT JOIN pg_class ON pg_class.oid = relation
+        LEFT JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (
         pg_class.oid IS NULL OR (relfilenode <> 0 AND relfilenode <> pg_relation_filenode(relation))
-        OR relname <> (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2]
+        OR ARRAY[nspname, relname]::text[]
+            <> (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names
     )"""
 """The tables that this transaction has read, and that are not those of its snapshot.
 
-A table is locked only when it is first read. One that was truncated or swapped before then looks empty.
+A table is locked only when it is first read. One that was truncated or swapped before then looks empty,
+and one whose schema was swapped is of another release.
 """
 _HASH = "hashtextextended(ROW(q.*)::text, 0)"
 

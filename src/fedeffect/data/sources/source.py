@@ -26,6 +26,7 @@ LossKind = Literal[
     "faulty periods",
     "absent periods",
     "shared ids",
+    "unended records",
     "absent tables",
     "repeated parts",
 ]

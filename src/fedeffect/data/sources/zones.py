@@ -1,22 +1,30 @@
 """The time zones that stored dates state."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, time
-from typing import Any
+from functools import cache
+from typing import Any, Literal
 from zoneinfo import ZoneInfo, available_timezones
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes
 from fedeffect.data.sources.cells import UNREADABLE, as_dates, is_string
 from fedeffect.data.sources.texts import as_text
+from fedeffect.support.caching import cached_property
 
 _OFFSET = r"(?P<sign>[-+])(?P<hours>\d\d):?(?P<minutes>\d\d)?$"
 _MINUTE = 60_000_000
+_DAY = 1440 * _MINUTE
 _FEWEST_DATES = 5  # that could not share an hour by chance
+_MOST_HOURS = 4  # in UTC, at which one zone's midnights have fallen
+
+Shift = Literal["east", "zone", "unknown"]
+"""Why a column's dates are not those written: they are eastern midnights, or instants for a stated zone."""
 
 
 def offsets(cells: Any) -> Any:
@@ -46,7 +54,7 @@ class ClockTally:
     """A column of midnights holds dates, whatever zone it states."""
 
     def add(self, dates: Any, stored: Any) -> None:
-        self.has_times |= bool((dates.drop_null().view(pa.int64()).to_numpy() % (1440 * _MINUTE)).any())
+        self.has_times |= bool((dates.drop_null().view(pa.int64()).to_numpy() % _DAY).any())
         self.stated.update(pc.unique(offsets(stored).filter(dates.is_valid())).drop_null().to_pylist())
 
 
@@ -62,25 +70,80 @@ def in_zone(dates: Any, stored: Any, zone: str) -> Any:
     return pc.coalesce(datetimes.from_typed(pc.subtract(dates, ahead).view(pa.timestamp("us", zone))), dates)
 
 
-def are_eastern_midnights(stored: Any) -> bool | None:
+@dataclass
+class Stamps:
+    """The cells that state a zone, in one part of a column of dates."""
+
+    in_utc: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))  # each instant once
+    has_times: bool = False
+    is_settled: bool = False
+    """Whether further cells could tell nothing more."""
+
+    def add(self, stored: Any) -> None:
+        stored = stored.dictionary_decode() if pa.types.is_dictionary(stored.type) else stored
+        stored = pc.unique(stored.cast(pa.string())) if is_string(stored.type) else stored
+        ahead = offsets(stored)
+        if ahead.null_count == len(ahead):
+            if is_string(stored.type):
+                self.is_settled = pc.match_substring_regex(as_text(stored), r"20\d\d").true_count > 1
+            else:
+                self.is_settled = not getattr(stored.type, "tz", None)
+            return
+        try:
+            ticks = as_dates(stored.filter(ahead.is_valid()), None).view(pa.int64()).to_numpy()
+        except UNREADABLE:  # which its reader will explain
+            return
+        self.has_times |= bool((ticks % _DAY).any())
+        is_ordinary = (ticks > 0) & (ticks < 2**31 * 1_000_000)  # and does not stand for never
+        self.in_utc = np.union1d(self.in_utc, ticks[is_ordinary & (ahead.drop_null().to_numpy() == 0)])
+        hours, firsts = np.unique(self.in_utc % _DAY, return_index=True)
+        if len(hours) > _MOST_HOURS:
+            self.in_utc, self.is_settled = self.in_utc[firsts[: _MOST_HOURS + 1]], True
+
+    @cached_property
+    def are_eastern(self) -> bool | None:
+        return _are_eastern_midnights(self.in_utc)
+
+
+def shifts(parts: Sequence[Stamps], has_zone: bool) -> list[Shift | None]:
+    """For each part of a column. One that cannot tell by itself, as a day's file cannot, goes by the rest.
+
+    Midnights on their own clock are dates, whatever the hospital's zone.
+    """
+    if has_zone:
+        any_times = any(part.has_times for part in parts)
+        return [
+            "zone" if part.has_times or (any_times and len(part.in_utc) < _FEWEST_DATES) else None
+            for part in parts
+        ]
+    of_the_rest: bool | None = False
+    if doubtful := [part.in_utc for part in parts if part.are_eastern is None]:
+        ticks = np.unique(np.concatenate(doubtful))
+        of_the_rest = _are_eastern_midnights(ticks)
+        of_all = _are_eastern_midnights(np.unique(np.concatenate([part.in_utc for part in parts])))
+        if of_the_rest is None and (of_all or len(ticks) < _FEWEST_DATES):
+            of_the_rest = of_all
+    verdicts = (of_the_rest if part.are_eastern is None else part.are_eastern for part in parts)
+    return ["unknown" if each is None else "east" if each else None for each in verdicts]
+
+
+def _are_eastern_midnights(ticks: NDArray[np.int64]) -> bool | None:
     """Whether they are the midnights of a zone to the east, saved in UTC. None if they may be.
 
     Spark saves Berlin's so, at 22:00 or 23:00 on the day before. Only summer time tells such midnights from
     dates that were all given one hour.
     """
-    try:
-        in_utc = as_dates(stored.filter(pc.equal(offsets(stored), 0)), None)
-    except UNREADABLE:
-        return False
-    ticks = np.unique(in_utc.view(pa.int64()).to_numpy())
-    ticks = ticks[(ticks > 0) & (ticks < 2**31 * 1_000_000)]  # which leaves out dates that stand for never
-    minutes = np.unique(-ticks % (1440 * _MINUTE)) / _MINUTE
-    if len(ticks) < _FEWEST_DATES or len(minutes) > 4 or not 0 < minutes[-1] <= 13 * 60:
+    minutes = np.unique(-ticks % _DAY) / _MINUTE
+    if not 0 < len(minutes) <= _MOST_HOURS or not 0 < minutes[-1] <= 13 * 60:
         return False
     if minutes.tolist() == [12 * 60]:  # the usual way to keep a date in every zone
         return False
     moments = [datetime.fromtimestamp(tick // 1_000_000, UTC) for tick in ticks.tolist()]
-    for zone in map(ZoneInfo, available_timezones()):
-        if all(moment.astimezone(zone).time() == time() for moment in moments):
-            return True if len(minutes) > 1 else None
-    return False
+    if not any(all(moment.astimezone(zone).time() == time() for moment in moments) for zone in _zones()):
+        return False
+    return True if len(minutes) > 1 and len(ticks) >= _FEWEST_DATES else None
+
+
+@cache
+def _zones() -> list[ZoneInfo]:
+    return [*map(ZoneInfo, available_timezones())]
