@@ -326,3 +326,31 @@ def test_a_stated_zone_moves_no_column_of_midnights(tmp_path, folder, database, 
     pq.write_table(with_midnights_in_utc(database.table(CONDITIONS), "UTC"), folder / f"{CONDITIONS}.parquet")
     source = Source(path=str(folder), time_zone="America/New_York")
     assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
+
+
+def test_a_column_of_few_dates_goes_by_the_other_tables(tmp_path, folder, database):
+    rows = with_midnights_in_utc(database.table(CONDITIONS), "Europe/Berlin")
+    pq.write_table(rows, folder / f"{CONDITIONS}.parquet")
+    drugs = with_midnights_in_utc(database.table("drug_exposure")[:1], "Europe/Berlin")
+    versions = set()
+    for saved in (drugs, database.table("drug_exposure")[:1]):
+        pq.write_table(saved, folder / "drug_exposure.parquet")
+        versions.add(cdm.compiled(folder, tmp_path, hospitals.STUDY).version)
+    assert len(versions) == 1
+
+
+@pytest.mark.parametrize("ending", ["_new.csv", "_old_town.csv", "_2.csv.zip"])
+def test_no_part_is_passed_over_for_its_name_or_packing(tmp_path, database, ending):
+    folder = database.write(tmp_path / "cdm")
+    database.table(CONDITIONS).to_pandas().to_csv(folder / (CONDITIONS + ending))
+    with pytest.raises(Unreadable, match=ending):
+        cdm.compiled(folder, tmp_path)
+
+
+def test_the_settings_reach_ids_but_not_athena_s_files(tmp_path, database, clean):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    database.table("measurement").to_pandas().to_csv(folder / "measurement.csv", na_rep="None")
+    concepts = database.table("concept").to_pandas().replace(f"Concept {cdm.NAIL}", "\u201cNail\u201d")
+    concepts.to_csv(folder / "concept.csv", sep="\t", index=False)
+    source = Source(path=str(folder), missing=("None",), encoding="cp1252")
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version

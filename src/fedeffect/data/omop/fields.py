@@ -1,6 +1,6 @@
 """Gives stored rows of an OMOP table the names and types that queries use."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -12,6 +12,7 @@ from fedeffect.data.sources import cells as reading
 from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, Unreadable
 from fedeffect.data.sources.texts import as_text
+from fedeffect.study.codes import is_numeral
 from fedeffect.study.table import USUAL_BLANKS
 
 SQL_TYPES = {"id": "BIGINT", "day": "INTEGER", "number": "DOUBLE", "text": "VARCHAR"}
@@ -67,13 +68,20 @@ def dated(table: CdmTable) -> list[str]:
 
 
 def shifts(
-    table: CdmTable, parts: Sequence[Mapping[str, zones.Stamps]], spelling: Spelling, where: object
+    table: CdmTable,
+    parts: Sequence[Mapping[str, zones.Stamps]],
+    elsewhere: Callable[[], Iterable[zones.Stamps]],
+    spelling: Spelling,
+    where: object,
 ) -> list[Shifts]:
-    """For each part of a table. Raises `Unreadable` if only the hospital can tell."""
+    """For each part of a table. Raises `Unreadable` if neither it nor the columns `elsewhere` can tell."""
     found: list[Shifts] = [{} for _ in parts]
     for column in dated(table):
         stamps = [part.get(column) or zones.Stamps() for part in parts]
-        for of_part, shift in zip(found, zones.shifts(stamps, bool(spelling.time_zone)), strict=True):
+        verdicts = zones.shifts(stamps, bool(spelling.time_zone))
+        if "unknown" in verdicts:
+            verdicts = zones.shifts([*stamps, *(each for each in elsewhere() if each.has_times)], False)
+        for of_part, shift in zip(found, verdicts, strict=False):
             if shift == "unknown":
                 fault = (
                     f"{table.name}.{column} has all its times at one hour in UTC, which is the next day's "
@@ -122,7 +130,8 @@ def _values(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | N
         if not pc.ascii_is_decimal(cells).false_count:
             with suppress(pa.ArrowInvalid):
                 return cells.cast(pa.int64())
-        return reading.as_ids(reading.blanked(cells, USUAL_BLANKS))
+        words = (each for each in spelling.missing if not is_numeral(each))
+        return reading.as_ids(reading.blanked(cells, [*USUAL_BLANKS, *words]))
     coded = cells.dictionary_encode()  # so that each different cell is read once
     coded.dictionary.validate(full=True)
     return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, shift).take(

@@ -120,13 +120,13 @@ class Part:
             raise TableError(f"Cannot read {self.path}. It may be unfinished.", str(error)) from None
 
     def _text(self) -> Iterator[Any]:
-        """Athena's vocabulary files have tabs, and quote nothing."""
+        """Athena's vocabulary files are in UTF-8, have tabs, and quote nothing."""
         spelling = self._spelling
         source = Source(
             encoding=spelling.encoding, separator=spelling.separator, skip_lines=spelling.skip_lines
         )
-        if is_bare := self._table.is_vocabulary and delimited.begins_bare(self.path, source):
-            source = Source(encoding=spelling.encoding, separator="\t")
+        if is_bare := self._table.is_vocabulary and delimited.begins_bare(self.path):
+            source = Source(separator="\t")
         return delimited.read_cells(
             self.path, source, False, self._wanted, is_bare=is_bare, is_all_read=False
         )
@@ -202,9 +202,16 @@ class FileStore:
     def _shifts_of(self, table: cdm.CdmTable, file: Path) -> fields.Shifts:
         if file not in self._shifts:
             stamps = [part.stamps for part in self._parts(table)]
-            found = fields.shifts(table, stamps, fields.Spelling.of(self._source), self._source.path)
+            found = fields.shifts(
+                table, stamps, self._all_stamps, fields.Spelling.of(self._source), self._source.path
+            )
             self._shifts.update(zip(self._files[table.name], found, strict=True))
         return self._shifts[file]
+
+    def _all_stamps(self) -> Iterator[zones.Stamps]:
+        for table in filter(self.has, cdm.TABLES):
+            for part in self._parts(table):
+                yield from part.stamps.values()
 
     def _plain_types(self, table: cdm.CdmTable, part: Part) -> str | None:
         return None if self._shifts_of(table, part.path) else part.plain_types

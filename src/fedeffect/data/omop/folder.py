@@ -13,6 +13,7 @@ _SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", 
 _NAMES = {table.name: table for table in cdm.TABLES}
 _NAMED = re.compile(f"({'|'.join(sorted(_NAMES, reverse=True))})(?![a-z])(.*)")
 _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  # macOS names a copy "x 2"
+_ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
 
 
@@ -52,10 +53,16 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     places = own + _numbered({path: endings[path] for path in readable}, own)
     for path in sorted(endings.keys() - {*places}):
         if path not in readable:
-            is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path])
+            stem, *packing = re.split(r"\.(?=[a-z]|7z)", endings[path])
+            is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path]) or (
+                _ARCHIVES.intersection(packing[-1:])
+                and _NUMBERED.fullmatch(stem)
+                and not _DATED.search(stem)
+                and stem not in map(endings.get, places)
+            )
             if is_piece or (not places and endings[path].startswith(".")):
                 raise Unreadable(f"{path} cannot be read as the table {name}. Save it as Parquet or CSV.")
-        elif not (places and (_NAMES[name].is_vocabulary or folders.COPY_MARK.search(endings[path]))):
+        elif not (places and (_NAMES[name].is_vocabulary or _is_marked_old(endings[path]))):
             _check_other(name, path, tuple(map(stamp, _within(path)[:1])))
     files = []
     for path in places:
@@ -65,6 +72,12 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     if files != own:
         _check(folder, tuple(map(stamp, places)), tuple(map(stamp, files)))
     return files
+
+
+def _is_marked_old(ending: str) -> bool:
+    """Not so `_old_town`, nor `_new`, which may hold further records."""
+    rest = folders.COPY_MARK.sub("", ending)
+    return rest != ending and "new" not in ending and not re.search("[a-z]", rest)
 
 
 def _numbered(endings: dict[Path, str], own: list[Path]) -> list[Path]:

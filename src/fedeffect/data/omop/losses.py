@@ -39,7 +39,7 @@ _CAUSES: Mapping[str, str] = {
     "faulty periods": "many observation periods have no start, or end before they start",
     "absent periods": "many patients have no observation period",
     "unended records": "many of its records end on a date that stands for unknown, and would last for ever",
-    "absent tables": "other sites have many of its records in {}, which is absent or empty here",
+    "absent tables": "other sites have many of its records in {0}, and it has no table {0}, or an empty one",
     "shared ids": "many rows of the table person share a person_id, but not a year of birth",
 }
 

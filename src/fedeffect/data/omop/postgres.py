@@ -1,6 +1,6 @@
 """OMOP tables in a PostgreSQL schema. One read-only transaction copies just the rows that a query needs."""
 
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -47,7 +47,7 @@ class SchemaStore:
         self._spelling = fields.Spelling.of(source)
         self.looked_at: set[str] = set()
         self._names: dict[str, str] = {}
-        self._shifts: dict[str, fields.Shifts] = {}
+        self._stamped: dict[str, dict[str, zones.Stamps]] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
         cursor.execute("SET LOCAL DateStyle = ISO")
         self.state = sources.schema_state(cursor, source)
@@ -79,7 +79,9 @@ class SchemaStore:
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
         read = [field.column for field in table.fields.values() if field.column in self.columns(table)[0]]
-        moved = self._shifts_of(table)
+        [moved] = fields.shifts(
+            table, [self._stamps_of(table)], self._all_stamps, self._spelling, self._names[table.name]
+        )
         clocks = {name: self._spelling.time_zone for name in moved if moved[name] == "zone"}
         selected = [f"{columns[name].copied(clocks.get(name))} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
@@ -105,16 +107,18 @@ class SchemaStore:
         [(listed,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({ids})")
         return f"'{{{listed or ''}}}'::{'int8' if key.kind in _WHOLE else 'numeric'}[]"
 
-    def _shifts_of(self, table: cdm.CdmTable) -> fields.Shifts:
-        if table.name not in self._shifts:
-            name, columns = self._names[table.name], self._columns[table.name]
-            stamps = {
-                key: self._stamps(name, column)
-                for key, column in columns.items()
-                if key in fields.dated(table) and column.kind == "timestamptz"
+    def _stamps_of(self, table: cdm.CdmTable) -> dict[str, zones.Stamps]:
+        if table.name not in self._stamped:
+            self._stamped[table.name] = {
+                name: self._stamps(self._names[table.name], column)
+                for name, column in self._columns[table.name].items()
+                if name in fields.dated(table) and column.kind == "timestamptz"
             }
-            [self._shifts[table.name]] = fields.shifts(table, [stamps], self._spelling, name)
-        return self._shifts[table.name]
+        return self._stamped[table.name]
+
+    def _all_stamps(self) -> Iterator[zones.Stamps]:
+        for table in filter(self.has, cdm.TABLES):
+            yield from self._stamps_of(table).values()
 
     def _stamps(self, table: str, column: _Column) -> zones.Stamps:
         """The first rows may settle it. If not, they may lie in one season."""

@@ -121,10 +121,10 @@ def read_cells(
         raise Unreadable(f"The last row of {path} is a total, not a patient. Remove it.")
 
 
-def begins_bare(path: Path, source: Source) -> bool:
-    """Whether its first line has tabs, and no quote."""
-    header = next(_lines(path, source, "replace"), "")
-    return "\t" in header and '"' not in header
+def begins_bare(path: Path) -> bool:
+    """Whether its first line is plain ASCII with tabs, and has no quote."""
+    header = next(_lines(path, Source(), "replace"), "")
+    return "\t" in header and not {*header} & {'"', "\0"}
 
 
 def _batches(
