@@ -13,7 +13,7 @@ import numpy as np
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE, NUMBER
-from fedeffect.exact.maths import Floats, expit, total
+from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.planning.newton import noise_ridge, positive_factor
@@ -134,13 +134,8 @@ class Solver:
         extended = fourier.with_predictors(codes, predictors - models.centres[GUIDES, None])
         terms = models.basis.fmap.features(codes) * models.shared[OUTCOME, :, None]
         features = np.vstack([terms, models.fourier_basis.fmap.features(extended)])
-        costs = np.ones(_INVENTED)
-        if not models.linear[OUTCOME]:
-            costs = expit(predictors[OUTCOME]) * expit(-predictors[OUTCOME])
-        roots = np.rint(256 * np.sqrt(costs / costs.max())).astype(np.int16)
-        weighed = exact.weigh(features, roots, stream.integers(256, _INVENTED).astype(np.int16))
         scales = np.append(models.basis.scales, models.fourier_basis.scales) / FULL_SCALE
-        return weighed, scales * np.sqrt(self.information * costs.max() / total(costs))
+        return features, scales * np.sqrt(self.information / _INVENTED)
 
     def _invented(self, models: SharedModels, stream: Stream) -> Shorts:
         """Codes in which the leading numbers are jointly normal, and all else is independent."""

@@ -39,7 +39,7 @@ class Balancing:
     @cached_property
     def costs(self) -> Floats:
         """The variance that a correction of each row adds."""
-        return self.predictions.observed(self._slopes) * self.predictions.leeway
+        return self._worth * self.predictions.leeway
 
     @cached_property
     def precisions(self) -> Floats:
@@ -74,15 +74,13 @@ class Balancing:
         return self._sums((values - own.predict(explained)) * self.costs)
 
     @cached_property
-    def _slopes(self) -> Floats:
-        """If nearly everyone has the event, its slopes would leave most weights free to go anywhere.
-
-        Hazard ratios and further outcomes rest on those weights, so all rows then count alike.
-        """
+    def _worth(self) -> float:
+        """Every row counts as a usual one. By the main outcome's slopes, the weights of patients at either
+        end of its risk would be free to go anywhere, and hazard ratios and further outcomes rest on them."""
         models = self.design.models
-        if models.links[OUTCOME] == "logistic" and models.centres[OUTCOME] > _NEARLY_ALL:
-            return np.full_like(self.predictions.slopes, models.information[OUTCOME])
-        return self.predictions.slopes / models.dispersions[OUTCOME]
+        return float(
+            1 / models.dispersions[OUTCOME] if models.linear[OUTCOME] else models.information[OUTCOME]
+        )
 
     @cached_property
     def _factor(self) -> Floats:
@@ -96,7 +94,7 @@ class Balancing:
         """
         treated = self.predictions.treated
         places = self.predictions.population * self.predictions.represented
-        return self._slopes * (places - weights * np.array([1 - treated, treated]))
+        return self._worth * (places - weights * np.array([1 - treated, treated]))
 
     def _gaps(self, shortfalls: Floats) -> Floats:
         """(2, rows): what a feature is summed with for its imbalance, if it is signed and if it is not."""

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.exact.maths import Floats, expit, logit
 from fedeffect.exact.rows import Shorts
-from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, as_column, mean_of, variance_of
+from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, as_column, mean_of
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner import fourier
 from fedeffect.messages.learner.models import SharedModels
@@ -75,11 +75,6 @@ class Predictions:
         """The outcome's, in each row's own arm."""
         basis = self.design.basis
         return OwnColumns.of(basis.fmap.features(self.codes), basis, self.observed(self.own_predictors))
-
-    @cached_property
-    def slopes(self) -> Floats:
-        """(arms, rows): how the outcome's mean follows its predictor."""
-        return variance_of(self.means[:, OUTCOME], self.models.links[OUTCOME])
 
     @cached_property
     def held_propensity(self) -> Floats:
