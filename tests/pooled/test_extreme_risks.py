@@ -22,7 +22,9 @@ def test_a_secondary_outcome_is_covered_where_many_have_next_to_no_risk_of_the_m
         site, severity = patients(rng)
         site["died"], site["cough"] = rng.random((2, ROWS)) < expit([2 * severity - 5.5, severity - 1])
         study = STUDY | {"outcome_type": "binary", "secondary_outcomes": ["cough"]}
-        found.append(errors(Hospitals({"only": site}).run(study).estimate.secondary_outcomes["cough"].effect, 0))
+        found.append(
+            errors(Hospitals({"only": site}).run(study).estimate.secondary_outcomes["cough"].effect, 0)
+        )
     assert np.mean(np.square(found)) < 3
 
 
