@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeAlias
 import msgspec
 
 from fedeffect.client.connection import Connection
+from fedeffect.client.documents import as_document
 from fedeffect.client.result import Result
 from fedeffect.client.series import SeriesCalls
 from fedeffect.identity.home import Home
@@ -84,7 +85,7 @@ class Client:
         if isinstance(study, str | PathLike):
             checked = read_study(Path(study).expanduser())
         else:
-            checked = parse_study(msgspec.to_builtins(study if isinstance(study, Study) else dict(study)))
+            checked = parse_study(as_document(study))
         submission = study_api.Submission(
             key=secrets.token_hex(16) if key is None else key,
             study=msgspec.to_builtins(checked),

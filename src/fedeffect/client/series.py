@@ -14,6 +14,7 @@ import msgspec
 
 from fedeffect.client import series_table
 from fedeffect.client.connection import Connection
+from fedeffect.client.documents import as_document
 from fedeffect.client.result import Result, framed, notebook_module
 from fedeffect.study.spelling import unknown
 from fedeffect.support.disk import write_text
@@ -108,7 +109,7 @@ class SeriesCalls:
         from fedeffect.study.series import parse_series
 
         is_file = isinstance(series, str | PathLike)
-        document = read_document(Path(series).expanduser()) if is_file else dict(series)  # type: ignore[arg-type]
+        document = read_document(Path(series).expanduser()) if is_file else as_document(series)  # type: ignore[arg-type]
         parse_series(document)
         key = secrets.token_hex(16) if key is None else key
         submission = study_api.Submission(key=key, study=document, dry_run=dry_run)
