@@ -1,6 +1,7 @@
 """Each profile gets its own effect, or none if the study had no such patient."""
 
 import datetime as dt
+import warnings
 from decimal import Decimal
 
 import numpy as np
@@ -222,3 +223,13 @@ def test_a_subgroup_takes_any_date_and_any_of_many_codes(tmp_path, values, subgr
     bundle = with_source(values, "", **study)
     inside, outside, blank = predict(tmp_path, bundle, "age,source", *(f"60,{each}" for each in (*sound, "")))
     assert inside and outside and inside != outside and not blank
+
+
+def test_a_frame_may_hold_dates_as_text(tmp_path):
+    bundle = bundle_of("came")
+    expected = [each.estimate for each in predict(tmp_path, bundle, "came", "2022-06-01", "2023-02-03")]
+    for dates in (["2022-06-01", "2023-02-03"], pd.Categorical(["1 Jun 2022", "3 Feb 2023", "", None])):
+        with warnings.catch_warnings(action="ignore"):  # of the blanks
+            assert with_effects(bundle, pd.DataFrame({"Came": dates}), None).estimate[:2].tolist() == expected
+    with pytest.raises(profiles.PredictionError, match="came"):
+        with_effects(bundle, pd.DataFrame({"came": ["01/06/2022"]}), None)

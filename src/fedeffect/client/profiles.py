@@ -1,10 +1,12 @@
 """The effect for given patients, computed on this machine from a bundle."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedeffect.combining import dispatch
 from fedeffect.combining.bundle import Bundle
@@ -12,10 +14,12 @@ from fedeffect.combining.combine import intervals_of
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import FLAG_WORDS, ProfileColumns
-from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_typed
+from fedeffect.data.sources.cells import is_string
+from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_text, from_typed
 from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.data.sources.readers import is_number
 from fedeffect.data.sources.source import Source
+from fedeffect.data.sources.texts import as_text
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import fold
 
@@ -62,18 +66,32 @@ def causes(found: Sequence[Interval | str]) -> list[str]:
 
 
 def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | str]:
-    wanted = needed(bundle)
+    read = _columns(bundle)
     given = zip(profiles.column_names, profiles.columns, strict=True)
-    columns = {name: _cells(column) for name, column in given if fold(name) in wanted}
+    columns = {
+        name: _cells(each, fold(name) in read.coded) for name, each in given if fold(name) in read.needed
+    }
     method = bundle.estimate.method
     return dispatch.answers(
         method, bundle.request, bundle.summaries, columns, profiles.num_rows, site, bundle.opening
     )
 
 
-def _cells(column: pa.ChunkedArray) -> np.ndarray:
+def _dated(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Text as dates or times, if every cell can be read as one in only one way."""
+    texts = as_text(column.combine_chunks().cast(pa.string()))
+    texts = pc.if_else(pc.equal(texts, ""), None, texts)
+    if pc.all(pc.match_substring_regex(texts, LOOKS_LIKE)).as_py():
+        with suppress(pa.ArrowInvalid):
+            return pa.chunked_array([from_text(texts, None)])
+    return column
+
+
+def _cells(column: pa.ChunkedArray, is_coded: bool) -> np.ndarray:
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
+    if is_string(column.type) and not is_coded:
+        column = _dated(column)
     if pa.types.is_time(column.type) or pa.types.is_timestamp(column.type):
         return from_typed(column.combine_chunks()).to_numpy(zero_copy_only=False)
     if pa.types.is_temporal(column.type):
