@@ -6,6 +6,8 @@ import pytest
 from rich.console import Console
 
 from fedeffect.cli import results, terminal
+from fedeffect.console.exhibits import Line, TextTable
+from fedeffect.console.wording import Figure
 from fedeffect.wire.shown import Shown
 from tests.console.results import described, estimate, shown
 
@@ -29,3 +31,9 @@ def test_the_tables_follow_the_answer_on_request_and_an_older_estimate_has_fewer
     assert titles.findall(old) == ["the adjusted risk", "Attrition"]
     brief = printed(described(estimate()), 120, monkeypatch, capsys, full=False)
     assert titles.findall(brief) == ["the adjusted risk"]
+
+
+def test_a_heading_keeps_the_sign_that_it_starts_with(capsys):
+    headings = ["<first", "<65", ">=65", "<80"]
+    terminal.show(terminal.laid_out(TextTable("Arms", headings, [Line("age", ["a", "b", Figure("1")])])))
+    assert {*headings} <= {*capsys.readouterr().out.split()}

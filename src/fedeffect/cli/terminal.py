@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from rich import box
 from rich.console import Console, Group, JustifyMethod, RenderableType
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 from fedeffect.console.exhibits import Axis, Line, TextTable
@@ -30,11 +30,19 @@ def text(content: str, style: str = "") -> Text:
 
 def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
     """A table. A heading's leading ">" or "<" aligns its column right or left, and stops it wrapping."""
-    made = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False, header_style="bold")
-    for heading in headings:
-        whole = heading.startswith((">", "<"))
-        side: JustifyMethod = "right" if heading.startswith(">") else "left"
-        made.add_column(heading[whole:], justify=side, no_wrap=whole, overflow="fold")
+    columns = [
+        _column(each[1:], each[0]) if each.startswith((">", "<")) else _column(each) for each in headings
+    ]
+    return _filled(columns, rows)
+
+
+def _column(heading: str, alignment: str = "") -> Column:
+    side: JustifyMethod = "right" if alignment == ">" else "left"
+    return Column(heading, justify=side, no_wrap=bool(alignment), overflow="fold")
+
+
+def _filled(columns: Sequence[Column], rows: Iterable[Sequence[Cell]]) -> Table:
+    made = Table(*columns, box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False, header_style="bold")
     for row in rows:
         made.add_row(*(text(cell) if isinstance(cell, str) else cell for cell in row))
     return made
@@ -43,8 +51,8 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
 def laid_out(made: TextTable, *, annotated: bool = True) -> Group:
     """A table under its title, in as many parts as the terminal's width calls for."""
     names = ["  " * line.is_inset + line.title for line in made.lines]
-    headings = [
-        ">" + textwrap.fill(heading, 16, break_long_words=False) if is_numeric else heading
+    columns = [
+        _column(textwrap.fill(heading, 16, break_long_words=False), ">") if is_numeric else _column(heading)
         for heading, is_numeric in zip(made.headings[1:], made.numeric(), strict=True)
     ]
     width = console().width
@@ -52,7 +60,7 @@ def laid_out(made: TextTable, *, annotated: bool = True) -> Group:
     parts: list[list[int]] = [[]]
     used = 0
     for place, cells in enumerate(made.columns()):
-        needed = 3 + max(map(len, [*headings[place].splitlines(), *cells]))
+        needed = 3 + max(map(len, [*str(columns[place].header).splitlines(), *cells]))
         if parts[-1] and used + needed > room:
             parts.append([])
             used = 0
@@ -65,11 +73,11 @@ def laid_out(made: TextTable, *, annotated: bool = True) -> Group:
             [text(name, "bold red" * line.is_flagged), *(text(line.cells[at]) for at in part if line.cells)]
             for name, line in zip(names, made.lines, strict=True)
         ]
-        titles = [made.headings[0], *(headings[at] for at in part)]
+        titles = [_column(made.headings[0]), *(columns[at] for at in part)]
         if axis and part is parts[-1]:
-            titles.append(f"<| is {axis.null:g}")
+            titles.append(_column(f"| is {axis.null:g}", "<"))
             rows = [[*row, _whisker(line, axis)] for row, line in zip(rows, made.lines, strict=True)]
-        tables.append(table(titles, rows))
+        tables.append(_filled(titles, rows))
     notes = [*(f"{line.name}: {line.remark}" for line in made.lines if line.remark), *made.notes]
     return Group("", text(made.title, "bold"), *tables, *(text(each, "dim") for each in notes if annotated))
 
