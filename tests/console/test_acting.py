@@ -218,7 +218,6 @@ def test_an_empty_cohort_is_not_offered_for_submission(network):
         assert not page.get_by_role("button", name="Submit the study").count()
 
 
-@pytest.mark.xfail(strict=True, reason="P36: a site with an empty cohort releases no counts by criterion")
 def test_a_count_names_the_criterion_that_emptied_the_cohort(network):
     with browser() as page:
         empty_count(page, network)

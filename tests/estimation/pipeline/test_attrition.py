@@ -12,7 +12,7 @@ from fedeffect.combining.estimate.types import Criterion
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.totals import totals_of
-from fedeffect.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
@@ -143,3 +143,30 @@ def test_a_site_that_the_totals_leave_out_is_not_called_included(tmp_path):
     assert totals.rows == 0
     assert by_site["site_0"]["status"] == "not_estimable"
     assert "too few patients in an arm" in by_site["site_0"]["reason"]
+
+
+def refusal_of(cohort, folder, limits, few=0):
+    sites = wards(300)
+    sites["site_0"]["bed"] = np.arange(300.0) - few
+    with pytest.raises(NotEstimable, match="no eligible patients") as caught:
+        dry_run(sites, folder, limits, cohort=cohort)
+    return caught.value
+
+
+@pytest.mark.parametrize("mu", [1, math.inf])
+def test_a_dry_run_names_the_criterion_that_leaves_nobody_at_no_cost(tmp_path, mu):
+    refusal = refusal_of("bed > 5 AND (age > 200 OR bed < 0) AND bed < 250", tmp_path, Limits(mu=mu))
+    assert str(refusal).endswith("Did not meet (age > 200 OR bed < 0).")
+    assert refusal.is_foregone and refusal.cohort_rows == 0
+
+
+@pytest.mark.parametrize("cohort", ["bed < 0 AND age > 200", "bed < 0 AND bed + 1 < 1 AND age > 200"])
+def test_one_patient_hardly_changes_which_criterion_is_named(tmp_path, cohort):
+    """And never, if the refusal is free."""
+    secrets = [Limits(secret=bytes([at]) * 32) for at in range(20)]
+    refusals = [[refusal_of(cohort, tmp_path, each, few) for each in secrets] for few in range(37)]
+    named = np.array([[str(each).partition("Did not meet ")[2][:3] for each in row] for row in refusals])
+    assert {*named[0]} == {"bed"} and {*named[15]} == {""} and {*named[-1]} == {"age"}
+    changes = named[1:] != named[:-1]
+    is_free = np.array([[each.is_foregone for each in row] for row in refusals])
+    assert changes.mean(axis=1).max() < 0.4 and not (changes & (is_free[1:] | is_free[:-1])).any()

@@ -8,11 +8,12 @@ from fedeffect.cohort.flat.exclusions import excluded_rows
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.selection import first_rows, select
 from fedeffect.cohort.profile import profile_round
+from fedeffect.cohort.profile.empty_cohort import with_criterion
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
-from fedeffect.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table, spans
@@ -20,7 +21,12 @@ from fedeffect.study.table import Table, spans
 
 def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -> Draft:
     question = header.question
-    draft = profile_round.answer(header, table, limits, workspace)
+    try:
+        draft = profile_round.answer(header, table, limits, workspace)
+    except NotEstimable as refusal:
+        if refusal.cohort_rows == 0:
+            raise with_criterion(refusal, question, table, limits) from None
+        raise
     census = CohortMembership(question, table).census()
     sums = {
         "further rows": np.subtract(census.rows, census.patients),

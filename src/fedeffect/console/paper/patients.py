@@ -14,6 +14,7 @@ from fedeffect.combining.estimate import types as t
 from fedeffect.console.exhibits import Axis, Box, Chart, Flow, Forest, Layer, Line, TextTable
 from fedeffect.console.paper.answer import Paper
 from fedeffect.console.wording import Scale, Span, count, figure, label, number, percent, plural
+from fedeffect.messages.cohort.criteria import cause_of_loss
 from fedeffect.study.omop import columns
 
 WEIGHTS = {
@@ -21,21 +22,13 @@ WEIGHTS = {
     "att": "The controls are weighted to resemble the treated",
     "overlap": "Each patient is weighted by the probability of being in the other arm",
 }
-_BROKEN_RULES = {
-    None: "Other criteria, with too few at any site to place",
-    columns.ONE_DRUG: "Started both drugs on day 0",
-    columns.OBSERVED: "Not alive and under observation on day 0, or too little prior observation",
-    columns.IN_PERIOD: "Outside the study period",
-    columns.NO_PRIOR_OUTCOME: "Had the outcome before",
-}
 _MOST_BALANCED = 15
 
 
 def _losses(steps: Sequence[t.Attrition], criteria: Sequence[t.Criterion]) -> Iterator[t.Attrition]:
     """The criteria, if there are any, take the place of the first step."""
     for each in criteria:
-        cause = _BROKEN_RULES.get(each.condition, f"Did not meet {each.condition}")
-        yield t.Attrition(cause, each.failed, each.remaining + each.blank)
+        yield t.Attrition(cause_of_loss(each.condition), each.failed, each.remaining + each.blank)
         if each.blank:
             yield t.Attrition(f"Unknown whether {each.condition}", each.blank, each.remaining)
     for step in steps[bool(criteria) :]:

@@ -2,6 +2,7 @@
 
 from fedeffect.study.grammar import and_terms
 from fedeffect.study.model import Question
+from fedeffect.study.omop import columns
 
 STEPS = ("outside the cohort", "treatment unknown", "follow-up ended by the landmark", "outcome unknown")
 """Rows leave the cohort at the first three steps. Those with an unknown outcome stay in it, and the rows with
@@ -10,6 +11,18 @@ an outcome are weighted to stand for them."""
 MOST_CRITERIA = 32
 """A site keeps two bits a row for each of a cohort's AND terms, so their number is capped, by judgement. Any
 further ones count with the last."""
+
+_BROKEN_RULES = {
+    None: "Other criteria, with too few at any site to place",
+    columns.ONE_DRUG: "Started both drugs on day 0",
+    columns.OBSERVED: "Not alive and under observation on day 0, or too little prior observation",
+    columns.IN_PERIOD: "Outside the study period",
+    columns.NO_PRIOR_OUTCOME: "Had the outcome before",
+}
+
+
+def cause_of_loss(criterion: str | None) -> str:
+    return _BROKEN_RULES.get(criterion, f"Did not meet {criterion}")
 
 
 def criteria(question: Question) -> tuple[str, ...]:
