@@ -34,7 +34,7 @@ def hospital(people, drugs=DRUGS):
     return database.patient(people, (cdm.TARGET, 0), (cdm.NAIL, -9), born=1890)
 
 
-def answered(database, documents, folder):
+def answered(database, documents, folder, analysts=1):
     """How many are answered before the first is held, if each costs what a small study does."""
     tables, ledger, cohorts = database.write(folder / "cdm"), Budget(Database(":memory:")), {}
     for count, document in enumerate(documents):
@@ -42,9 +42,10 @@ def answered(database, documents, folder):
         if (design := canonical_json(design_of(question))) not in cohorts:
             cohorts[design] = cdm.compiled(tables, folder, document)
         table = WithPastCohorts(cohorts[design], lambda past: cohorts[canonical_json(past)])
-        if ledger.would_overspend(str(count), "ann", question, table, Policy(), lambda: None):
+        analyst = str(count % analysts)
+        if ledger.would_overspend(str(count), analyst, question, table, Policy(), lambda: None):
             return count
-        ledger.charge(str(count), "ann", question, expected_cost(question), Policy())
+        ledger.charge(str(count), analyst, question, expected_cost(question), Policy())
     return len(documents)
 
 
@@ -68,10 +69,16 @@ def test_the_models_of_studies_with_several_outcomes_do_not_single_out_who_had_t
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R8: the washout leaves out one patient")
 def test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(OUTCOMES, ESTIMANDS)]
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
+
+
+def test_a_week_of_studies_of_one_cohort_is_not_held_for_the_one_who_has_had_an_outcome(tmp_path):
+    database = hospital(150, DRUGS[:2])
+    detailed = {"modifiers": ["age", "sex"], "subgroups": {"adult": "age >= 18", "women": "sex = 'female'"}}
+    week = [with_main(each, seed=seed, **detailed) for seed in range(12) for each in ("ulcer", "nail")]
+    assert answered(database, week, tmp_path, analysts=5) == len(week)
 
 
 WITHOUT_HER = {"cohort": "age < 100"}

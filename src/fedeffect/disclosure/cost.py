@@ -48,6 +48,15 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """That one of the cohort's criteria excludes her."""
     modelled: float = 0.0
     """That she is among those on whom the models are fitted, or in an arm of them."""
+    competing: float = 0.0
+    """Her competing event, in the sums over her arm."""
+    subgroup_competing: float = 0.0
+    other_competing: float = 0.0
+    """The same, in the sums of all the other outcomes together."""
+    lost: float = 0.0
+    """That she is outside the cohort, in the count of those who are."""
+    whole: float = 0.0
+    """The part of `member` that is told by sums over all on whom the models are fitted."""
 
     def __add__(self, other: "Cost") -> "Cost":
         return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
@@ -56,7 +65,7 @@ class Cost(Struct, frozen=True, omit_defaults=True):
         return Cost(*(floats(astuple(self)) * factor).tolist())
 
 
-PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariate=0.02)
+PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariate=0.02, competing=0.1)
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
 figures. journal/privacy-of-totals.md measures it."""
 
@@ -73,7 +82,13 @@ counts and other patients' weights. It is just over the most that was measured. 
 tells less than is read."""
 
 _COUNTED = 1 / (dry_run_summary.NOISE * dry_run_summary.NOISE)
-DRY_RUN = Cost(outcome=_COUNTED, member=ROWS_COST + 1 / (COUNT_NOISE * COUNT_NOISE), criterion=2 * _COUNTED)
+DRY_RUN = Cost(
+    outcome=_COUNTED,
+    competing=_COUNTED,
+    member=ROWS_COST + 1 / (COUNT_NOISE * COUNT_NOISE),
+    criterion=_COUNTED,
+    lost=_COUNTED,
+)
 
 
 def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
@@ -132,7 +147,7 @@ def _of_traits(rows: int) -> Cost:
     layout = traits_layout(rows)
     told = {part.name: 1 / np.square(floats(part.noise)) for part in layout.parts}
     member = told["patients"][0] + told["fingerprint"][0] + 1 / np.square(floats(layout.count_noise))
-    return Cost(outcome=cost_of_traits(rows), member=float(member))
+    return Cost(outcome=cost_of_traits(rows), member=float(member), whole=float(member))
 
 
 def _outcome_step(question: Question, plan: ScorePlan) -> float:
@@ -166,7 +181,8 @@ class _Reading:
         counts = [self._told("counts", 1.0, slice(2)), self._told("table", rows, (..., -1))]
         counts += [self._told(name, rows) for name in (f"rows {whole[0].name}", "time at risk")]
         member = _with_common_noise([*counts, *map(self._count, others)])
-        member += sum(map(self._member, whole)) + _with_common_noise(map(self._member, others))
+        in_others = _with_common_noise(map(self._member, others))
+        member += sum(map(self._member, whole)) + in_others
         member += sum(self._count(each) + _HALF * self._inside(each) for each in subgroups)
         member += self._terms() + self._told("last seen", rows)
         member += self._told("propensities", rows)
@@ -181,7 +197,20 @@ class _Reading:
             side=max((2 * self._count(each) + self._inside(each) for each in subgroups), default=0.0),
             covariate=term * (1 + _HALF * _HALF),
             modifier=traits,
-            criterion=self._told("excluded", rows) + self._told("lost", rows),
+            criterion=self._told("excluded", rows),
+            lost=self._told("lost", rows),
+            competing=self._competing(whole[0]) + 2 * self._told("last seen", rows),
+            subgroup_competing=max(map(self._competing, subgroups), default=0.0),
+            other_competing=_with_common_noise(map(self._competing, others)),
+            whole=in_others,
+        )
+
+    def _competing(self, measure: Measure) -> float:
+        name, weight = measure.name, measure.usual_weight
+        return (
+            self._told(f"competing {name}", weight)
+            + self._told(f"intervals {name}", weight[:, None], sealed.COMPETING)
+            + self._told(f"rates {name}", _HALF * weight, sealed.DENOMINATORS)
         )
 
     def _outcome(self, measure: Measure) -> float:

@@ -13,6 +13,7 @@ from functools import lru_cache
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, Cost, charged, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST
@@ -63,6 +64,8 @@ class _Aligning(Protocol):
 
     def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
 
+    def own(self, asked: Asked) -> Asked: ...
+
     def outsiders(self) -> Table: ...
 
 
@@ -93,9 +96,7 @@ class Budget:
         is_large = (
             rows >= _LARGE_COHORT and DRY_RUN.outcome < cost.outcome < expected_cost(question).outcome / 2
         )
-        self._enter(
-            key, analyst, Sums(question, charged(question, cost) * _squared_mu(question, policy), is_large)
-        )
+        self._enter(key, analyst, replace(_sums(question, cost, policy), only_aimed=is_large))
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
         """Charges what an answer cost before, if it has been given, once more for each `occasion`.
@@ -233,6 +234,8 @@ def _is_exposing(
 ) -> bool:
     budget = policy.approval.budget
     known: dict[Hashable, float] = {}
+    if isinstance(table, _Aligning):
+        new = new._replace(asked=table.own(new.asked))
 
     def exposed(column: str, studies: list[Asked], own: bool = False) -> float:
         outsiders = table.outsiders() if isinstance(table, _Aligning) else None
@@ -287,13 +290,13 @@ def is_charged(request: Message) -> bool:
     return header.step == "score" or header.dry_run
 
 
-def _squared_mu(question: Question, policy: Policy) -> float:
-    return policy.release.mu**2 / question.noise_factor
+def _sums(question: Question, cost: Cost, policy: Policy) -> Sums:
+    spent = charged(question, cost) * (policy.release.mu**2 / question.noise_factor)
+    return Sums(question, spent, may_have_decoys=question.is_omop and cost != DRY_RUN)
 
 
 def _expected(question: Question, policy: Policy, dry_run: bool) -> Sums:
-    cost = DRY_RUN if dry_run else expected_cost(question)
-    return Sums(question, charged(question, cost) * _squared_mu(question, policy))
+    return _sums(question, DRY_RUN if dry_run else expected_cost(question), policy)
 
 
 def _of_a_refusal(question: Question, policy: Policy) -> Counts:

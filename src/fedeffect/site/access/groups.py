@@ -7,12 +7,15 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from fedeffect.disclosure.cost import Cost
+from fedeffect.disclosure.cost import PLANNING, Cost
+from fedeffect.disclosure.decoys import Decoys
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.study.conditions import Condition, Not, conjuncts
 from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
+from fedeffect.study.omop.columns import prior
 from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes
 from fedeffect.study.roles import condition_of, formulas, measures
 from fedeffect.support import checkpoints
@@ -31,6 +34,7 @@ class _Sum(NamedTuple):
     cost: float
     is_refitted: bool = False
     """Whether the sum that it could be subtracted from is of another study, with other models."""
+    has_decoys: bool = False
 
 
 class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
@@ -58,17 +62,32 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
             is_column = not by_value and _is_plain(group.reader, dict(group.derived))
             yield (group._replace(reader=None) if is_column else group), cost
 
+    def is_main(self, column: str) -> bool:
+        """Whether the column is the main outcome, or its time."""
+        follow_up = self.question.follow_up
+        return column in (self.question.outcome, follow_up and follow_up.time)
+
+    def at_risk(self, column: str) -> tuple[Condition, ...]:
+        """What else holds of the patients in its `groups`, if the column is a design's other outcome."""
+        flag = prior_flags(self.question).get(column)
+        return (Not(parse_condition(flag)),) if flag else ()
+
     @cached_property
     def _groups(self) -> dict[str, dict["Group", float]]:
         derived = formulas(self.question)
         found: dict[str, dict[Group, float]] = defaultdict(lambda: defaultdict(float))
-        for reader, within, cost, is_refitted in self._sums():
+        for reader, within, cost, is_refitted, has_decoys in self._sums():
             checkpoints.check()
             if is_refitted and _is_plain(reader, derived):
                 cost *= _SUBTRACTED_SHARE
+            group = Group(reader, within, (*derived.items(),), self._decoys if has_decoys else None)
             for column in sources(names(reader), derived) if cost else ():
-                found[column][Group(reader, within, (*derived.items(),))] += cost
+                found[column][group] += cost
         return dict(found)
+
+    @property
+    def _decoys(self) -> Decoys | None:
+        return None
 
     def _sums(self) -> Iterator[_Sum]:
         raise NotImplementedError
@@ -86,6 +105,14 @@ class Sums(Asked, frozen=True):
     """Whether to leave out the sums of a stored column, which tell of a patient only by subtraction."""
     wider: str | None = None
     """`modelled_cohort`, where the question no longer shows it."""
+    may_have_decoys: bool = False
+    """Dry runs have none, and nor had any summary up to release 0.5.0."""
+    decoys: Decoys | None = None
+    """Known only beside its table."""
+
+    @property
+    def _decoys(self) -> Decoys | None:
+        return self.decoys
 
     @property
     def modelled_cohort(self) -> str | None:
@@ -113,9 +140,16 @@ class Sums(Asked, frozen=True):
                 yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
             for other in others:
                 yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True)
-        for among, member in ((cohort, cost.member), (modelled, cost.modelled)):
-            yield from (_Sum(each, (), member, is_refitted=True) for each in among)
-            yield _Sum(treated, among, member, is_refitted=True)
+            yield from self._competing(arm, subgroups, modelled)
+        planned = min(PLANNING.member, cost.member - cost.whole)
+        for among, member, has_decoys in (
+            (cohort, cost.member - cost.whole - planned, True),
+            (cohort, planned, False),
+            (modelled, cost.modelled + cost.whole, False),
+        ):
+            yield from (_Sum(each, (), member, True, has_decoys) for each in among)
+            yield _Sum(treated, among, member, True, has_decoys)
+        yield from (_Sum(each, (), cost.lost, is_refitted=True) for each in cohort)
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
 
@@ -128,9 +162,21 @@ class Sums(Asked, frozen=True):
         selecting = {term.columns() for term in terms if _is_plain(term, formulas(question))}
         for each in traits:
             if tuple({*names(each.reader)}) not in selecting:
-                yield each
+                yield each._replace(has_decoys=True)
             elif each.within != arms[1]:
-                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE)
+                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE, has_decoys=True)
+
+    def _competing(
+        self, arm: tuple[Condition, ...], subgroups: list[Condition], modelled: tuple[Condition, ...]
+    ) -> Iterator[_Sum]:
+        question, cost = self.question, self.cost
+        if not (question.follow_up and question.follow_up.competing):
+            return
+        event = condition_of(question, question.follow_up.competing)
+        yield _Sum(event, (*modelled, arm[-1]), cost.other_competing, is_refitted=True)
+        yield _Sum(event, arm, cost.competing, is_refitted=True)
+        for each in subgroups:
+            yield _Sum(event, (*arm, each), cost.subgroup_competing)
 
 
 class Counts(Asked, frozen=True):
@@ -160,6 +206,12 @@ class Counts(Asked, frozen=True):
             )
 
 
+def prior_flags(question: Question) -> dict[str, str]:
+    """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
+    others = other_outcomes(question) if question.is_omop else []
+    return {name: prior(other.text) for other in others for name in (other.text, other.time) if name}
+
+
 def _is_plain(reader: Reader | None, derived: Iterable[str]) -> bool:
     read = {*names(reader)} if reader else set()
     return len(read) == 1 and read.isdisjoint(derived)
@@ -174,7 +226,6 @@ def _main_readers(question: Question) -> list[Reader]:
     if plan := question.follow_up:
         stops = plan.on_treatment.columns if plan.on_treatment else ()
         readers += [ColumnReference(name) for name in (plan.time, plan.treatment_time, *stops) if name]
-        readers += [condition_of(question, plan.competing)] if plan.competing else []
     return readers
 
 
@@ -191,6 +242,7 @@ class Group(NamedTuple):
     reader: Reader | None  # through which the column is read, or None if it is summed as it is
     within: tuple[Condition, ...]  # all of them hold
     derived: tuple[tuple[str, Formula], ...] = ()
+    decoys: Decoys | None = None
 
     @property
     def picks_patients(self) -> bool:

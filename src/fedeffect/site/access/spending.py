@@ -20,7 +20,9 @@ def written(asked: Asked) -> str:
 def read(text: str, spent: float) -> Asked:
     """Up to release 0.4.0 an entry's cost was not in its text, but in `spent`."""
     plain = msgspec.json.decode(text)
-    if "cost" in plain:
+    if "cost" in plain:  # up to 0.5.0, a competing event cost what the outcome did
+        if "competing" not in (cost := plain["cost"]):
+            cost |= {"competing": cost.get("outcome", 0.0), "subgroup_competing": cost.get("subgroup", 0.0)}
         return msgspec.convert(plain, Sums)
     if "each" in plain:
         return msgspec.convert(plain, Counts)
@@ -40,6 +42,7 @@ def _earlier_study(question: Question, spent: float) -> Sums:
         side=2 * subgroup,
         covariate=min(0.12, 0.7 / max(len(question.covariates), 1)),
         criterion=0.02,
+        competing=1.0,
     )
     return Sums(question, shares * spent)
 

@@ -16,11 +16,13 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.omop.stored import StoredCohort
+from fedeffect.disclosure.decoys import Decoys
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.random import Keys
-from fedeffect.site.access.groups import Asked, Counts, Group, Sums
+from fedeffect.site.access.groups import Asked, Counts, Group, Sums, prior_flags
+from fedeffect.study.conditions import Condition, Not
 from fedeffect.study.formulas import ColumnReference
-from fedeffect.study.grammar import renamed
+from fedeffect.study.grammar import parse_condition, renamed
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design, design_of
@@ -38,6 +40,7 @@ _SPANS_KEPT = 256  # a judgement: a few blocks of each of some dozens of cohorts
 class _Past(NamedTuple):
     """An earlier study's columns. It may have a thousand outcomes, so each is found without a search."""
 
+    asked: Asked  # with its decoys
     names: dict[str, str]  # in this table
     marked: dict[Hashable, list[str]]
     readers: dict[str, list[Other]]  # the other outcomes that read each
@@ -50,6 +53,13 @@ class _OtherOutcome(Asked, frozen=True):
 
     alike: Asked
     column: str
+    prior: str
+
+    def is_main(self, column: str) -> bool:
+        return False
+
+    def at_risk(self, column: str) -> tuple[Condition, ...]:
+        return (Not(parse_condition(self.prior)),)
 
     @cached_property
     def columns(self) -> dict[str, float]:
@@ -85,20 +95,29 @@ class WithPastCohorts:
         """An earlier study as a study of this table: once for each of its columns that counts as `column`."""
         if id(asked) not in self._pasts:
             self._entries.append(asked)
-            self._pasts[id(asked)] = self._borrow(asked.question)
+            self._pasts[id(asked)] = self._borrow(asked)
         past = self._pasts[id(asked)]
         if past is None:
             return
         akin = {name for mark in self._marks(column) for name in past.marked.get(mark, ())}
         for name in sorted(akin & asked.columns.keys()):
             if not past.readers[name]:
-                yield _renamed(asked, ChainMap({name: column}, past.names), past.others, [])
+                yield _renamed(past.asked, ChainMap({name: column}, past.names), past.others, [])
                 continue
             kind = name in past.others, asked.columns[name]
             if kind not in past.alike:
                 names = ChainMap({name: _ANY_OTHER}, past.names)
                 past.alike[kind] = _renamed(asked, names, past.others, past.readers[name])
-            yield _OtherOutcome(asked.question, past.alike[kind], column)
+            yield _OtherOutcome(
+                asked.question,
+                past.alike[kind],
+                column,
+                past.names[columns.prior(past.readers[name][0].text)],
+            )
+
+    def own(self, asked: Asked) -> Asked:
+        """The study that this table was compiled for."""
+        return _with_decoys(asked, self._cohort)
 
     def keys(self, start: int, stop: int) -> Keys:
         return self._cohort.keys(start, stop)
@@ -128,14 +147,23 @@ class WithPastCohorts:
     def listed(self, column: str) -> Listed | None:
         return None
 
-    def _borrow(self, question: Question) -> _Past | None:
+    def _borrow(self, asked: Asked) -> _Past | None:
+        question = asked.question
         cohort = self._past(design_of(question))
         if cohort is None:
             return None
         others = other_outcomes(question)
-        past = _Past({}, defaultdict(list), defaultdict(list), {other.text for other in others}, {})
+        past = _Past(
+            _with_decoys(asked, cohort),
+            {},
+            defaultdict(list),
+            defaultdict(list),
+            {other.text for other in others},
+            {},
+        )
         marks = _marks_of(cohort)
-        for name in dict.fromkeys([_PRESENT, *(name for _, name in uses(question))]):
+        flags = prior_flags(question).values()
+        for name in dict.fromkeys([_PRESENT, *(name for _, name in uses(question)), *flags]):
             past.names[name] = f"past_{cohort.version[:16]}_{name}"
             for mark in marks(name):
                 past.marked[mark].append(name)
@@ -191,6 +219,12 @@ class _Outsiders:
 
     def listed(self, column: str) -> Listed | None:
         return None
+
+
+def _with_decoys(asked: Asked, cohort: StoredCohort) -> Asked:
+    if isinstance(asked, Sums) and asked.may_have_decoys and (decoys := Decoys.of(asked.question, cohort)):
+        return replace(asked, decoys=decoys)
+    return asked
 
 
 def _shared_rows(ours: Keys, theirs: Keys) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
