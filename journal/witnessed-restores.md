@@ -54,14 +54,33 @@ A hospital with a standby that is off, or gone for good, confirms after every re
 stopped, the operator and every hospital do. A restored network waits 10 s for absent sites. A revocation waits up to 3 s for the sites to hear of it,
 and writes a small record for each. Nothing was measured at 1,000 sites.
 
+## Silence is no evidence
+
+At first any site that had run throughout was believed. One that had been cut off since before a withdrawal had the same tally as the old homes, and vouched for them (L1).
+A lone coordinator believed half of the sites in the same way (L3), and several believed their disks with no evidence at all (L7).
+
+A site now *keeps watch* (`site/decisions/watch.py`). A closed port or a 503 is an answer, and while so many coordinators give one that the rest are no majority, nothing is acknowledged.
+A silence of over 5 s ends the watch. Only a site whose watch lasts into the new start can vouch for it, and one is enough.
+
+| Option | Why not |
+|---|---|
+| A last word at each orderly stop | A crash leaves none. And a site that is cut off from that stop onwards has it too |
+| A beat in each home, compared with the last that a site heard | Every home syncs twice a second for ever, and a site that is cut off while the snapshot is taken matches it |
+| Each decision's receipt waits until every site has heard, or 5 s | It would close the gap below. But every site's start and change of policy would wait for all others' polls, which last up to 10 s |
+| A growth waits until most sites know of it | A network could not grow while half of its hospitals are down |
+
+These too were weighed by reasoning. The 5 s is a judgement: a small network's poll takes 1 s, and a starting coordinator holds a call for up to 2 s.
+
+It costs a confirmation after a restore during which the coordinators' machines were off. After a power cut or a reboot of most coordinators, with one site down, no study is accepted until an operator has run `status`.
+A withdrawn site exchanges its log every 2 s, where it was 5, so that it can keep watch.
+
 ## Limits
 
-A decision is still lost if the coordinators' homes go back, the machine that made it goes back too or is unknown to them, and every
-site that ran throughout had been cut off since before it. Nothing that survives then differs from a restore that lost nothing. The same
-goes for a revocation, which `network confirm` brings back. A decision's receipt does not wait for a witness, so the same holds if every coordinator stops before any poll has carried it.
+A decision is still lost if the homes go back, the machine that made it goes back too or is unknown to them, no running site had heard of it, and the coordinators stopped within 5 s of some site's last news
+(`test_nor_does_one_that_was_cut_off_only_for_the_networks_last_seconds`). A firewall that cuts a site off by refusing its connections also passes for closed ports.
 
-A restore that follows another within its 10 s of waiting leaves the first unjudged, and hospitals must confirm though nothing was lost
-(`test_a_second_restore_during_the_hearing_of_the_first_needs_no_person`). The simulator restores that fast. In a run from seed 60 that was stopped after seed 328,
-"no needless doubt" failed on seeds 95, 161, 204, 205, 252, 290 and 328, each of which has such a restore, and no other checker failed.
+After a cold start, an operator's call or one from every site is believed, though all of them may have missed what came after the disks were copied. Nothing that calls then knows more.
+Meanwhile the coordinators give what they hold, which may be an earlier version. Two running copies of a lone coordinator, or of a majority, each look like the network to members that call only that one.
+The first member that calls both stops the second by its mark. Nothing else links them, so nothing else could fence one.
 
 Two tests pinned the vouching, and went with it: `test_a_home_vouches_for_its_decisions_only_if_it_is_the_original_and_whole` and `test_a_home_of_an_earlier_release_vouches_only_if_that_kept_withdrawals`.

@@ -161,7 +161,7 @@ def install(world, compute=ToyCompute, key_pair=lambda name: None, **settings):
 class Caller:
     """As the dialler does, it moves to the next coordinator when one fails or stays silent."""
 
-    stopped = False
+    stopped, machine = False, None
 
     def __init__(self, world, name):
         self.world, self.name = world, name
@@ -176,14 +176,22 @@ class Caller:
                 return denied
 
         while True:
-            with suppress(Unavailable, MissingFile, TimeoutError):
+            try:
                 async with asyncio.timeout(timeout_s):
                     reply = await self.world.network.call(self, self.reaches[0], serve)
                 if isinstance(reply, Denied):
                     raise reply
                 return reply
+            except (Unavailable, MissingFile):
+                self.turned_away(self.reaches[0])
+            except TimeoutError:
+                pass
             self.reaches.append(self.reaches.pop(0))
             await asyncio.sleep(0.05)
+
+    def turned_away(self, coordinator):
+        if self.machine:
+            self.machine.watch.turned_away(coordinator, len(self.reaches), asyncio.get_running_loop().time())
 
 
 def key_of(task):

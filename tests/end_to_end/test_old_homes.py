@@ -538,3 +538,34 @@ def test_a_newcomers_foreign_folder_does_not_stop_a_lone_coordinator_under_a_new
         eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
         machines.kill("c1")
         machines.start("c1")
+
+
+@pytest.mark.parametrize("names", [["c1"], ["c1", "c2", "c3"]])
+def test_disks_are_taken_for_current_on_the_word_of_a_site_only_if_it_kept_watch(stack, names):
+    machines = Machines(stack, names)
+    enrol(Path(), "site", "rural")
+    for file in ("patients.parquet", "policy.toml"):
+        shutil.copy(Path("county", file), "rural")
+    machines.start("rural", "site")
+
+    def online():
+        sites = (ask(machines, "c1", "/v1/sites")[1] or {}).get("sites", ())
+        return {each["site"] for each in sites if each["state"] == "online"}
+
+    def restart():
+        for act in (machines.kill, machines.start):
+            for name in names:
+                act(name)
+
+    eventually(lambda: online() == {"county", "rural"})
+    machines.kill("rural")
+    restart()
+    eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)
+
+    machines.kill("county")
+    restart()
+    machines.start("county", "site")
+    eventually(online)
+    assert {ask(machines, name, "/v1/studies/unknown")[0] for name in names} == {503}
+    machines.start("rural", "site")
+    eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)

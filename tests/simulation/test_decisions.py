@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import SealedPolicy
@@ -150,20 +151,7 @@ def test_a_hospital_counts_again_once_each_of_its_machines_has_shown_its_log():
     simulate(scenario, 0, sizes=(3,))
 
 
-@pytest.mark.parametrize(
-    "witness",
-    [
-        "calls late",
-        pytest.param(
-            "was cut off too",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="L1: nothing that survives had heard of the withdrawal",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("witness", ["calls late", "was cut off too"])
 def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
     async def scenario(world):
         _, main, _ = await begin(world)
@@ -188,10 +176,65 @@ def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
     simulate(scenario, 0, sizes=(3,))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="quick_second_restore: the first was never judged"
+@pytest.mark.parametrize(
+    "has_another_heard",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="L1: a watch outlasts a silence of under 5 s"
+            ),
+        ),
+    ],
 )
-def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person():
+def test_nor_does_one_that_was_cut_off_only_for_the_networks_last_seconds(has_another_heard):
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        late = Bystander(world, "late")
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        backup, snapshots, disk = world.pick().image(), snapshots_of_homes(world), main.disk
+        world.bystander.is_cut_off, late.is_cut_off = True, not has_another_heard
+        await asyncio.sleep(1.5)
+        await main.withdraw()
+        await asyncio.sleep(0.5)
+        for coordinator in world.machines.values():
+            coordinator.crash()
+        late.task.cancel()
+        world.bystander.is_cut_off, main.disk = False, disk
+        await restore_on(world, backup, snapshots)
+        await asyncio.sleep(15)
+        await main.reconcile(Machine("", main.name))
+        asked = late.machine.request(Book())
+        await late.call(lambda coordinator: coordinator.sites.decisions.exchange("late", asked))
+        await asyncio.sleep(2)
+        await main.reconcile(Machine("", main.name))
+        assert main.disk.book.log.standing("doubt")
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_site_keeps_watch_through_a_long_restore():
+    async def scenario(world):
+        history, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        backup = world.pick().image()
+        for coordinator in world.machines.values():
+            coordinator.crash()
+        await asyncio.sleep(60)
+        await restore(world, backup)
+        history.answers.clear()
+        await asyncio.sleep(20)
+        assert history.answers
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person(is_confirmed):
     async def scenario(world):
         _, main, _ = await begin(world)
         main.start()
@@ -199,7 +242,8 @@ def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person():
         main.stop()
         for _ in range(2):
             await restore(world, world.pick().image())
-            await main.call(lambda coordinator: coordinator.restores.confirm())
+            if is_confirmed:
+                await main.call(lambda coordinator: coordinator.restores.confirm())
             await asyncio.sleep(3)
         main.start()
         await asyncio.sleep(20)

@@ -75,6 +75,10 @@ class Ledger(Protocol):
         """Names the last restore on the way to its history."""
 
     @property
+    def fork(self) -> str:
+        """Names the last start that rested on disks alone. That of a restore has its era's name."""
+
+    @property
     def has_retracted(self) -> bool:
         """Whether it has dropped a record that a view of this run held, on leaving a wrong history.
 

@@ -26,7 +26,7 @@ from fedeffect.ledger.shortages import despite_shortages
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.tasks import log
 from fedeffect.ledger.term import Fetch, Put, Tail, Term
-from fedeffect.ledger.timeline import era_of
+from fedeffect.ledger.timeline import era_of, last_fork
 
 T = TypeVar("T")
 
@@ -268,6 +268,10 @@ class Replica:
     @property
     def era(self) -> str:
         return era_of(self.store.origin.timeline)
+
+    @property
+    def fork(self) -> str:
+        return last_fork(self.store.origin.timeline)
 
     def status(self) -> ReplicaStatus:
         serving = self._serving()

@@ -41,6 +41,10 @@ def era_of(timeline: Timeline) -> str:
     return restores[-1] if restores else FIRST_ERA
 
 
+def last_fork(timeline: Timeline) -> str:
+    return Fork.parse(timeline[-1]).name if timeline[1:] else FIRST_ERA
+
+
 def leads_to(earlier: Timeline, later: Timeline) -> bool:
     return later[: len(earlier)] == earlier
 

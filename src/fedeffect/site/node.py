@@ -46,7 +46,7 @@ TIDY_EVERY_S = 3.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
 PAUSE_WHEN_RECALLED_S = 0.1
-EXCHANGE_EVERY_S = 5.0
+EXCHANGE_EVERY_S = 2.0
 """A site that has withdrawn does not poll. It exchanges its log instead, to hear of a rejoining that was made
 on another machine, and because a network that is restored from a backup may have lost the withdrawal."""
 AHEAD = "a coordinator runs an older release, so tasks wait until it is upgraded"
@@ -112,6 +112,8 @@ class SiteNode:
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
         self._membership = Membership(home, events, self._exchange, self._note_standing)
         self._machine, self._is_withdrawn = self._membership.machine, self._membership.store.is_withdrawn
+        watch = self._machine.watch
+        self._dialler.on_turned_away = lambda by, among: watch.turned_away(by, among, time.time())
         self._membership.store.reject(*self._responder.approvals.rejected_here())
         self._link = Link(home, gate, self._dialler, events, self._membership)
         self._may_answer = asyncio.Event()

@@ -43,7 +43,7 @@ RESTORE = "restore/"
 """The name of a doubt that the coordinators raised begins with this."""
 
 UNWITNESSED = (
-    "the restore may have lost a revocation; unless sites that ran throughout show that it has not, the "
+    "the restore may have lost a revocation; unless sites that kept watch show that it has not, the "
     "operator must run `fedeffect network confirm`"
 )
 
@@ -177,6 +177,8 @@ class Exchange(Wire, frozen=True):
 
     A `node` also asks for the lease. Its name is PLACE.RUN: if it is `starting`, it takes over at once from
     an earlier run in the same place. A command gives only the `place`. `tally` is the last that it heard.
+    `watched` has the `era` or `fork` of an answer, if that was new to the node, and until then it had either
+    had news or been turned away by the coordinators, with no silence of over 5 s.
     """
 
     holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()
@@ -185,6 +187,7 @@ class Exchange(Wire, frozen=True):
     starting: bool = False
     place: Annotated[str, Meta(pattern=r"^\w{0,64}$")] = ""
     tally: Tally | None = None
+    watched: Annotated[tuple[Name, ...], Meta(max_length=2)] = ()
 
 
 class Exchanged(Wire, frozen=True):
@@ -192,10 +195,12 @@ class Exchanged(Wire, frozen=True):
 
     Exchange again until the `lease` has the digest of the machine's own log. `era` names the last restore,
     after which a turn's number may be used again. There is no `tally` while revocations may be missing.
+    `fork` names the last time that the coordinators started from their disks alone.
     """
 
     holds: tuple[str, ...] = ()
     entries: tuple[Decision, ...] = ()
     lease: Lease = Lease()
     era: str = ""
+    fork: str = ""
     tally: Tally | None = None

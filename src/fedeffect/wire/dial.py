@@ -14,6 +14,7 @@ import random
 from collections import Counter
 from collections.abc import Callable, Coroutine, Mapping
 from contextlib import suppress
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from time import time
@@ -89,6 +90,7 @@ class Dialler:
 
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
         self._home, self._is_learning = home, False
+        self.on_turned_away: Callable[[str, int], None] = lambda coordinator, among: None
         self._dial(home.network(), home.network_saved_at())
         self._proxy = Proxy.of(home)
         self._opened: dict[str, Endpoint] = {}
@@ -124,6 +126,9 @@ class Dialler:
         for replica in self._network.coordinators:
             through = self._proxy.options(replica.name) if self._proxy else {}
             self._opened[replica.url].way = {"ssl": self._context, **through}
+            self._opened[replica.url].on_turned_away = partial(
+                self.on_turned_away, replica.name, len(self._urls)
+            )
 
     def _load_certificate(self) -> None:
         """A new context gets new connections. The old ones would go on showing the old certificate."""

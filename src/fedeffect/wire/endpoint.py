@@ -43,6 +43,7 @@ CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
 queue of handshakes would only ever reach those whose callers had already left."""
 _UNKNOWN_ISSUER = (18, 19, 20, 21)  # OpenSSL's codes
+_CLOSED = "not running, or its port is closed"
 _FOREIGN = ". It is another network's, or a proxy or firewall intercepts TLS and must exempt this address"
 
 
@@ -79,6 +80,8 @@ class _Upload(aiohttp.Payload):
 class Endpoint:
     def __init__(self, url: str, session: aiohttp.ClientSession, beat_s: float) -> None:
         self.url, self._session, self.beat_s = url, session, beat_s
+        self.on_turned_away: Callable[[], None] = lambda: None
+        """Called when its port is closed, or it says that it cannot serve."""
         self.way: dict[str, Any] = {}
         """The options that choose a request's connection: its TLS context, and any proxy."""
         self.answered_at = -math.inf
@@ -113,13 +116,17 @@ class Endpoint:
                 self.revision = int(response.headers.get(REVISION_HEADER, 0))
                 if mark := response.headers.get(MARK_HEADER):
                     self._session.headers[MARK_HEADER] = mark
+                if response.status == 503:
+                    self.on_turned_away()
                 await _raise_for_status(response)
                 self.answered_at = self._clock()
                 return await read(response)
         except (aiohttp.ClientError, TimeoutError) as error:
             if isinstance(error, aiohttp.ConnectionTimeoutError):
                 self._connect_s = min(2 * connect_s, CONNECT_S[1])
-            raise Failed(_cause(error, "proxy" in options)) from error
+            if (cause := _cause(error, "proxy" in options)) == _CLOSED:
+                self.on_turned_away()
+            raise Failed(cause) from error
         finally:
             self._sending_bytes -= size
 
@@ -198,7 +205,7 @@ def _cause(error: Exception, has_proxy: bool) -> str:
         return "its host name is not known"
     if isinstance(error, aiohttp.ClientConnectorError):
         is_refused = error.errno == errno.ECONNREFUSED
-        return "not running, or its port is closed" if is_refused else "cannot be reached"
+        return _CLOSED if is_refused else "cannot be reached"
     return str(error) if isinstance(error, Redirected) else "the connection was cut"
 
 

@@ -155,7 +155,8 @@ class Work(Wire, frozen=True):
     `requests` has, by hash, small requests of tasks that the poll did not name, in gzip. Fetch any others.
     `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
     The site refuses the rest.
-    `era` and `tally` are as in an exchange. Exchange again if the era or the count of revocations is new.
+    `era`, `fork` and `tally` are as in an exchange. Exchange again if either of the first two, or the count
+    of revocations, is new.
     """
 
     cursor: str
@@ -170,6 +171,7 @@ class Work(Wire, frozen=True):
     requests: dict[str, bytes] = msgspec.field(default_factory=dict)
     covered: tuple[str, ...] = ()
     era: str = ""
+    fork: str = ""
     tally: Tally | None = None
 
 

@@ -1,9 +1,10 @@
 """What a restored network may rely on. No disk can prove that it is current, so the evidence is from sites.
 
 Each restore puts a doubt in every site's log, and the network serves nobody. A site that has run throughout
-is a *witness*: its tally says how much the network had. If no witness had heard of more revocations, the
-network serves. If none had heard of more decisions, a hospital's doubt ends once each of its machines has
-shown its log. Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
+is a *witness*: its tally says how much the network had. Any witness can show a loss, but only one that kept
+watch can show that there was none. Given one, the network serves if no witness had heard of more revocations.
+If none had heard of more decisions, a hospital's doubt ends once each of its machines has shown its log.
+Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
 
     restored/ERA                    what the backup and the homes held between them
     restored/ERA/shown/SITE/PLACE   the network has all of that machine's log
@@ -49,13 +50,15 @@ class _Restored(msgspec.Struct, frozen=True):
     """False if most homes are new, or a member's mark had shown that they were old."""
 
     def is_behind(self, tally: Tally) -> bool:
-        return tally.era not in self.eras or tally.decisions > self.decisions
+        return tally.decisions > self.decisions if tally.era == self.eras[-1] else tally.era not in self.eras
 
 
 class _Evidence(NamedTuple):
     as_of: object = None
     tallies: tuple[Tally, ...] = ()
-    may_serve: bool = False
+    is_whole: bool = False
+    """The revocations are, by all that it has heard so far."""
+    is_final: bool = False
 
 
 class Restores:
@@ -86,14 +89,17 @@ class Restores:
 
     def require_revocations(self) -> None:
         """Raises unless the revocations are known to be whole."""
-        if self._ledger.era != FIRST_ERA and self.tally() is None:
+        if self._ledger.era != FIRST_ERA and not self.may_serve():
             raise Unavailable(UNWITNESSED)
+
+    def may_serve(self) -> bool:
+        return self.tally() is not None and (self._restored is None or self._evidence().is_final)
 
     def tally(self) -> Tally | None:
         """None while revocations may be missing, so that the sites keep the tallies that would show it."""
         self.require_settled()
         tally = Tally(era=self._era, decisions=self._keeper.saved, revocations=len(self._roster.revoked))
-        return tally if self._restored is None or self._evidence().may_serve else None
+        return tally if self._restored is None or self._evidence().is_whole else None
 
     def doubts_since(self, enrolled_at: float) -> list[Decision]:
         """A site that the restored ledger did not know may have joined, and withdrawn, since a backup."""
@@ -105,14 +111,16 @@ class Restores:
         news, tally = {}, exchange.tally
         if tally and tally.era == self._era and tally.revocations:
             news[f"{_WITNESS}{self._era}/{tally.revocations}/{site}"] = b""
-        if self._restored and tally and tally.era not in (self._era, *self._restored.eras[:-1]):
+        if self._restored and tally and tally.era != self._era:
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
             news[self._key(f"shown/{site}/{exchange.place}")] = b""
+        for name in sorted({self._era, self._ledger.fork}.intersection(exchange.watched)):
+            news[records.WATCHED + name] = b""
         for key, value in news.items():
             if self._ledger_cache.view.get(key) is None:
                 await self._write(key, value)
-        if self._restored and site in self._roster.unconfirmed:
+        if self._restored and (exchange.watched or site in self._roster.unconfirmed):
             await self._review()
 
     async def confirm(self) -> None:
@@ -164,21 +172,26 @@ class Restores:
         view, revocations = self._ledger_cache.view, len(self._roster.revoked)
         if self._read.as_of != (case := (self._era, view.position, revocations)):
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
-            is_witnessed = self._has("heard") and all(each.revocations <= revocations for each in tallies)
-            self._read = _Evidence(case, tuple(tallies), is_witnessed or self._has("confirmed"))
+            is_witnessed = self._is_watched() and all(each.revocations <= revocations for each in tallies)
+            is_confirmed = self._has("confirmed")
+            self._read = _Evidence(
+                case, tuple(tallies), is_witnessed or is_confirmed, self._has("heard") or is_confirmed
+            )
         return self._read
 
     async def _review_doubts(self) -> None:
         """Ends the doubts that the evidence answers, or raises them again if a late witness knew more."""
-        if self._restored is None or not (self._has("heard") or await self._end_hearing()):
+        if self._restored is None or not self._is_watched():
             return
+        is_heard = self._has("heard") or await self._end_hearing()
         if self._reviewed == (case := (self._era, self._ledger_cache.view.count(self._key("")))):
             return
         doubt, roster = RESTORE + self._era, self._roster
         ending = Decision(kind="return", name=f"return/{self._era}", ends=(doubt,))
         if self._restored.may_be_whole and not any(map(self._restored.is_behind, self._evidence().tallies)):
             await self._keeper.enter(EVERY_SITE, [ending])
-            cleared, endings = filter(self._has_shown_all, sorted(roster.unconfirmed)), self._endings()
+            doubted = sorted(roster.unconfirmed) if is_heard else []
+            cleared, endings = filter(self._has_shown_all, doubted), self._endings()
             await self._keeper.enter_all(SiteDecision(site, each) for site in cleared for each in endings)
         else:
             cleared_before = {site for site, held in roster.logs.items() if ending.id in held.entries}
@@ -189,7 +202,7 @@ class Restores:
         prefix, members = self._key("shown/"), self._roster.members().keys()
         called = {key.removeprefix(prefix).partition("/")[0] for key in self._ledger_cache.view.keys(prefix)}
         spared = len(members) / 2 if now() > self._settled_at + HEARING_S else 0
-        if not self._evidence().tallies or len(members - called) > spared:
+        if len(members - called) > spared:
             return False
         await self._write(self._key("heard"))
         return True
@@ -199,6 +212,9 @@ class Restores:
         notes = self._roster.log(EVERY_SITE)
         doubted = names(notes.standing("doubt"))
         return [each for each in notes.standing("return") if each.ends[0] + _AGAIN not in doubted]
+
+    def _is_watched(self) -> bool:
+        return self._ledger_cache.view.get(records.WATCHED + self._era) is not None
 
     def _has_shown_all(self, site: str) -> bool:
         places = self._roster.machines.get(site, ())

@@ -60,6 +60,7 @@ class DecisionService:
             entries=news,
             lease=lease,
             era=self._components.ledger.era,
+            fork=self._components.ledger.fork,
             tally=self._restores.tally(),
         )
 

@@ -236,12 +236,12 @@ class SiteService:
         ledger_cache = self._ledger_cache
         wanted = await self.board.tasks(site, poll)
         registered = site in ledger_cache.roster.sites and site not in ledger_cache.roster.withdrawn
-        tally, era = self._restores.tally(), self._components.ledger.era
-        tasks = wanted if registered and tally else ()
+        tally, era, fork = self._restores.tally(), self._components.ledger.era, self._components.ledger.fork
+        tasks = wanted if registered and self._restores.may_serve() else ()
         finished = tuple(study for study in poll.pinned if receipts.is_finished(ledger_cache, site, study))
         entry, lease = ledger_cache.roster.entry(site), ledger_cache.roster.lease(site)
         said = msgspec.json.encode(
-            (tasks, finished, registered, entry, lease, era, tally and tally.revocations)
+            (tasks, finished, registered, entry, lease, era, fork, tally and tally.revocations)
         )
         return site_api.Work(
             cursor=hashlib.sha256(said).hexdigest()[:16],
@@ -255,6 +255,7 @@ class SiteService:
             horizon=self.board.horizon(),
             covered=self._components.presence.covered(site, poll, now()),
             era=era,
+            fork=fork,
             tally=tally,
         )
 

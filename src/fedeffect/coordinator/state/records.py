@@ -5,6 +5,7 @@
     turn/NAME/N      the Nth node to answer for it
     fenced/NAME/LOG  no version that was begun before that log's withdrawal can still be written
     restored/ERA     the hospitals' decisions have been gathered after that restore
+    watched/FORK     a site kept watch until the ledger had started again, from disks or a backup
     revoked/HASH     certificates that are refused
     renewed/SERIAL/T that certificate has been renewed until at least the Unix time T
     dictionary/N     the data dictionary's Nth edition
@@ -43,7 +44,7 @@ SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
 DECISIONS, TURNS, RESTORED = "decision/", "turn/", "restored/"
 BATCHES, COMMITTEES = "batch/", "committee/"
-RENEWED = "renewed/"
+RENEWED, WATCHED = "renewed/", "watched/"
 LISTS = "lists/"
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""

@@ -10,10 +10,10 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
+from fedeffect.coordinator.cluster.cold_start import UNCONFIRMED, ColdStart
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
-from fedeffect.coordinator.cluster.solitude import UNCONFIRMED, Solitude
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
@@ -52,7 +52,7 @@ class Authoriser:
         self, home: Home, coordinator: Coordinator, record: HomeRecord, book: AddressBook, metrics: Metrics
     ) -> None:
         components = coordinator.components
-        self._record, self._restores, self._solitude = record, coordinator.restores, Solitude(components)
+        self._record, self._restores, self._cold_start = record, coordinator.restores, ColdStart(components)
         eras = Eras(home, book.has_removed, components.calendar)
         self._book = book
         self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
@@ -153,9 +153,8 @@ class Authoriser:
     async def _unless_in_doubt(self, route: routes.Route, handler: Handler, call: Call) -> Any:
         if not (route in _ALWAYS_SERVED or (call.caller.role == "site" and route in _ALWAYS_SERVED_TO_SITES)):
             self._restores.require_revocations()
-        if route not in _UNMARKED:
-            self._solitude.hear(call.caller, is_marked=api.MARK_HEADER in call.request.headers)
-        if not self._solitude.is_in_doubt:
+        is_marked = api.MARK_HEADER in call.request.headers
+        if route in _UNMARKED or not await self._cold_start.is_in_doubt(call.caller, is_marked=is_marked):
             return await handler(call)
         if route in _LASTING:
             raise Unavailable(UNCONFIRMED)

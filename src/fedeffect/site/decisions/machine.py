@@ -7,6 +7,7 @@ import math
 from typing import Literal
 
 from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.watch import Watch
 from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Tally, names, place_of
 from fedeffect.wire.site_api import Work
 
@@ -24,6 +25,10 @@ class Machine:
         """Whether this run has seen the network's whole log. Any entry that comes later is news to all."""
         self._tally: Tally | None = None
         self._revocations_shown = 0
+        self.watch = Watch()
+        self._starts: dict[str, bool] = {}
+        """The network's era and fork, and whether it watched each begin."""
+        self._owes_watch = False
         self.lease: Lease | None = None
         self.terms = 0
         """Rises whenever another machine may have answered since this one last could."""
@@ -49,6 +54,7 @@ class Machine:
         return self.lease is None or self.lease.log != book.log.digest or now > self._heard_at + BREAK_S
 
     def request(self, book: Book) -> Exchange:
+        self._owes_watch = False
         return Exchange(
             holds=tuple(book.log.entries),
             entries=book.log.page_without(self._network_holds),
@@ -56,6 +62,7 @@ class Machine:
             starting=self._is_starting,
             place=self._place,
             tally=self._tally,
+            watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
         )
 
     def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
@@ -69,7 +76,8 @@ class Machine:
             self._tally.revocations if self._tally and self._tally.era == reply.era else 0
         )
         self._witness(reply.tally)
-        if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S:
+        self._keep_watch(reply, now)
+        if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S and not self._owes_watch:
             if self._was_away or (reply.era, reply.lease.turn) != self._turn:
                 self.terms += 1
             self.lease = reply.lease
@@ -83,16 +91,27 @@ class Machine:
         is_restored = work.era not in ("", self._turn[0])
         if not is_restored:
             self._witness(work.tally)
+        self._keep_watch(work, now)
         is_owed = work.tally is not None and work.tally.revocations > self._revocations_shown
-        if work.lease != self.lease or work.vacant or is_restored or is_owed:
+        if work.lease != self.lease or work.vacant or is_restored or is_owed or self._owes_watch:
             self.lease = None
 
     def refused(self) -> None:
         """A machine that the network shuts out hears no more, so it is no witness."""
         self._tally = None
+        self.watch.end()
 
     def lost_contact(self) -> None:
         self.lease = None
+
+    def _keep_watch(self, news: Exchanged | Work, now: float) -> None:
+        is_kept, before = self.watch.is_kept(now), self._starts
+        self._starts = {name: before.get(name, is_kept) for name in (news.era, news.fork) if name}
+        self._owes_watch |= is_kept and self._starts != before
+        if news.tally and self._tally and news.tally.era == self._tally.era:
+            self.watch.begin(now)
+        else:
+            self.watch.end()
 
     def _witness(self, tally: Tally | None) -> None:
         """One coordinator may be behind another."""
