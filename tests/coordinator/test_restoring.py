@@ -158,7 +158,7 @@ async def test_a_store_of_format_1_opens(authority, backup, tmp_path, way):
         db.execute("insert into mark values(9, 7, ?)", [(total ^ 9 << 64 ^ 7).to_bytes(16)])
     home = machine(authority, tmp_path / "home")
     if way == "restored":
-        home_record.restore(backup, home, adopt=False)
+        home_record.restore(backup, home, adopt=True)
     else:
         shutil.copytree(backup, ledger_folder(home))
     async with opened(home) as store:
@@ -204,10 +204,11 @@ async def test_a_backup_that_names_no_network_is_told_by_its_studies(authority, 
     )
     with pytest.raises(ledger.LedgerError, match="another network"):
         home_record.restore(older, new := machine(authority, tmp_path / "new"), adopt=False)
-    home_record.restore(ours, new, adopt=False)
+    with pytest.raises(ledger.LedgerError, match="another network"):
+        home_record.restore(theirs, new, adopt=False)
+    home_record.restore(ours, new, adopt=True)
 
 
-@pytest.mark.xfail(strict=True, reason="L4: nothing in such a backup names its authority")
 async def test_a_new_machine_refuses_another_networks_backup_that_names_none(backup, tmp_path):
     ledger.back_up(backup, tmp_path / "nameless", lambda *_: ledger.Origin())
     with pytest.raises(ledger.LedgerError, match="another network"):

@@ -102,7 +102,7 @@ def backup(home: Path, out: Path, since: Path | None) -> None:
 @coordinator.command()
 @click.argument("copy", metavar="BACKUP", type=options.EXISTING_FOLDER)
 @options.node_home
-@click.option("--adopt", is_flag=True, help="Accept a backup that was made under another authority.")
+@click.option("--adopt", is_flag=True, help="Accept a backup of another authority, or of an unknown one.")
 def restore(copy: Path, home: Path, adopt: bool) -> None:
     """Fill a stopped coordinator's empty data folder from a BACKUP.
 

@@ -266,10 +266,6 @@ def vouched(certificate_der: bytes, root_pem: str) -> Credential | None:
         return None
 
 
-def valid_from(certificate_pem: str) -> float:
-    return _load_certificate(certificate_pem).not_valid_before_utc.timestamp()
-
-
 def issuer_name(root_pem: str) -> str:
     """The `issuer` of whatever this root signs."""
     return _short_name(_name(root_pem))

@@ -76,10 +76,10 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
 
     def accept(origin: ledger.Origin, view: ledger.View) -> ledger.Origin:
         name = origin.timeline[0] if origin.timeline else own
-        if not (origin.timeline or adopt or _may_be_ours(home, view)):
+        if not (origin.timeline or adopt or _is_ours(home, view)):
             raise ledger.LedgerError(
-                f"{backup} does not begin as this network did, so it is a backup of another network. "
-                "To put it in this one's place, or if this one has a new authority, add --adopt"
+                f"{backup} does not name its network, and has no study that this machine knows, so "
+                "it may be a backup of another network. If you know that it is this one's, add --adopt"
             )
         if name != own and (adopt or not (served / name).exists()):
             if not adopt and (served.exists() or origin.replicas == replicas):
@@ -95,17 +95,13 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
     return ledger.restore(backup, ledger_folder(home), accept)
 
 
-def _may_be_ours(home: Home, view: ledger.View) -> bool:
+def _is_ours(home: Home, view: ledger.View) -> bool:
     """A study's record holds the moment of its submission, so no two networks share one.
 
-    A new machine knows only that no caller was admitted before the authority's root was valid.
+    A machine that has never served knows of none, and so cannot tell.
     """
     firsts, studies = {path.name for path in _firsts(home).glob("*")}, view.keys(records.STUDIES)
-    values = (view.get(key) or b"" for key in studies)
-    if firsts and studies:
-        return any(sha256(value) in firsts for value in values)
-    began = pki.valid_from(read_certificate(home.keys / "coordinators.pem"))
-    return all(records.decode_submitted(value).time >= began for value in values)
+    return any(sha256(view.get(key) or b"") in firsts for key in studies) if studies else has_served(home)
 
 
 def _firsts(home: Home) -> Path:
