@@ -1,9 +1,9 @@
-# An upgrade stops a network in which only some coordinators name etcd
+# Coordinators with different arbiters did not hear each other
 
-**Found by** a tester (`upgrade_splits_arbiters`, H22). It is open, and has no test.
+**Found by** a tester: `upgrade_splits_arbiters`, H22. After the default changed, a network in which one coordinator named etcd served nothing.
 
-**How it shows.** One of three coordinators has `arbiter = "etcd"`, which was the default. After the upgrade all three give 503, and `status` does not name the arbiter.
+**The cause.** Each coordinator took its arbiter from its own settings, and for safety refused peers that had another.
 
-**Cause.** The others now take Paxos, and coordinators with different arbiters do not hear each other.
+**The fix.** The epoch decides: etcd if all its voting members have it, and otherwise Paxos, which all have. The ledger's protocol is raised, since an earlier release would not follow that.
 
-**What is done.** The upgrade's steps say to set it on all or none. `status` should name the mismatch.
+**Tests:** `test_coordinators_serve_though_only_some_name_etcd`.

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from fedeffect.client import Client
 from fedeffect.identity.home import Home, write_toml
-from fedeffect.ledger import LedgerConfig, find_etcd
+from fedeffect.ledger import find_etcd
 from fedeffect.ledger.network import _prefix
 from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Unreachable
@@ -407,7 +407,7 @@ def opens(port, path, context):
 def opened_by(holder):
     """Which of c1's ports answer. No coordinator's key opens etcd's."""
     c1 = Home(Path("c1")).network().coordinator("c1")
-    prefix = _prefix(LedgerConfig(folder=Path()), "c1")
+    prefix = _prefix("c1")
     paths = {c1.port: "/v1/network", c1.peer_port: f"{prefix}/small-files/0"}
     return [opens(port, path, Home(Path(holder)).client_context()) for port, path in paths.items()]
 
@@ -569,3 +569,13 @@ def test_disks_are_taken_for_current_on_the_word_of_a_site_only_if_it_kept_watch
     assert {ask(machines, name, "/v1/studies/unknown")[0] for name in names} == {503}
     machines.start("rural", "site")
     eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)
+
+
+def test_coordinators_serve_though_only_some_name_etcd(stack, study):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.kill("c1")
+    Path("c1/coordinator.toml").write_text('arbiter = "etcd"\n')
+    machines.start("c1")
+    eventually(lambda: ask(machines, "c1", "/v1/sites")[0] == 200)
+    machines.kill("c3")
+    assert ask(machines, "c1", publish(study))[0] == 200

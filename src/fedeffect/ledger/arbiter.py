@@ -57,23 +57,29 @@ class SoleArbiter:
         return term.held(record.key) or self._chosen.setdefault(record.key, record)
 
 
-class SoleOr:
-    """Uses the given arbiter in an epoch with several voters, and `SoleArbiter` in an epoch with one."""
+class ChosenByEpoch:
+    """Uses the arbiter that all of an epoch's voting members have, so their settings need not agree.
 
-    def __init__(self, arbiter: Arbiter) -> None:
-        self._many, self._sole = arbiter, SoleArbiter()
+    All have the `common` one. A member that has the `preferred` one shows a certificate for its port.
+    """
+
+    def __init__(self, preferred: Arbiter, common: Arbiter) -> None:
+        self._preferred, self._common, self._sole = preferred, common, SoleArbiter()
+
+    def _among_several(self, epoch: Epoch) -> Arbiter:
+        return self._preferred if all(epoch.certificates[name] for name in epoch.voting) else self._common
 
     def _of(self, term: Term) -> Arbiter:
-        return self._many if len(term.epoch.voters) > 1 else self._sole
+        return self._among_several(term.epoch) if len(term.epoch.voters) > 1 else self._sole
 
     async def run(self, term: Term, working: Callable[[], None]) -> None:
         await self._of(term).run(term, working)
 
     async def rehearse(self) -> None:
-        await self._many.rehearse()
+        await self._preferred.rehearse()
 
     async def reach(self, epoch: Epoch) -> None:
-        await self._many.reach(epoch)
+        await self._among_several(epoch).reach(epoch)
 
     async def decide(self, term: Term, record: Record) -> Record:
         return await self._of(term).decide(term, record)

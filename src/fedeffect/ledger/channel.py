@@ -101,7 +101,7 @@ class Channel:
             async with asyncio.timeout(CONNECT_S):
                 socket = await self._session.ws_connect(self._url, max_msg_size=MAX_REPLY_BYTES)
         except aiohttp.WSServerHandshakeError as error:
-            cause = f"{self._peer} has another name, arbiter or version"
+            cause = f"{self._peer} has another name or version"
             if error.status == web.HTTPForbidden.status_code:
                 cause = f"{self._peer} does not count this among the coordinators"
             raise Unavailable(cause) from error

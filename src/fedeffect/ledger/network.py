@@ -33,7 +33,7 @@ from fedeffect.wire.draining import draining_runner
 
 T = TypeVar("T")
 
-PROTOCOL = 4
+PROTOCOL = 5
 STREAM_BYTES = 4 << 20
 """A larger file is sent from the disk as a stream, and a smaller one from memory."""
 CONNECTIONS, STREAMS = 64, 16
@@ -54,11 +54,9 @@ def address(host: str, port: int) -> str:
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
-def _prefix(config: LedgerConfig, name: str) -> str:
-    """The start of a replica's paths. It depends on the replica's name and its kind of arbiter, so replicas
-    that disagree on either cannot count each other."""
-    terms = msgpack.encode([name, config.arbiter])
-    return f"/ledger/{PROTOCOL}/{hashlib.sha256(terms).hexdigest()[:16]}"
+def _prefix(name: str) -> str:
+    """The start of a replica's paths, so that one which has another's address is not counted as that one."""
+    return f"/ledger/{PROTOCOL}/{hashlib.sha256(name.encode()).hexdigest()[:16]}"
 
 
 @contextmanager
@@ -71,7 +69,7 @@ def _reaching(peer: str) -> Iterator[None]:
 
 async def _check(peer: str, response: aiohttp.ClientResponse) -> None:
     if response.status == web.HTTPNotFound.status_code:
-        raise Unavailable(f"{peer} has another name, arbiter or version")
+        raise Unavailable(f"{peer} has another name or version")
     if not response.ok:
         kind = DiskFull if response.status == web.HTTPInsufficientStorage.status_code else Unavailable
         raise kind(f"{peer}: {await response.text()}")
@@ -96,7 +94,7 @@ class HttpTransport:
 
     def redirect(self, config: LedgerConfig) -> None:
         self.config = config
-        self._urls = {p.name: address(p.host, p.port) + _prefix(config, p.name) for p in config.peers}
+        self._urls = {p.name: address(p.host, p.port) + _prefix(p.name) for p in config.peers}
         self._generations = {peer.name: (peer.generation, peer.signed_until) for peer in config.peers}
 
     def is_current(self, held: Credential) -> bool:
@@ -205,9 +203,9 @@ async def listen(
         return await handler(request)
 
     app = web.Application(middlewares=[admit])
-    app.router.add_get(_prefix(config, own.name) + "/calls", partial(answer_calls, mesh, admits))
-    app.router.add_get(_prefix(config, own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
-    app.router.add_get(_prefix(config, own.name) + "/small-files/{digests}", send_small)
+    app.router.add_get(_prefix(own.name) + "/calls", partial(answer_calls, mesh, admits))
+    app.router.add_get(_prefix(own.name) + "/files/{digest:[0-9a-f]{64}}", send_file)
+    app.router.add_get(_prefix(own.name) + "/small-files/{digests}", send_small)
     runner = draining_runner(app, 0.1)
     await runner.setup()
     assert runner.server is not None

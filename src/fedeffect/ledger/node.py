@@ -8,7 +8,7 @@ from random import SystemRandom
 
 from msgspec.structs import replace
 
-from fedeffect.ledger.arbiter import Arbiter, SoleArbiter, SoleOr
+from fedeffect.ledger.arbiter import Arbiter, ChosenByEpoch, SoleArbiter
 from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.errors import LedgerError, Unavailable
 from fedeffect.ledger.etcd import EtcdArbiter
@@ -51,8 +51,8 @@ def _origin(store: Store, config: LedgerConfig) -> Origin:
 def _arbiter(transport: HttpTransport, mesh: Mesh) -> Arbiter:
     if transport.config.credentials is None:
         return SoleArbiter()
-    is_etcd = transport.config.arbiter == "etcd"
-    return SoleOr(EtcdArbiter(lambda: transport.config, mesh) if is_etcd else PaxosArbiter(mesh))
+    paxos, is_etcd = PaxosArbiter(mesh), transport.config.arbiter == "etcd"
+    return ChosenByEpoch(EtcdArbiter(lambda: transport.config, mesh) if is_etcd else paxos, paxos)
 
 
 class LedgerNode(Replica):
