@@ -1,7 +1,12 @@
-# A version that is planned again can lose a hospital of the one before
+# A later version lost a hospital that had refreshed its table
 
-**Found by** a tester (`revision_drops_refreshed_contributor`, H24). **It is open, has no test, and 0.5.0 did not have it.** A hospital's next extract had renamed the outcome, so version 2 marked it `not_estimable`.
+**Found by** a tester: `revision_drops_refreshed_contributor`, part of H24.
 
-**Cause.** A new plan reads each site's present table, and waits only for silent sites.
+**The cause.** A site let go of a study's table once a version had counted it, though the study could still be planned again.
 
-**Next.** End the revision and keep the earlier version, or keep the tables. A stalled revision should also name whom it waits for.
+**The fix.** It keeps the table until the study closes, and asks every ten minutes whether it has. That costs a site one snapshot for each refresh within `late_days` on which a study is still open.
+
+Two waits remain. A new plan needs new sums from every contributor, so one that never returns leaves the earlier version standing. And a first version waits past `wait_s` for a slow site that has answered Score and needs a new plan.
+To publish without that site would open the others' total again, at twice the variance, and mark a site absent that had answered in time. That was not built.
+
+**Tests:** `test_a_published_study_keeps_its_table_while_it_may_be_planned_again`, `test_a_contributor_is_told_to_keep_its_table_until_the_study_closes`. `test_a_slow_site_that_needs_a_new_plan_does_not_hold_a_study_past_wait_s` is expected to fail.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -158,6 +159,20 @@ async def test_a_study_keeps_its_table_when_that_is_replaced(site):
     site.script.finished.add("s")
     await until(lambda: len([path for path in site.home.snapshots_folder.iterdir() if path.is_dir()]) == 1)
     assert len(list(site.home.work_folder.iterdir())) == 1
+
+
+async def test_a_published_study_keeps_its_table_while_it_may_be_planned_again(site):
+    site.start()
+    first = await site.script.ask("s", PROFILE)
+    site.replace_table(patients(900, seed=1))
+    assert (await site.script.ask("t", PROFILE)).body != first.body
+    site.script.told["revisable"] = ("s",)
+    site.script.finished |= {"s", "t"}
+    await until(lambda: len(list(site.home.pins_folder.iterdir())) < 2)
+    site.script.finished.clear()
+    assert (await site.script.ask("s", PROFILE, round=9)).body == first.body
+    site.script.told, site.script.finished = {}, {"s"}
+    await until(lambda: len([path for path in site.home.snapshots_folder.iterdir() if path.is_dir()]) == 1)
 
 
 @pytest.mark.parametrize("replaced", [False, True])
@@ -366,3 +381,17 @@ async def test_a_site_ahead_of_its_coordinators_leaves_its_tasks_until_they_catc
     assert not site.script.sent("request", "summary", "refuse")
     site.script.protocol = api.PROTOCOL
     assert (await site.script.answer("s")).route == "summary"
+
+
+async def test_a_site_with_an_empty_data_folder_waits_for_a_table_that_is_away(site):
+    site.start()
+    first = await site.script.ask("s", PROFILE)
+    site.kill()
+    shutil.rmtree(site.home.data)
+    table = Path(site.home.source().path)
+    away = table.rename(table.with_name("away"))
+    site.script.calls.clear()
+    site.start()
+    await until(lambda: any(b'"trouble":"table"' in call.body for call in site.script.calls))
+    away.rename(table)
+    assert (await site.script.ask("t", PROFILE)).body == first.body

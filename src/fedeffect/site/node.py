@@ -43,6 +43,7 @@ from fedeffect.wire.endpoint import Rejected
 
 LOOP_THREADS = 6  # for the event loop's waits on the disk; Python's own number for two cores
 TIDY_EVERY_S = 3.0
+REVISABLE_EVERY_S = 600.0
 PAUSE_S = 0.5
 PAUSE_WHEN_REJECTED_S = 5.0
 PAUSE_WHEN_RECALLED_S = 0.1
@@ -141,6 +142,8 @@ class SiteNode:
         self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
+        self._revisable: dict[str, float] = {}
+        """When to ask again about each published study whose table it keeps."""
         Coordinators(home).note_grant()
 
     def _first_offer(self) -> site_api.Registration | None:
@@ -288,7 +291,8 @@ class SiteNode:
 
     def _next_poll(self) -> site_api.Poll:
         listed = {job.task.study for job in self._scheduler.jobs.values()}
-        resting = tuple(study for study in self._open_studies if study not in listed)
+        due = dict.fromkeys(study for study, at in self._revisable.items() if at < time.monotonic())
+        resting = tuple(study for study in self._open_studies | due if study not in listed)
         return site_api.Poll(
             cursor=self._cursor,
             activity=self._scheduler.activity(time.monotonic()),
@@ -330,6 +334,8 @@ class SiteNode:
         self._finished.update(work.finished)
         for study in work.finished:
             self._open_studies.pop(study, None)
+            self._revisable.pop(study, None)
+        self._revisable |= dict.fromkeys(work.revisable, time.monotonic() + REVISABLE_EVERY_S)
         self._events.last_contact.set_to_current_time()
         for state in ("queued", "computing", "sending", "held"):
             self._events.tasks.labels(state).set(len(self._scheduler.in_state(state)))
@@ -344,7 +350,8 @@ class SiteNode:
 
     def _drop_work(self) -> None:
         self._scheduler.update((), time.monotonic())
-        self._finished.update(self._open_studies)
+        self._finished.update(self._open_studies, self._revisable)
+        self._revisable.clear()
         self._open_studies.clear()
         self._offer = self._told = None
         self._cursor, self._term = "", 0
@@ -384,7 +391,7 @@ class SiteNode:
     def _refresh(self, finished: set[str]) -> None:
         """Notice a new table or policy, and delete what no study needs any more."""
         with self._responder.repairing():
-            self._responder.forget(finished)
+            self._responder.forget(finished, self._revisable)
             self._responder.cores.rest()
             if not self._worker.in_hand:
                 memory.give_back()

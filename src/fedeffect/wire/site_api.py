@@ -146,7 +146,8 @@ class Work(Wire, frozen=True):
     """All that is wanted from the site now, oldest study first; not a list of changes.
 
     Stop a task that is no longer listed. One that is listed again after its answer was accepted needs
-    the same answer again. `finished` are the pinned studies that will never ask this site for more.
+    the same answer again. `finished` are the pinned studies that have no more to ask of this site.
+    Those that are `revisable` may yet be planned again for a late site, so keep their tables, and ask later.
     `registered` is false if the network has no registration for the site, which should then send one.
     So should a site whose `entry` is not the one that it was given, as after the network is restored.
     Answer only while `lease` is the one that an exchange gave this node. If it is `vacant`, ask for it.
@@ -162,6 +163,7 @@ class Work(Wire, frozen=True):
     cursor: str
     tasks: tuple[Task, ...] = ()
     finished: tuple[str, ...] = ()
+    revisable: tuple[str, ...] = ()
     registered: bool = True
     lease: Lease = Lease()
     vacant: bool = False

@@ -10,7 +10,8 @@ from fedeffect.coordinator.state import records
 from fedeffect.identity.pki import Identity
 from fedeffect.messages.protocol import UNFORESEEN
 from fedeffect.study.model import StudyError
-from fedeffect.wire.site_api import Enquiry, Refusal
+from fedeffect.wire.api import PROTOCOL
+from fedeffect.wire.site_api import Enquiry, Poll, Refusal
 from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score, withdraw
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
 from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute, key_of
@@ -184,3 +185,32 @@ def test_a_study_that_cannot_be_planned_without_a_silent_site_waits_for_it(simul
         await asyncio.sleep(30)
         net.sites["s3"].start()
         assert (await net.analyst.until(study)).state == "published"
+
+
+def test_a_contributor_is_told_to_keep_its_table_until_the_study_closes(simulated):
+    @simulated
+    async def _(net):
+        study, site = await published_without_it(net), net.sites["s2"]
+
+        def poll(coordinator):
+            return coordinator.sites.poll("s2", Poll(pinned=(study,), protocol=PROTOCOL))
+
+        assert (await site.call(poll)).revisable == (study,)
+        net.sites["unlike"].start()
+        await net.analyst.until(study, is_closed)
+        await asyncio.sleep(1)
+        work = await site.call(poll)
+        assert (work.finished, work.revisable) == ((study,), ())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H24: a new plan waits for the site that it is for"
+)
+def test_a_slow_site_that_needs_a_new_plan_does_not_hold_a_study_past_wait_s(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        net.sites["unlike"].took_s = 40
+        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 100})
+        await asyncio.sleep(110)
+        assert (await net.analyst.status(study)).state == "published"

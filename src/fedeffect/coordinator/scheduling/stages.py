@@ -104,7 +104,7 @@ class Stages:
     ) -> None:
         """Go back from Score to Profile, with no way back, since the plan does not suit the `late` sites.
 
-        Once a study has published, sites let go of its tables. So each then answers from the one that it has.
+        Once a study has published, a site that no longer has its table answers from the one that it has.
         """
         log.info("plan discarded", extra={"study": active.id, "misfits": misfits})
         version = active.stage if active.published else active.revises

@@ -20,7 +20,7 @@ PAGE = 200  # studies in one reply, by judgement
 
 
 def is_finished(ledger_cache: LedgerCache, site: str, study: str) -> bool:
-    """Whether the study will never ask the site for more."""
+    """Whether the study has no more to ask of the site, unless it is planned again."""
     if late := ledger_cache.late.get(study):
         return site not in late.absent
     if active := ledger_cache.active.get(study):

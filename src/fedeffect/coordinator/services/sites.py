@@ -247,6 +247,7 @@ class SiteService:
             cursor=hashlib.sha256(said).hexdigest()[:16],
             tasks=tasks,
             finished=finished,
+            revisable=tuple(study for study in finished if study in ledger_cache.late),
             registered=registered,
             lease=lease,
             vacant=self.decisions.is_vacant(site, poll.node),

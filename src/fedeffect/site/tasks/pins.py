@@ -111,6 +111,8 @@ def _echoed(tables: Snapshots | DesignCohorts, task: Task, site_secret: bytes, a
 
 def _begun(tables: Snapshots | DesignCohorts, stored: str | None, aside: Aside) -> Pinned:
     """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
+    if stored and isinstance(tables, DesignCohorts):
+        tables.check_allowed(stored)
     found = tables.open(stored) if stored else None
     if found is None or (isinstance(found, Snapshot) and found.manifest.layout != LAYOUT):
         return tables.current(aside)

@@ -291,12 +291,13 @@ class Responder:
         have finished."""
         return [*self._pins.studies(), *self.approvals.waiting()]
 
-    def forget(self, studies: Iterable[str]) -> None:
+    def forget(self, studies: Iterable[str], keeping_tables_of: Collection[str] = ()) -> None:
         for study in studies:
             self._kept_versions = set()
             self._workspaces.drop(study)
             self.approvals.forget_undecided(study)
-            self._pins.drop(study)
+            if study not in keeping_tables_of:
+                self._pins.drop(study)
 
     def make_room(self, policy: Policy, in_use: Collection[str] = ()) -> None:
         if time.monotonic() < self._room_until:
