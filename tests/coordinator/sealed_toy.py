@@ -9,12 +9,13 @@ from functools import cache
 import numpy as np
 
 from fedeffect.coordinator.cluster.seats import KeyPair
+from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import SealedSites
 from fedeffect.disclosure.sealing.batches import repeats
 from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address, public_key
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.shares import give
-from fedeffect.disclosure.sealing.totals import totals
+from fedeffect.disclosure.sealing.totals import impossible_sites, totals
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sealed import Label
@@ -82,7 +83,7 @@ class SealedCompute(ToyCompute):
 
     async def _totals(self, summaries, opening):
         opened = Message.decode(await self._ledger.read_file(opening)) if opening else None
-        found = totals(LAYOUT, await self._messages(summaries), opened)
+        found = jobs.judged(totals, LAYOUT, await self._messages(summaries), opened)
         return [
             (each.sites, each.sums["rows"].tolist(), each.variances["rows"][0].item())
             for each in found
@@ -103,6 +104,10 @@ class SealedCompute(ToyCompute):
         shares = give(LAYOUT, fixed, wanted, Addressee(private_key))
         self._draws.note(wanted, fixed, shares)
         return shares
+
+    async def impossible_sites(self, round, summaries, probes):
+        opened = Message.decode(await self._ledger.read_file(probes))
+        return impossible_sites(LAYOUT, await self._messages(summaries), opened)
 
     async def next(self, round, summaries, opening):
         plan = await super().next(round, summaries, opening)

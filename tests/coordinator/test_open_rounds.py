@@ -11,7 +11,6 @@ from tests.coordinator.test_sealed_rounds import SOME, start, version
 from tests.estimation.pipeline.wards import known
 
 
-@known("R21: envelopes that cannot be opened count as the hospital's refusal")
 def test_a_site_with_bad_envelopes_is_not_said_to_have_declined(simulated):
     @simulated
     async def _(net):

@@ -20,7 +20,6 @@ def test_the_sparse_stages_counts_have_their_noise_under_a_lax_policy(tmp_path):
     assert np.var(total.sums["cells"]) > 0.8 * total.variances["cells"][0]
 
 
-@known("H11: an impossible total is traced no further than its batch")
 def test_one_sites_impossible_vector_does_not_fail_the_study(monkeypatch):
     opened, random = inprocess._opened, np.random.default_rng(0)
 

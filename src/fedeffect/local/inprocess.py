@@ -15,10 +15,10 @@ from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.disclosure.sealing.alone import open_alone
-from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.disclosure.sealing.totals import IMPOSSIBLE, impossible_sites, totals_of
 from fedeffect.exact.message import Message
 from fedeffect.messages import summaries as shapes
-from fedeffect.messages.protocol import Limits, NonContributor, NotEstimable
+from fedeffect.messages.protocol import ImpossibleTotal, Limits, NonContributor, NotEstimable
 from fedeffect.messages.summaries import check_summary
 from fedeffect.planning.cohort.bound import bounding_columns
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
@@ -107,9 +107,18 @@ def run_study(
             }
             request = _decoded(step.request.encode())
             opening = _opened(request, summaries, limits)
+            try:
+                totals = totals_of(request, summaries, opening)
+            except ImpossibleTotal:
+                for site in _impossible(request, summaries, limits):
+                    del summaries[site]
+                    non_contributors[site] = NonContributor(
+                        site=site, status="not_estimable", reason=IMPOSSIBLE, rows=tables[site].rows
+                    )
+                totals = totals_of(request, summaries, opening := _opened(request, summaries, limits))
             if step.final:
                 return Run(request, summaries, tuple(non_contributors.values()), opening)
-            step = next_step(replace(step, totals=totals_of(request, summaries, opening)), summaries)
+            step = next_step(replace(step, totals=totals), summaries)
 
 
 def _opened(request: Message, summaries: Mapping[str, Message], limits: Limits) -> Message | None:
@@ -117,6 +126,13 @@ def _opened(request: Message, summaries: Mapping[str, Message], limits: Limits) 
     if layout is None or not summaries:
         return None
     return open_alone(layout, summaries, limits.secret, groups_of(request, summaries))
+
+
+def _impossible(request: Message, summaries: Mapping[str, Message], limits: Limits) -> list[str]:
+    layout = shapes.sealed_layout(request)
+    assert layout is not None
+    probes = open_alone(layout, summaries, limits.secret, {site: site for site in summaries}, probes=True)
+    return impossible_sites(layout, summaries, probes)
 
 
 def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:

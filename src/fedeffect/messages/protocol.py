@@ -48,6 +48,10 @@ class BadSummary(ValueError):
     """A summary of the wrong shape, size or range."""
 
 
+class ImpossibleTotal(BadSummary):
+    """Sealed summaries add up to something that no sound ones could."""
+
+
 class NonContributor(Struct, frozen=True, kw_only=True):
     """A site that is in the study but did not contribute to the Score round."""
 

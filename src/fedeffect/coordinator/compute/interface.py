@@ -45,6 +45,10 @@ class ComputeError(Exception):
     """The statistics cannot be worked out from these summaries, here or on any other coordinator."""
 
 
+class SpoiledTotal(ComputeError):
+    """A sealed total is impossible, so one of its sites may be faulty."""
+
+
 class WorkersKeepDying(ComputeError):
     """One job has killed worker after worker, and there is no other coordinator to try it."""
 
@@ -75,6 +79,9 @@ class Compute(Protocol):
 
     async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], private_key: bytes) -> "Shares":
         """This coordinator's part of an opening. Raises `Refused`."""
+
+    async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:
+        """Those of the probed sites whose sealed sums are out of range."""
 
     async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep: ...
 

@@ -20,12 +20,12 @@ from fedeffect.combining.estimate.types import Estimate
 from fedeffect.combining.totals import misfit
 from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.coordinator.compute.grouping import groups_of
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites
+from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites, SpoiledTotal
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.merging import counting
-from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.disclosure.sealing.totals import impossible_sites, totals_of
 from fedeffect.exact.message import Message, sha256
-from fedeffect.messages.protocol import NonContributor, NotEstimable
+from fedeffect.messages.protocol import ImpossibleTotal, NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.summaries import sealed_layout
@@ -79,6 +79,8 @@ def judged(job: Callable[..., T], *arguments: Any) -> T:
         return job(*arguments)
     except StudyError:
         raise
+    except ImpossibleTotal as error:
+        raise SpoiledTotal(str(error)) from error
     except Exception as error:
         if is_inherent(error) or isinstance(error, NotEstimable):
             raise ComputeError(str(error) or type(error).__name__) from error
@@ -97,6 +99,12 @@ def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
     assert layout is not None
     labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
     return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words, counting(layout))
+
+
+def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:
+    layout = sealed_layout(_read(request))
+    assert layout is not None
+    return impossible_sites(layout, _Summaries(summaries), _read(probes))
 
 
 def following(

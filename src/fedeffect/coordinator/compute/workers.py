@@ -95,6 +95,10 @@ class Workers:
         request = await self._request(wanted.scope.request)
         return await asyncio.to_thread(_shares, request, wanted, fixed, private_key)
 
+    async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:
+        request, paths = await self._ledger.file_path(round.request), await self._ledger.file_paths(summaries)
+        return await self._run(jobs.impossible, request, paths, await self._path(probes))
+
     async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep:
         async def plan() -> EncodedStep:
             request, memo = (

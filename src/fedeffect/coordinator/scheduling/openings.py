@@ -48,10 +48,9 @@ HEARSAY_S = 5.0
 """How long a driver waits to hear of answers that another has used, before it does without them."""
 PAGE_NUMBERS = 1 << 21
 """The numbers that are opened at once. A reply has a share of each, and must fit in a message."""
-MOST_RESENDS = 16
+MOST_RESENDS, PROBES_AT_ONCE = 16, 16
 PARCELS_AT_ONCE, PARCELS_S = 500, 4.0
 
-BAD_ENVELOPES = Refusal(status="declined", reason="The coordinators could not open its sealed summary.")
 KEYS_LOST = "The coordinators can no longer open the sealed sums that this needs. Submit the study again."
 
 Parcels = Mapping[str, Parcel]
@@ -133,6 +132,25 @@ class Opener:
             sealed, aim = dataclasses.replace(sealed, groups=apart), "adds" if is_last else aim
             return await self._open(active, round, sealed, participants, published, aim, is_last)
 
+    async def set_aside_impossible(
+        self, active: ActiveStudy, round: Round, participants: Participants
+    ) -> bool:
+        """Probes the sealing sites that no version has counted, and says whether any has impossible sums."""
+        summaries, found = rounds.summaries(participants), []
+        sealed = await self._compute.sealed_sites(round, summaries)
+        alone = [Batch.of([label]) for site, label in sealed.labels.items() if site not in active.counted]
+        for page in pages(alone, PROBES_AT_ONCE):
+            shares = await self._shares(active, round, self._scope(active, round), page, sealed, probes=True)
+            probes = packed(OpenedBatch(batch.sites, 0, share) for batch, share in shares.items())
+            file = await self._ledger.put_file(probes.encode())
+            found += await self._compute.impossible_sites(round, summaries, file)
+        for site in found:
+            self._void(active, site, rounds.BAD_SUMS)
+        return bool(found)
+
+    def _scope(self, active: ActiveStudy, round: Round) -> Scope:
+        return Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
+
     async def _replace_stopgaps(self, active: ActiveStudy) -> None:
         """Asks again the sites that could not seal, and now may. Without them, the total of a small site that
         has sealed could be under the floor (journal/waiting-to-seal.md)."""
@@ -170,7 +188,7 @@ class Opener:
         is_last: bool,
     ) -> Opened:
         """The last version's batches are kept before any others, and need no key again."""
-        scope = Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
+        scope = self._scope(active, round)
         known = {(batch.sites, batch.repeat): batch for batch in published}
         merging = Merging(sealed.counting, sealed.labels, aim != "reserves", is_last)
 
@@ -220,13 +238,19 @@ class Opener:
                 return {batch: repeated[batch] for batch in batches}
 
     async def _shares(
-        self, active: ActiveStudy, round: Round, scope: Scope, batches: Sequence[Batch], sealed: SealedSites
+        self,
+        active: ActiveStudy,
+        round: Round,
+        scope: Scope,
+        batches: Sequence[Batch],
+        sealed: SealedSites,
+        probes: bool = False,
     ) -> dict[Batch, Vector]:
         parcels, shares = await self._parcels(active, round), dict[Batch, Vector]()
         lacking = [site for batch in batches for site in batch.sites if site not in parcels]
         parcels = {**await self._recall(active, lacking), **parcels}
         for page in pages(batches, max(PAGE_NUMBERS // sum(sealed.words), 1)):
-            shares |= await self._gather(active, scope, page, sealed, parcels)
+            shares |= await self._gather(active, scope, page, sealed, parcels, probes)
         return shares
 
     async def with_parcels(self, active: ActiveStudy, round: Round) -> Round:
@@ -323,11 +347,12 @@ class Opener:
         batches: Sequence[Batch],
         sealed: SealedSites,
         parcels: Parcels,
+        probes: bool,
     ) -> dict[Batch, Vector]:
         envelopes = {site: parcel.envelopes for site, parcel in parcels.items()}
         committee = self._seats.committee
         holders = {each.name: each.key for each in committee.seats.values()}
-        opening = Opening(scope, batches, sealed.labels, envelopes, holders, sealed.words)
+        opening = Opening(scope, batches, sealed.labels, envelopes, holders, sealed.words, probes)
         try:
             while opening.wanted():
                 await self._ask(opening)
@@ -385,23 +410,28 @@ class Opener:
 
         A version's answers cannot be asked for again, so those wait for any coordinator that has their key.
         """
-        assert active.key is not None
         stale = {site for site in sites if site not in parcels or parcels[site].committee != committee.digest}
         faulty = stale | opening.broken
         unheard = {each.key for each in committee.seats.values() if each.name not in opening.answered}
         usable = unheard.intersection(*(parcels[site].envelopes if site in parcels else () for site in sites))
         if faulty and faulty <= active.counted and not usable:
             _give_up(active)
+        for site in sorted(faulty):
+            self._void(active, site, rounds.BAD_ENVELOPES, may_resend=site in stale)
+
+    def _void(self, active: ActiveStudy, site: str, refusal: Refusal, *, may_resend: bool = False) -> None:
+        """Asks for an answer again, or puts the refusal in its place. What a version has counted stays."""
+        assert active.key is not None
+        if (answer := active.answers.get(site)) is None or site in active.counted:
+            return
         entries = self._answer_store.entries(active.key)
-        for site in sorted(faulty - active.counted):
-            revision = entries[site].revision + 1 if site in entries else 1
-            answer = active.answers.get(site)
-            if answer is None:
-                continue
-            is_bad = site not in stale or revision > 2 * MOST_RESENDS
-            refused = replace(answer, summary=None, refusal=BAD_ENVELOPES)
-            log.warning("envelopes cannot be opened", extra={"study": active.id, "site": site})
-            self._answer_store.settle(AnswerEntry(active.key, site, refused if is_bad else None, revision))
+        revision = entries[site].revision + 1 if site in entries else 1
+        is_asked = may_resend and revision <= 2 * MOST_RESENDS
+        refused = None if is_asked else replace(answer, summary=None, refusal=refusal)
+        log.warning(
+            "summary cannot be used", extra={"study": active.id, "site": site, "cause": refusal.reason}
+        )
+        self._answer_store.settle(AnswerEntry(active.key, site, refused, revision))
 
 
 def _batches_prefix(scope: Scope) -> str:

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round, Stage
+from fedeffect.disclosure.sealing.totals import IMPOSSIBLE
 from fedeffect.messages.protocol import UNFORESEEN, NonContributor
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
@@ -40,6 +41,8 @@ REVISING = (
 NOT_REVISED = (
     "Late sites answered, but the study could not be planned again for them in time. Submit it again."
 )
+BAD_ENVELOPES = Refusal(status="not_estimable", reason="The coordinators could not open its sealed summary.")
+BAD_SUMS = Refusal(status="not_estimable", reason=IMPOSSIBLE)
 MAX_NAMED = 8
 
 
@@ -143,7 +146,7 @@ def with_unfit(participants: Participants) -> Participants:
     """Notes the refusals of a closed round that rest on this study's rows, and so hold for good."""
     return {
         site: replace(each, unfit=refusal)
-        if each.pin and each.answer and (refusal := each.answer.refusal) and refusal.status == "not_estimable"
+        if each.pin and each.answer and (refusal := each.answer.refusal) and _rests_on_rows(refusal)
         else each
         for site, each in participants.items()
     }
@@ -201,7 +204,11 @@ def to_plan_again(participants: Participants) -> Participants:
 def missed(round: Round, participants: Participants) -> set[str]:
     """The sites that a closed round asked in vain, for any reason but what their rows hold."""
     answers = ((site, participants[site].answer) for site in asked(round, participants))
-    return {site for site, a in answers if a is None or (a.refusal and a.refusal.status == "declined")}
+    return {site for site, a in answers if a is None or (a.refusal and not _rests_on_rows(a.refusal))}
+
+
+def _rests_on_rows(refusal: Refusal) -> bool:
+    return refusal.status == "not_estimable" and refusal not in (BAD_ENVELOPES, BAD_SUMS)
 
 
 def unsealed(earlier: Collection[str], participants: Participants) -> tuple[str, ...]:

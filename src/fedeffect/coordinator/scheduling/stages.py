@@ -15,7 +15,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator.compute.interface import Compute, ComputeError, EncodedStep, WorkersKeepDying
+from fedeffect.coordinator.compute.interface import (
+    Compute,
+    ComputeError,
+    EncodedStep,
+    SpoiledTotal,
+    WorkersKeepDying,
+)
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.state import records
@@ -155,7 +161,7 @@ class Stages:
         round, silent = active.stage.round, active.silent - closing.answers.keys()
         assert round is not None
         _closing.set((now(), len(closing.answers), len(silent)))
-        async with self._failing(active):
+        async with self._failing(active), self._tracing(active, round, participants):
             if round.step == "profile" and not (round := await self._renewed(active, round, participants)):
                 return
             if closing.failure:
@@ -238,6 +244,18 @@ class Stages:
             active.hold(closing.basis, reason)
         else:
             await self.end(active, reason)
+
+    @asynccontextmanager
+    async def _tracing(
+        self, active: ActiveStudy, round: Round, participants: Participants
+    ) -> AsyncIterator[None]:
+        """An impossible total is an error only if it cannot be traced to a site."""
+        try:
+            yield
+        except SpoiledTotal as error:
+            if await self.opener.set_aside_impossible(active, round, participants):
+                raise Unavailable("a faulty site has been set aside") from error
+            raise
 
     @asynccontextmanager
     async def _failing(self, active: ActiveStudy) -> AsyncIterator[None]:

@@ -14,7 +14,11 @@ from fedeffect.messages.sums import Layout
 
 
 def open_alone(
-    layout: Layout, summaries: Mapping[str, Message], secret: str, groups: Mapping[str, Hashable]
+    layout: Layout,
+    summaries: Mapping[str, Message],
+    secret: str,
+    groups: Mapping[str, Hashable],
+    probes: bool = False,
 ) -> Message | None:
     """The bytes that any network would store, if these sites answered in time. They share one `secret`."""
     labels = {site: Label.of(layout, site, each) for site, each in summaries.items() if is_sealed(each)}
@@ -26,7 +30,7 @@ def open_alone(
         site: envelopes.address(scope, label, secret, {0: holder.public}) for site, label in labels.items()
     }
     batches = partition((), labels, groups)
-    opening = Opening(scope, batches, labels, sent, {"alone": holder.public}, layout.words)
+    opening = Opening(scope, batches, labels, sent, {"alone": holder.public}, layout.words, probes)
     while wanted := opening.wanted():
         opening.hear("alone", wanted["alone"], give(layout, batches, wanted["alone"], holder))
     return packed(OpenedBatch(batch.sites, 0, share) for batch, share in opening.shares().items())

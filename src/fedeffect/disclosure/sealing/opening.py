@@ -31,9 +31,10 @@ class Opening:
         envelopes: Mapping[str, Envelopes],
         holders: Mapping[str, bytes],
         words: tuple[int, int],
+        probes: bool = False,
     ) -> None:
         """`holders` has each coordinator's public key, and `words` are the layout's."""
-        self._words = words
+        self._words, self._probes = words, probes
         self._scope, self._batches, self._labels = scope, batches, labels
         self._envelopes, self._holders = envelopes, holders
         self.state: State = "counts"
@@ -102,5 +103,11 @@ class Opening:
         members = tuple(member(site) for batch in self._batches for site in batch.sites)
         hands = tuple(hand for hand, holders in self._hands.items() if holder in holders)
         return Wanted(
-            self._scope, self._holders[holder], tuple(self._batches), members, hands, self._count_shares
+            self._scope,
+            self._holders[holder],
+            tuple(self._batches),
+            members,
+            hands,
+            self._count_shares,
+            self._probes,
         )

@@ -10,6 +10,7 @@ from msgspec import Struct
 from fedeffect.disclosure.sealing.batches import Batch, protection_for, repeats
 from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Scope
 from fedeffect.disclosure.sealing.masks import count_masks, masks, normal_draws
+from fedeffect.disclosure.sealing.probes import share_of_probe
 from fedeffect.exact.maths import Floats
 from fedeffect.messages import sealed
 from fedeffect.messages.sealed import SEEDS, Label
@@ -41,6 +42,8 @@ class Wanted(Struct, frozen=True):
     hands: tuple[Hand, ...]
     count_shares: tuple[tuple[bytes, ...], ...] = ()
     """For each batch, each seed's share of the counts."""
+    probes: bool = False
+    """Each batch is one site's probe, which needs no place in the ledger."""
 
 
 class Shares(Struct, frozen=True):
@@ -75,11 +78,12 @@ def give(layout: Layout, fixed: Sequence[Batch], wanted: Wanted, addressee: Addr
     repeated = repeats(fixed)
     for at, batch in enumerate(wanted.batches):
         members = [labels[site] for site in batch.sites if site in labels]
-        if batch not in repeated or not batch.is_of(members):
+        if not (len(batch.sites) == 1 if wanted.probes else batch in repeated) or not batch.is_of(members):
             raise Refused("The ledger has not fixed this batch.")
         if len(set(batch.sites)) < len(batch.sites):  # its sums would be magnified, and the noise would not
             raise Refused("This batch lists a site twice.")
-        holding = _Holding(layout, members, [seeds[site] for site in batch.sites], repeated[batch])
+        kind = _Probe if wanted.probes else _Holding
+        holding = kind(layout, members, [seeds[site] for site in batch.sites], repeated.get(batch, 0))
         for hand, shares in given.items():
             if wanted.count_shares:
                 shares.append(sealed.to_bytes(layout, holding.of_vector(hand, wanted.count_shares[at])))
@@ -125,3 +129,11 @@ class _Holding:
             draws *= deviations
             noise += np.rint(draws, out=draws)
         return noise.astype(np.int64)
+
+
+class _Probe(_Holding):
+    def of_counts(self, hand: Hand) -> Vector:
+        return np.zeros(self._layout.counts, np.int64)
+
+    def of_vector(self, hand: Hand, count_shares: Sequence[bytes]) -> Vector:
+        return share_of_probe(self._layout, self._labels[0].protection, self._keys(hand))

@@ -15,13 +15,14 @@ from fedeffect.disclosure.sealing.batches import protection_for
 from fedeffect.exact.message import Message
 from fedeffect.messages import sealed
 from fedeffect.messages import summaries as shapes
-from fedeffect.messages.protocol import BadSummary
+from fedeffect.messages.protocol import BadSummary, ImpossibleTotal
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.whole_subgroups import with_whole_subgroups
 from fedeffect.messages.sums import Layout, Total, Vector
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 8
+IMPOSSIBLE = "Its sealed summary has sums that no table could give, so its machine or its program is faulty."
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,10 +86,25 @@ def totals(
     return sorted(found, key=lambda total: total.sites)
 
 
-def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Message]) -> Total:
+def impossible_sites(layout: Layout, summaries: Mapping[str, Message], probes: Message | None) -> list[str]:
+    found = []
+    for probe in unpacked(probes):
+        (site,), unmasking = probe.sites, _unmasking(layout, probe)
+        noisy = sealed.joined(
+            layout, sealed.added(layout.words, [unmasking, sealed.words_in(summaries[site])])
+        )
+        if not sealed.is_possible(layout, noisy * (sealed.joined(layout, unmasking) != 0), 1):
+            found.append(site)
+    return found
+
+
+def _unmasking(layout: Layout, batch: OpenedBatch) -> sealed.Words:
     wide, narrow = np.split(batch.share, layout.words[:1])
-    unmasking = -wide, -narrow.astype(np.int32)
-    asked = set()
+    return -wide, -narrow.astype(np.int32)
+
+
+def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Message]) -> Total:
+    unmasking, asked = _unmasking(layout, batch), set()
 
     def each_vector() -> Iterator[sealed.Words]:
         yield unmasking
@@ -102,7 +118,7 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
     is_open = layout.open_entries(noisy, protection.floors(layout))
     shows_closed = sealed.joined(layout, unmasking)[~is_open].any()
     if shows_closed or not sealed.is_possible(layout, noisy * is_open, len(batch.sites)):
-        raise BadSummary(
+        raise ImpossibleTotal(
             f"The sealed sums of {some_of(batch.sites, _MOST_NAMED)} open to no possible total. One of those "
             "sites, or a coordinator, is faulty."
         )
