@@ -49,4 +49,4 @@ A short batch was listed again, and gave its place among its sites' openings bac
 - A version that takes in a small late site has twice the noise's variance, and the last can have four times. [The prototype](sealed-sums.md) put one doubling at 1.05 to 1.13 times a pooled interval, for a rare harm.
 - A scant study needs 25 or 31 patients in each arm to publish while a site is silent, and those versions have two or four times the variance.
 - A second small late site waits for others to share a total with, or for the last site. If that one never answers, it stays out.
-- Sites that sealed to different lists of coordinators often cannot share a total (`resized_network_drops_small_late_site`). A seed's noise is keyed by that seed of every site, and two deals can leave it no common holder. We did not try a new deal.
+- Sites that sealed to different lists of coordinators often could not share a total, until [the deal changed](bugs/resized-network-drops-small-late-site.md).

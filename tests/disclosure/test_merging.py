@@ -1,5 +1,7 @@
 """What a small late site may cost the total that it joins."""
 
+from itertools import combinations
+
 import numpy as np
 import pytest
 
@@ -40,8 +42,15 @@ def test_a_site_that_asks_for_more_noise_joins_no_total_that_has_opened():
     assert not [*rules.choices([opened("large"), opened("small")])]
 
 
-@pytest.mark.xfail(strict=True, reason="resized_network_drops_small_late_site: two deals split a seed")
 def test_sites_that_sealed_before_and_after_a_growth_can_share_a_total():
     """Each seed's noise needs one coordinator that holds that seed of every site."""
     before, after = deal((0, 1, 2)), deal((0, 1, 2, 3))
     assert {seed for seat in before for seed in before[seat] if seed in after[seat]} == {*range(SEEDS)}
+
+
+def test_so_can_those_of_any_two_lists_of_three_to_five_of_which_one_holds_the_other():
+    lists = [seats for count in (3, 4, 5) for seats in combinations(range(5), count)]
+    for fewer, more in combinations(lists, 2):
+        if {*fewer} < {*more}:
+            shared = {seed for seat in fewer for seed in deal(fewer)[seat] if seed in deal(more)[seat]}
+            assert shared == {*range(SEEDS)}

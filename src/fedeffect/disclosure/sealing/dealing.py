@@ -7,6 +7,7 @@ from itertools import combinations
 from fedeffect.messages.sealed import SEEDS
 
 Seats = tuple[int, ...]
+_USUAL = 5  # the most seats for whose every pair there is a seed
 
 
 def majority(members: int) -> int:
@@ -24,6 +25,24 @@ def deal(seats: Seats) -> dict[int, tuple[int, ...]]:
     never holds seed N, and a coordinator that keeps its seat does not complete its set as others come and go.
     """
     size = majority(len(seats)) - 1
+    withheld = _in_fixed_orders(seats, size) if max(seats, default=0) < _USUAL else _spread(seats, size)
+    return {seat: tuple(seed for seed in range(SEEDS) if seat not in withheld[seed]) for seat in seats}
+
+
+def _in_fixed_orders(seats: Seats, size: int) -> dict[int, Seats]:
+    """Each seed has an order of the first five seats, and is withheld from the first that are filled.
+
+    So two lists that share a majority of each have a common holder of every seed: the last of its order that
+    they share. Sites that sealed before and after a change need one, to share a total.
+    """
+    withheld = {}
+    for seed in range(SEEDS):
+        order = ((seed + (1 + seed // _USUAL) * at) % _USUAL for at in range(_USUAL))
+        withheld[seed] = tuple(seat for seat in order if seat in seats)[:size]
+    return withheld
+
+
+def _spread(seats: Seats, size: int) -> dict[int, Seats]:
     minorities = list(combinations(sorted(seats), size))
     lacking: Counter[Seats] = Counter()
     withheld = {}
@@ -39,4 +58,4 @@ def deal(seats: Seats) -> dict[int, tuple[int, ...]]:
         with_its_seat = [minority for minority in minorities if seed in minority]
         withheld[seed] = max(with_its_seat or minorities, key=need)
         lacking.update(coalitions(withheld[seed]))
-    return {seat: tuple(seed for seed in range(SEEDS) if seat not in withheld[seed]) for seat in seats}
+    return withheld
