@@ -10,7 +10,7 @@ import pytest
 from fedeffect.identity.addresses import HomeError, Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home, write_toml
-from fedeffect.identity.pki import Credential, Identity
+from fedeffect.identity.pki import Credential, Identity, new_key, renewed, to_der
 
 C1, C2 = Replica("c1", "one.example"), Replica("c2", "two.example")
 FOUNDED, SECOND = Network("test", (C1, C2)), Identity("coordinator", "c2")
@@ -152,3 +152,14 @@ def test_a_renewal_brings_a_local_networks_new_port(tmp_path: Path) -> None:
     )
     write_toml(tmp_path / "authority" / "network.toml", after)
     assert Authority(tmp_path / "authority").enrol(home.path, bob).network() == after
+
+
+def test_a_member_keeps_its_certificate_if_a_renewal_was_signed_with_the_wrong_key(tmp_path: Path) -> None:
+    authority = Authority.create(tmp_path / "authority", FOUNDED)
+    renewals = authority.enrol(tmp_path / "c2", SECOND).renewals()
+    home = authority.enrol(tmp_path / "ann", Identity("analyst", "ann"))
+    held = (home.keys / "certificate.pem").read_text()
+    assert renewals is not None
+    with pytest.raises(HomeError, match="not signed"):
+        home.renew(renewed(to_der(held), renewals.issuer, new_key(), time.time()))
+    assert (home.keys / "certificate.pem").read_text() == held

@@ -171,6 +171,8 @@ class Home:
     def renew(self, certificate: str) -> None:
         if not pki.certifies(certificate, read_key(self.keys / "key.pem")):
             raise HomeError(f"the renewal is not for the present key of {self.path}")
+        if not pki.is_chain(certificate):
+            raise HomeError("the renewal was not signed by the coordinator that it names")
         write_file(self.keys / "certificate.pem", certificate.encode())
 
     def check_generation(self, held: pki.Credential) -> None:

@@ -266,6 +266,16 @@ def vouched(certificate_der: bytes, root_pem: str) -> Credential | None:
         return None
 
 
+def is_chain(certificates_pem: str) -> bool:
+    """Whether each certificate was signed with the key of the next."""
+    try:
+        for certificate, issuer in pairwise(x509.load_pem_x509_certificates(certificates_pem.encode())):
+            certificate.verify_directly_issued_by(issuer)
+    except (InvalidSignature, *_MALFORMED):
+        return False
+    return True
+
+
 def issuer_name(root_pem: str) -> str:
     """The `issuer` of whatever this root signs."""
     return _short_name(_name(root_pem))
