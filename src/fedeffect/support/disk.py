@@ -5,7 +5,7 @@ import os
 import secrets
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -51,6 +51,8 @@ def replacing(path: Path) -> Iterator[Path]:
         yield scratch
         sync_path(scratch)
         scratch.replace(target)
+        with suppress(OSError):  # a folder may be closed to reading, or on a share that cannot sync one
+            sync_path(target.parent)
     except OSError as error:
         if error.errno in NO_ROOM or error.filename == str(scratch):
             error.filename = str(path)

@@ -14,6 +14,7 @@ import msgspec
 
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.exact.message import sha256
+from fedeffect.identity.home import write_file
 from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
@@ -53,7 +54,7 @@ class Pins:
     def __init__(self, database: Database, snapshots: Snapshots, folder: Path) -> None:
         self._database, self._snapshots, self._folder = database, snapshots, folder
         known = set(self.studies())
-        for file in folder.glob("*"):
+        for file in folder.glob("[!.]*"):
             with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                 study, version = msgspec.json.decode(file.read_bytes(), type=tuple[str, str])
                 if study not in known:
@@ -75,7 +76,7 @@ class Pins:
                 connection.execute("INSERT OR REPLACE INTO pins VALUES (?, ?)", (task.study, found.version))
                 connection.execute("REPLACE INTO pinned_for VALUES (?, ?)", (task.study, task.submitted))
             self._folder.mkdir(exist_ok=True)
-            self._file(task.study).write_bytes(msgspec.json.encode([task.study, found.version]))
+            write_file(self._file(task.study), msgspec.json.encode([task.study, found.version]))
         return found
 
     def studies(self) -> list[str]:
