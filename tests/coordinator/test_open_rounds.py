@@ -45,7 +45,6 @@ def test_no_share_is_given_of_a_closed_studys_batch_once_a_member_has_gone(simul
     assert not given
 
 
-@known("H1: there is no time limit on the other machine")
 async def test_a_machine_that_is_stuck_for_a_day_no_longer_covers_for_one_that_lost_its_table():
     presence = started()
     for second in range(10, 86_400, 2):

@@ -7,7 +7,8 @@ import pytest
 
 from fedeffect.coordinator.cluster.seats import seated
 from fedeffect.coordinator.compute.interface import SealedSites
-from fedeffect.coordinator.scheduling.openings import BAD_ENVELOPES, KEYS_LOST
+from fedeffect.coordinator.scheduling.openings import KEYS_LOST
+from fedeffect.coordinator.scheduling.rounds import BAD_ENVELOPES
 from fedeffect.wire.committee import Committee, EnvelopeKey, circumstances
 from tests.coordinator.sealed_toy import Draws, Keys, SealedCompute, SealingSite, is_near
 from tests.coordinator.toy import ToyCompute, ToySite, chunks, key_of

@@ -250,3 +250,23 @@ def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person(is_con
         assert not main.disk.book.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
+
+
+def test_one_hospitals_decision_that_no_home_has_room_for_silences_no_other(monkeypatch):
+    async def full(*_):
+        raise OSError("No space left on device")
+
+    async def scenario(world):
+        history, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        monkeypatch.setattr(HomeInMemory, "keep", full)
+        world.newcomer = Bystander(world, "newcomer")
+        await asyncio.sleep(2)
+        history.answers.clear()
+        main.start()
+        await asyncio.sleep(15)
+        assert history.answers
+
+    simulate(scenario, 0, sizes=(3,))

@@ -59,8 +59,9 @@ class DecisionKeeper:
         self._restated_era, self._had_entries = "", False
         self.fault: str | None = None
         self.save = SharedRun(self._mesh.tasks, self._save_news)
-        self.secure = SharedRun(self._mesh.tasks, self._secure)
-        """Returns once a majority of homes have every entry that the ledger has."""
+        self._secure_all = SharedRun(self._mesh.tasks, self._secure)
+        self._secured = "", 0
+        """An era, and how many of the roster's entries a majority of homes had in it."""
         self._mesh.serve(Keep, self._keep)
         self._mesh.serve(Recall, self._recall)
 
@@ -115,12 +116,22 @@ class DecisionKeeper:
             raise Unavailable("it is starting")
         return self._had_entries
 
+    async def secure(self, *sites: str) -> None:
+        """Returns once a majority of homes have every entry of these sites."""
+        era, count = self._secured
+        if era != self._ledger.era or any(
+            site in sites for site, _ in self._ledger_cache.roster.decisions[count:]
+        ):
+            await self._secure_all()
+
     async def _secure(self) -> None:
+        held = self._ledger.era, len(self._ledger_cache.roster.decisions)
         await self._mesh.gather(
             self._mesh.voters,
             lambda name: self._mesh.ask(name, Keep()),
             lambda kept: len(kept) >= self._mesh.majority,
         )
+        self._secured = held
 
     async def _keep(self, _: Keep) -> bool:
         await self._ledger_cache.sync()

@@ -44,6 +44,8 @@ its network beats (journal/own-slowness.md)."""
 SETTLING_S = 30.0
 """A machine that has taken the lease registers before it polls. Without this time for that, two machines on a
 slow link would take the lease from each other for ever (journal/decision-log.md)."""
+STUCK_COVER_S = 12 * 3600.0
+"""How long a study waits for a stuck machine to be mended, if the site's working one lacks its table."""
 MOST_MACHINES = 4
 """Of one site, that are told apart. A node that restarts is a new one."""
 
@@ -125,6 +127,8 @@ class Presence:
         self._answered: dict[str, float] = {}
         self._slow_at: dict[str, float] = {}
         """When a study last left each site behind."""
+        self._stuck_since: dict[str, dict[str, float]] = {}
+        """For each task of a site that only stuck machines could answer."""
         self._calls: dict[object, tuple[str, float]] = {}
         self._kept: dict[str, float] = {}
         self._awaited: dict[str, float] = {}
@@ -298,10 +302,16 @@ class Presence:
         is_unsure = now - self.lag_s - back_at < self._offline_s
         able = (each for each in self._in_contact(site) if each.protocol == PROTOCOL)
         others = [each for each in able if each.machine not in ("", poll.node)]
+        before, self._stuck_since[site] = self._stuck_since.get(site, {}), {}
+
+        def is_covered(task: str) -> bool:
+            doing = {other.doing(task) for other in others if task not in other.lacking}
+            if doing != {"stuck"}:
+                return bool(doing)
+            return now < self._stuck_since[site].setdefault(task, before.get(task, now)) + STUCK_COVER_S
+
         return tuple(
-            each.study
-            for each in lacking
-            if is_unsure or any(task_name(each.study, each.round) not in other.lacking for other in others)
+            each.study for each in lacking if is_covered(task_name(each.study, each.round)) or is_unsure
         )
 
     def should_relieve(self, site: str, holder: str, node: str, held_since: float, now: float) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
-from fedeffect.coordinator.cluster.restores import Restores
+from fedeffect.coordinator.cluster.restores import EVERY_SITE, Restores
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -148,7 +148,7 @@ class DecisionService:
             self._wake(site)
             key = f"{records.FENCED}{site}/{log.digest}"
             await self._fence_versions(key, lambda study: has_left or study in log.rejected)
-        await self._keeper.secure()
+        await self._keeper.secure(site, EVERY_SITE)
 
     async def _fence_versions(self, key: str, is_out_of: Callable[[str], bool]) -> None:
         """A coordinator may have read the register just before a withdrawal, and be about to publish.
