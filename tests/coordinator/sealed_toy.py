@@ -58,9 +58,12 @@ class Draws:
     def note(self, wanted, fixed, shares):
         check, known = self._world.check, self.repeats[wanted.scope]
         for at, batch in enumerate(wanted.batches):
-            known.setdefault(batch, repeats(fixed)[batch])
+            if not wanted.probes:
+                known.setdefault(batch, repeats(fixed)[batch])
             for hand, given in shares.given:
-                first = self._shares.setdefault((wanted.scope, batch, hand, len(given[at])), given[at])
+                first = self._shares.setdefault(
+                    (wanted.scope, batch, wanted.probes, hand, len(given[at])), given[at]
+                )
                 check(first == given[at], "one draw", f"{batch.sites} was given two shares of {hand}")
             for site in batch.sites:
                 told = sum(0.5**repeat for each, repeat in known.items() if site in each.sites)

@@ -13,6 +13,7 @@ import datetime as dt
 import hashlib
 import ipaddress
 import time
+from itertools import pairwise
 from typing import Any, get_args
 
 import msgspec
