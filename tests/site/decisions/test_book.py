@@ -70,3 +70,11 @@ def test_a_long_log_travels_in_pages_and_no_part_revives_an_ended_entry():
         part, pages = Log((*part.entries.values(), *page)), pages + 1
         assert part.standing("policy") == entries[-1:]
     assert part.digest == whole.digest and pages > 2
+
+
+def test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restriction():
+    book = edited(edited(Book(), saved_at=1), "ward", saved_at=2)
+    for _ in range(2):
+        book, policy = edited(book, saved_at=1).cut_policy(SEAL, policy_denying(()))
+        assert denied_by(policy) == {"ward"}
+    assert denied_once_caught_up(edited(book, saved_at=3), ()) == set()

@@ -29,6 +29,8 @@ class Book:
     withdrawal that the network never heard of."""
     root: str = ""
     """The authority's certificate, against which the entries were last checked."""
+    saved_at: int = 0
+    """The time of the policy file that was last entered."""
 
     @cached_property
     def log(self) -> Log:
@@ -96,10 +98,14 @@ class Book:
         return replace(book, stays_out=stays_out, answering=answering)
 
     def enter_policy(self, signer: Signer, seal: Seal, policy: Policy, saved_at: int) -> "Book":
-        """Enters the policy file, if it has changed. Copies of one file give entries of one name."""
+        """Enters the policy file, if it has changed. Copies of one file give entries of one name.
+
+        A file that is no newer than the last has been put back, and not edited, so it ends nothing.
+        """
         if self.policy == seal.fingerprint(policy):
             return self
-        ends = tuple(name for name in self.applied if name.startswith(f"policy/{seal.key}/"))
+        replaced = () if 0 < saved_at <= self.saved_at else self.applied
+        ends = tuple(name for name in replaced if name.startswith(f"policy/{seal.key}/"))
         name = f"policy/{seal.key}/{seal.fingerprint(policy, saved_at, ends)}"
         entry = Decision(
             kind="policy",
@@ -110,7 +116,7 @@ class Book:
             content=seal.sealed(policy, name),
         )
         entered = self.learn(signer, [signer.signed(entry)])
-        return replace(entered, policy=seal.fingerprint(policy), applied=(name,))
+        return replace(entered, policy=seal.fingerprint(policy), applied=(name,), saved_at=saved_at)
 
     def unapplied(self, seal: Seal) -> list[Decision]:
         standing = self.log.standing("policy")

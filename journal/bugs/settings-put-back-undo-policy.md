@@ -1,0 +1,9 @@
+# A policy file from a backup undid a stricter one
+
+**Found by** a tester: `settings_put_back_undo_policy`. A backup with no `decisions.json` was unpacked over a home, and 11 summaries of a barred column left.
+
+**The cause.** Any change to the file was taken for a person's edit, and ended the policy before it.
+
+**The fix.** The book keeps the time of the file that it last entered, and a file that is no newer ends nothing. One that is copied back with a new time is still an edit, since a person's would look the same.
+
+**Tests:** `test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restriction`.
