@@ -2,10 +2,11 @@
 
 from msgspec.structs import replace
 
+from fedeffect.identity.pki import new_key
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal
-from fedeffect.wire.decisions import PAGE_BYTES, Decision, Log
+from fedeffect.wire.decisions import PAGE_BYTES, Decision, Exchanged, Lease, Log
 from tests.simulation.decision_scenario import SEAL, SIGNER, denied_by, policy_denying, signer
 
 
@@ -78,3 +79,14 @@ def test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restri
         book, policy = edited(book, saved_at=1).cut_policy(SEAL, policy_denying(()))
         assert denied_by(policy) == {"ward"}
     assert denied_once_caught_up(edited(book, saved_at=3), ()) == set()
+
+
+def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_withdraw_anew():
+    main, later = Book().under(SIGNER).withdraw(SIGNER, "1").rejoin(SIGNER, "2"), signer(root_key=new_key())
+
+    def told(standby, book):
+        reply = Exchanged(entries=book.entries, lease=Lease(node="standby.1"))
+        return standby.exchanged(later, reply, "standby.1", is_news=True)
+
+    assert (standby := told(Book(), main)).is_withdrawn
+    assert not told(standby, main.under(later)).is_withdrawn

@@ -40,6 +40,11 @@ class Book:
     def is_withdrawn(self) -> bool:
         return self.stays_out or bool(self.log.standing("withdrawal"))
 
+    @property
+    def _has_open_withdrawal(self) -> bool:
+        """One whose ending this machine merely cannot check keeps it silent, but is not its last word."""
+        return bool((Log(self.entries) if self.unproved else self.log).standing("withdrawal"))
+
     def withdraw(self, signer: Signer, nonce: str) -> "Book":
         entry = Decision(kind="withdrawal", name=f"withdrawal/{nonce}", number=self.log.next_number)
         return self.learn(signer, [signer.signed(entry)])
@@ -91,7 +96,9 @@ class Book:
         book = self.learn(signer, reply.entries)
         learned = book.entries[len(self.entries) :]
         has_rejoined = is_news and any(e.kind == "rejoining" and signer.is_hospitals(e) for e in learned)
-        stays_out = self.is_withdrawn and not (has_rejoined or book.log.standing("withdrawal"))
+        stays_out = (self.stays_out or self._has_open_withdrawal) and not (
+            has_rejoined or book._has_open_withdrawal
+        )
         answering = place_of(reply.lease.node)
         if stays_out and node and answering == place_of(node):
             book, stays_out = book.withdraw(signer, book.log.digest), False
