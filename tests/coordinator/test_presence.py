@@ -77,6 +77,8 @@ async def test_a_coordinator_that_keeps_losing_touch_lets_a_sites_only_machine_r
         ({"state": "stuck", "trouble": "table"}, {}, True),
         ({"state": "stuck", "trouble": "table"}, {"trouble": "policy"}, False),
         ({"state": "computing", "trouble": "table"}, {}, False),
+        ({"state": "queued", "trouble": "policy"}, {}, False),
+        ({"state": "queued", "protocol": api.PROTOCOL - 1}, {}, True),
         ({"state": "lacking"}, {}, True),
         ({"state": "lacking"}, {"state": "lacking"}, False),
         (None, {"trouble": "policy"}, True),

@@ -81,11 +81,16 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.protocol == PROTOCOL, not self.stands_by, *is_able
 
     def can_relieve(self, holder: "Workload") -> bool:
-        """Whether this machine might do what the one with the lease cannot. No work in hand is cut short."""
+        """Whether this machine might do what the one with the lease cannot. No work in hand is cut short.
+
+        A policy with a mistake may be a restriction that this machine lacks, so it is not answered around.
+        """
         if self.trouble or self.protocol != PROTOCOL or holder.computing or holder.sending:
             return False
         lacks_more = bool({*holder.lacking} - {*self.lacking}) and not holder.queued
-        return bool(holder.trouble) or lacks_more
+        return holder.trouble != "policy" and (
+            bool(holder.trouble) or lacks_more or holder.protocol != PROTOCOL
+        )
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True):
