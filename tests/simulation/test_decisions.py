@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import SealedPolicy
+from fedeffect.wire.network_api import Revocation
 from tests.coordinator.toy import COLUMNS, HomeInMemory, install
 from tests.simulation.decision_scenario import (
     SEAL,
@@ -268,5 +270,39 @@ def test_one_hospitals_decision_that_no_home_has_room_for_silences_no_other(monk
         main.start()
         await asyncio.sleep(15)
         assert history.answers
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_in_doubt():
+    async def scenario(world):
+        _, main, standby = await begin(world)
+        backup = world.pick().image()
+        for machine in (main, standby):
+            machine.start()
+            await asyncio.sleep(10)
+        standby.stop()
+        await restore(world, backup)
+        await asyncio.sleep(20)
+        listed = await main.call(lambda coordinator: coordinator.network.sites())
+        assert main.disk.book.log.standing("doubt") and SITE in {each.site for each in listed.sites}
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_an_authority_that_lacks_a_revocation_does_not_overrule_the_sites_unasked():
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        backup = world.pick().image()
+        await main.call(lambda c: c.network.revoke(Revocation(serials=("ab",)), "operator"))
+        await asyncio.sleep(3)
+        await restore(world, backup)
+        await asyncio.sleep(3)
+        with pytest.raises(Denied, match="still missing"):
+            await main.call(lambda coordinator: coordinator.restores.confirm())
+        assert not world.pick().run.coordinator.restores.may_serve()
+        await main.call(lambda coordinator: coordinator.restores.confirm(accepts_loss=True))
+        await asyncio.sleep(2)
+        assert world.pick().run.coordinator.restores.may_serve()
 
     simulate(scenario, 0, sizes=(3,))

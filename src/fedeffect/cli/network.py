@@ -178,12 +178,15 @@ def revoke(role: Role, name: str, authority: Path, home: Path, reason: str) -> N
 @network.command()
 @_authority
 @_operator
-def confirm(authority: Path, home: Path) -> None:
+@click.option("--accept-loss", is_flag=True, help="Serve though the sites show that a revocation is missing.")
+def confirm(authority: Path, home: Path, accept_loss: bool) -> None:
     """After a restore, give the network every revocation that the authority knows, and let it serve."""
     _require_its_own(own := Authority(authority), home)
     with Client(home) as client:
         health: network_api.Health = client.call(routes.COORDINATORS)
-        word = network_api.Confirmation(era=health.era, revoked=tuple(sorted(own.revoked())))
+        word = network_api.Confirmation(
+            era=health.era, revoked=tuple(sorted(own.revoked())), accepts_loss=accept_loss
+        )
         client.call(routes.CONFIRM, structs.replace(word, signature=own.signature(word.signed)))
     note("The network has the authority's revocations. `fedeffect status` shows who must run `site rejoin`.")
 

@@ -87,15 +87,19 @@ class Confirmation(Wire, frozen=True):
     """Everything that the authority has `revoked`, for the restored network of this `era`.
 
     The operator who sends it may be among them, so it needs the `signature` of the members' root.
+    It is refused if sites had heard of more revocations, unless it `accepts_loss`.
     """
 
     era: Name
     revoked: tuple[Name, ...]
+    accepts_loss: bool = False
     signature: bytes = b""
 
     @property
     def signed(self) -> bytes:
-        return b"fedeffect confirmation\0" + msgspec.msgpack.encode((self.era, self.revoked))
+        return b"fedeffect confirmation\0" + msgspec.msgpack.encode(
+            (self.era, self.revoked, self.accepts_loss)
+        )
 
 
 class Revoked(Wire, frozen=True):

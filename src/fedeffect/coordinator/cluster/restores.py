@@ -10,7 +10,7 @@ Whatever is not settled so waits for a person. journal/witnessed-restores.md has
     restored/ERA/shown/SITE/PLACE   the network has all of that machine's log
     restored/ERA/tally/HASH         what some site had heard before the restore
     restored/ERA/heard              enough sites have called to go by their tallies
-    restored/ERA/confirmed          the authority has given its revocations
+    restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
     witness/ERA/COUNT/SITE          the site has heard that there are so many revocations
 """
 
@@ -21,6 +21,7 @@ import msgspec
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.coordinator.waiting import now
@@ -39,6 +40,10 @@ TELLING_S = 3.0
 
 EVERY_SITE = "."
 """No site's name. Its log has each doubt, with its time, for the sites that the ledger did not know then."""
+STILL_MISSING = (
+    "A revocation is still missing: the sites had heard of more than this authority knows. Use a later copy "
+    "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
+)
 _WITNESS, _AGAIN = "witness/", "/again"
 
 
@@ -59,6 +64,8 @@ class _Evidence(NamedTuple):
     is_whole: bool = False
     """The revocations are, by all that it has heard so far."""
     is_final: bool = False
+    revocations: int = 0
+    """The most that any witness had heard of."""
 
 
 class Restores:
@@ -123,10 +130,13 @@ class Restores:
         if self._restored and (exchange.watched or site in self._roster.unconfirmed):
             await self._review()
 
-    async def confirm(self) -> None:
+    async def confirm(self, *, accepts_loss: bool = False) -> None:
         """The ledger has every revocation that the authority knows."""
         self.require_settled()
-        await self._write(self._key("confirmed"))
+        heard = self._evidence().revocations
+        if heard > len(self._roster.revoked) and not accepts_loss:
+            raise Denied(409, STILL_MISSING)
+        await self._write(self._key(f"confirmed/{heard}"))
 
     async def until_witnessed(self) -> None:
         """Waits a little, until most sites, or all that are online, have heard of every revocation."""
@@ -172,10 +182,11 @@ class Restores:
         view, revocations = self._ledger_cache.view, len(self._roster.revoked)
         if self._read.as_of != (case := (self._era, view.position, revocations)):
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
-            is_witnessed = self._is_watched() and all(each.revocations <= revocations for each in tallies)
-            is_confirmed = self._has("confirmed")
+            heard = max((each.revocations for each in tallies), default=0)
+            confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
+            is_whole = bool(confirmed or self._is_watched()) and heard <= max([revocations, *confirmed])
             self._read = _Evidence(
-                case, tuple(tallies), is_witnessed or is_confirmed, self._has("heard") or is_confirmed
+                case, tuple(tallies), is_whole, bool(confirmed) or self._has("heard"), heard
             )
         return self._read
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+import msgspec
+
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.cluster.restores import EVERY_SITE, Restores
 from fedeffect.coordinator.components import Components
@@ -26,6 +28,9 @@ from fedeffect.wire.decisions import (
 
 FENCES_AT_ONCE = 8  # a judgement
 
+_UNDESCRIBED = records.SiteMembership(rows=0, extract_date=None, columns=msgspec.Raw(b"[]"), most_rows=10**9)
+"""Stands for a registration that a restore has lost, while a doubt bars the next. It may be of any size."""
+
 
 class DecisionService:
     def __init__(
@@ -47,6 +52,9 @@ class DecisionService:
             await self._keeper.enter(site, [Decision(kind="machine", name=exchange.place)])
         await self._keeper.enter(site, exchange.entries)
         await self._restores.hear(site, exchange)
+        if exchange.node and site in self._roster.unconfirmed and site not in self._roster.sites:
+            await self._components.ledger.create(records.site_key(site, 1), records.encode(_UNDESCRIBED))
+            await self._ledger_cache.sync()
         if self._may_take_over(site, exchange):
             key = records.turn_key(site, self._roster.lease(site).turn + 1)
             await self._components.ledger.create(key, exchange.node.encode())

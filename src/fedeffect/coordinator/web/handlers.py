@@ -248,8 +248,8 @@ class Handlers:
         await self._restores.until_witnessed()
 
     async def _confirm(self, call: Call) -> None:
-        await self._record.take(await call.body(network_api.Confirmation))
-        await self._restores.confirm()
+        await self._record.take(word := await call.body(network_api.Confirmation))
+        await self._restores.confirm(accepts_loss=word.accepts_loss)
 
     async def _renew(self, call: Call) -> web.Response:
         renewed = await self._renewer.renew(call.certificate)
