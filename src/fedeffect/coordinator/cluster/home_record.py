@@ -141,7 +141,7 @@ class HomeRecord:
             await asyncio.sleep(SAVE_EVERY_S if await self._save() else RETRY_S)
 
     async def all_restated(self) -> None:
-        """Holds the first calls of a run until the others' revocations are in the ledger too.
+        """Holds the first calls of a run until the homes' revocations and decisions are in the ledger.
 
         After a restore, only a peer's home may know of one. It needs a majority, and waits a little for all.
         """
@@ -150,7 +150,7 @@ class HomeRecord:
             await self._ledger_cache.sync()
             ready, is_late = {*self._components.gossip.alive()}, now() > self._restated_at + RESTATING_S
             is_enough = is_late or ready >= {*self._ledger.status().serving}
-            if self.restated.is_set() and len(ready) >= self._ledger.mesh.majority and is_enough:
+            if self._components.gossip.ready and len(ready) >= self._ledger.mesh.majority and is_enough:
                 await self._ledger_cache.sync()
                 self._is_whole = True
             elif now() > give_up_at:
