@@ -7,3 +7,6 @@
 **The fix.** The book keeps the time of the file that it last entered, and a file that is no newer ends nothing. One that is copied back with a new time is still an edit, since a person's would look the same.
 
 **Tests:** `test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restriction`.
+
+**A first version looped.** With a standby, an uncut policy came back equal but with another fingerprint (4.0 for 4), and was entered again. That had always made one needless entry, which now ended nothing, and so recurred.
+The tester's other scripts showed it before it landed. `test_a_file_that_needs_no_cut_is_not_entered_again` holds the cure.

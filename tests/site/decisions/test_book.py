@@ -90,3 +90,10 @@ def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_wi
 
     assert (standby := told(Book(), main)).is_withdrawn
     assert not told(standby, main.under(later)).is_withdrawn
+
+
+def test_a_file_that_needs_no_cut_is_not_entered_again():
+    own = Policy(approval=Approval(budget=4))
+    standby = Book().enter_policy(SIGNER, SEAL, own, 2)
+    book, _ = Book().enter_policy(SIGNER, SEAL, own, 1).learn(SIGNER, standby.entries).cut_policy(SEAL, own)
+    assert book.enter_policy(SIGNER, SEAL, own, 1) == book

@@ -135,5 +135,6 @@ class Book:
             return self, policy
         standing = [entry for entry in self.log.standing("policy") if entry.key == seal.key]
         for other in filter(None, map(seal.opened, standing)):
-            policy = policy.within(other)
+            if (kept := policy.within(other)) != policy:  # an equal one may have another fingerprint
+                policy = kept
         return replace(self, policy=seal.fingerprint(policy), applied=names(standing)), policy
