@@ -26,6 +26,8 @@ LOADING_S, RETRY_S = 0.5, 0.1
 SITES_AT_ONCE = 16
 RECALL_S = 30.0
 """How long a restored network waits for a home that could spare the hospitals their confirming."""
+LAST_HOMES_S = 3.0
+"""How long it waits for the rest once it has a majority, since one of those may be the only recent one."""
 
 
 class KeptDecisions(Protocol):
@@ -100,14 +102,15 @@ class DecisionKeeper:
             with suppress(Unavailable):
                 said[name] = await self._mesh.ask(name, Recall(era))
 
-        give_up_at = now() + RECALL_S
+        give_up_at, spare_at = now() + RECALL_S, now() + LAST_HOMES_S
         while True:
             await asyncio.gather(*(ask(name) for name in self._mesh.voters if name not in said))
             await self._ledger_cache.sync()
-            if sum(said.get(name, False) for name in self._mesh.voters) >= self._mesh.majority:
-                return True
             possible = sum(said.get(name, True) for name in self._mesh.voters)
-            if possible < self._mesh.majority or now() > give_up_at:
+            if sum(said.get(name, False) for name in self._mesh.voters) >= self._mesh.majority:
+                if said.keys() >= {*self._mesh.voters} or now() > spare_at:
+                    return True
+            elif possible < self._mesh.majority or now() > give_up_at:
                 return False
             await asyncio.sleep(RETRY_S)
 
