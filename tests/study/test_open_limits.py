@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.wards import known, run, wards
+from tests.estimation.pipeline.wards import run, wards
 
 
-@known("R18: the columns are counted only once the sites have described their cohorts")
 def test_a_study_that_is_too_wide_is_refused_before_any_site_works():
     sites, random, rounds = wards(4000), np.random.default_rng(0), []
     names, levels = [f"code_{at}" for at in range(150)], np.array([f"k{at}" for at in range(20)], object)

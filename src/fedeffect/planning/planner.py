@@ -22,6 +22,7 @@ from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.planning.cohort.secondary_bounds import agree_secondary
 from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.step import Step
+from fedeffect.planning.width import check_least_width
 from fedeffect.study.model import Question
 from fedeffect.study.roles import profile_sources
 
@@ -53,7 +54,8 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     dictionary = for_requests(registered.dictionary, question, chosen.sites)
     dated = dated_covariates(question, chosen)
     chosen = as_read(chosen, registered.dictionary)
-    columns = chosen.columns(question)
+    if (columns := chosen.columns(question)) and not dry_run:
+        check_least_width(question, columns)
     silent = ((name, site) for name, site in chosen.sites.items() if name in registered.unheard)
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()

@@ -3,15 +3,26 @@
 import math
 from collections import Counter
 
-from fedeffect.messages.cohort.encoding import Encoding
-from fedeffect.messages.learner.regressions import Problem
+from fedeffect.messages.cohort.encoding import Encoding, Outcome
+from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.terms import DesignColumns
-from fedeffect.study.model import StudyError
+from fedeffect.planning.cohort.consensus import AgreedColumns
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.spelling import some_of
 
 _MOST_COLUMNS = 2500
 _MOST_CURVATURE = 25_000_000  # models times columns squared. It admits 2,000 flags with a competing event
 _MOST_NAMED = 5
+
+
+def check_least_width(question: Question, columns: AgreedColumns) -> None:
+    """What the standing profiles alone show. The Profile round can only add columns and models."""
+    count = len(question.covariates)
+    encoding = Encoding(
+        columns.described[:count], Outcome(), columns.described[count:], crowded=columns.crowded
+    )
+    check_width(problem_of(modelled(question), encoding, question.whom), encoding)
 
 
 def check_width(problem: Problem, encoding: Encoding) -> None:
