@@ -62,7 +62,6 @@ def test_age_is_no_code_in_a_narrow_table_of_admissions():
         assert [site.reason for site in found.sites if not site.rows] == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="P40: seldom_ordered_lab_widens_headline")
 def test_a_lab_that_is_seldom_ordered_for_older_patients_widens_nothing():
     for random in map(np.random.default_rng, range(6)):
         sites = []

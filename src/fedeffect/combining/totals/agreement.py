@@ -4,9 +4,10 @@ It reads only the summaries' open parts, so it can decide which sites are opened
 its own effect less what is expected for its patients, so a different mix or baseline risk is no disagreement.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 from itertools import compress
 from typing import Literal, NamedTuple
 
@@ -22,7 +23,8 @@ from fedeffect.combining.totals.mirrors import Mirrors, Side
 from fedeffect.combining.totals.omitted_bias import Foreseen
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.transfer.apart import FEWEST_SITES, contradict, lying_apart, seem_mirrored
+from fedeffect.combining.totals.unseen_history import Divides
+from fedeffect.combining.transfer.apart import FEWEST_SITES, contradict, division, lying_apart, seem_mirrored
 from fedeffect.combining.transfer.discordance import MARGIN, judge
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags, median
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
@@ -98,11 +100,16 @@ class Agreement:
                 effects[site] = reading
                 if is_impossible(reading.headline):
                     impossible[site] = _IMPOSSIBLE
-        gaps = Gaps.of(
-            request, summaries, {site: its.headline for site, its in effects.items() if its.headline}
-        )
+        own = {site: its.headline for site, its in effects.items() if its.headline}
         intercept = float(request.features.scales[0]) if request.features else 1.0
-        unjudged = Agreement(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
+
+        def with_gaps(divides: Divides) -> Agreement:
+            gaps = Gaps.of(request, summaries, own, divides)
+            return Agreement(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
+
+        # The models may have learned a bias from a scarce column's blanks, which must not explain it away.
+        with_every_gap = cache(partial(with_gaps, lambda _: math.inf))
+        unjudged = with_gaps(lambda sites: with_every_gap()._division(sites))
         in_cluster = request.plan.rows_in_cluster / request.plan.rows_each
         mirrors = Mirrors.of(request.header, traits, len(summaries), unjudged._sides(), in_cluster)
         arms = request.plan.headline.whom.rows
@@ -217,6 +224,10 @@ class Agreement:
     def _among(self, sites: Collection[str]) -> Flags:
         chosen = set(sites)
         return np.array([site in chosen for site in self.names], bool)
+
+    def _division(self, sites: Collection[str]) -> float:
+        estimates, errors, _, _ = floats(self.levels).reshape(-1, len(Level._fields)).T
+        return division(estimates, 1 / (errors * errors), self._among(sites))
 
     def _borrowed(self) -> Borrowing | None:
         """Discordant sites lend nothing, or they would bias their own replacement."""

@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import compress
 
 import numpy as np
@@ -12,7 +11,6 @@ from fedeffect.combining.totals.carrying import Scale, baseline, factors
 from fedeffect.combining.totals.omitted_bias import Foreseen, foreseen_biases, unfitted
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.unseen_history import Divides, unseen_history
-from fedeffect.combining.transfer.apart import division
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, floats, log, total
@@ -55,12 +53,15 @@ class Gaps:
 
     @classmethod
     def of(
-        cls, request: PooledScore, summaries: Mapping[str, Message], own: Mapping[str, Contrast]
+        cls,
+        request: PooledScore,
+        summaries: Mapping[str, Message],
+        own: Mapping[str, Contrast],
+        divides: Divides,
     ) -> "Gaps":
         """`own` has the effect of each site that gives one."""
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
-        divides = partial(_divides, own)
         if request.question.is_omop:  # a measurement that its tables lack was never made
             unseen = unseen_history(request.question, summaries, divides)
             return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
@@ -137,12 +138,6 @@ class Gaps:
         if not is_allowed.any():
             return []
         return ranked[: int(np.argmax(is_allowed * excess * excess / (above * below))) + 1]
-
-
-def _divides(own: Mapping[str, Contrast], sites: set[str]) -> float:
-    effects = floats([each.estimate for each in own.values()])
-    precision = 1 / np.square([each.standard_error for each in own.values()])
-    return division(effects, precision, np.array([site in sites for site in own], bool))
 
 
 def _with_partial_gaps(sites: Sequence[str], filled: Floats, divides: Divides) -> list[Gap]:
