@@ -8,7 +8,7 @@ from fedeffect.messages.learner.models import SharedModels
 from tests.estimation.pipeline.test_lacking import hospital as confounded_hospital
 from tests.estimation.pipeline.test_lacking import network, set_aside, study
 from tests.estimation.pipeline.test_site_apart import apart
-from tests.estimation.pipeline.wards import BINARY, covers, entry, run
+from tests.estimation.pipeline.wards import BINARY, check, covers, entry, run
 
 ROWS = 15_000
 
@@ -90,3 +90,23 @@ def test_sites_are_not_set_aside_for_a_gap_against_the_bias_that_their_lack_coul
         blind["died"] *= np.random.default_rng([at, 3]).random(8000) > 0.3 * blind["treated"]
         sites[f"site_{at}"] = {name: blind[name] for name in sites[f"site_{at}"]}
     assert not set_aside(study(sites).estimate)
+
+
+def differing(effects, blind):
+    """The first few sites never order creatinine. The effects are log odds ratios."""
+    sites = {}
+    for at, effect in enumerate(effects):
+        own = confounded_hospital(at, 12_000, treats_by=None if at < blind else "creatinine")
+        risk = expit(0.8 * np.log(own["creatinine"]) / 0.35 - 1 + effect * own["treated"])
+        own["died"] = 1.0 * (np.random.default_rng([at, 4]).random(12_000) < risk)
+        sites[f"site_{at}"] = {name: own[name] for name in own if at >= blind or name != "creatinine"}
+    return study(sites, covariates=["age", "creatinine"]).estimate
+
+
+def test_sites_are_not_set_aside_for_a_gap_that_the_spread_between_sites_may_give():
+    assert not set_aside(differing((-0.08, -0.28, -0.9, -0.7, -0.55, -0.45, -0.3, -0.1), blind=2))
+
+
+def test_no_estimate_is_corrected_for_a_bias_that_the_gap_does_not_show():
+    found = differing((-0.2, -0.5, -0.9, -0.7, -0.55, -0.45, -0.3, -0.1), blind=2)
+    assert "is moved by 0," in check(found, "lacking_columns").sentence

@@ -49,7 +49,7 @@ class Weighed:
     probability: float = 0.0
     """That there is any bias."""
     correction: float = 0.0
-    """The opposite of the bias to expect, as far as what is lacked could cause it."""
+    """The opposite of the bias, as far as the gap shows one and what is lacked could cause it."""
 
 
 def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float, most: float) -> Weighed:
@@ -75,8 +75,10 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
     further = Z_95 * (np.sqrt(error * error + (1 - heed) * doubts) - error)
     counted = np.clip((probabilities - _PRIOR[-1]) / (_IN_FULL - _PRIOR[-1]), 0.0, 1.0)
     sides = counted * floats([further + means, further - means])
-    expected = float(dot(probabilities, means[0].clip(-limit, limit)))
-    return Weighed(sides.max(axis=(1, 2)), 1 - float(probabilities[0]), -expected)
+    probability = 1 - float(probabilities[0])
+    if_biased = dot(probabilities, means[0].clip(-limit, limit)) / max(probability, 1e-100)
+    shown = max(1 - probabilities[0] / _PRIOR[0], 0.0)
+    return Weighed(sides.max(axis=(1, 2)), probability, -float(shown * if_biased))
 
 
 class _Gap(NamedTuple):
@@ -135,7 +137,9 @@ class Lacking:
         if np.sign(gap.size) * foreseen.bias < -foreseen.most / 2:  # what they lack works the other way
             return False
         bias = min(abs(gap.size + gap.by_mix), MOST_TIMES * foreseen.most)
-        errors = _share(exposed, measuring) * bias / both.standard_error
+        # Where sites truly differ, setting sound ones aside would move the headline too.
+        by_spread = self._between * self._concentration(_sites(self.both))
+        errors = _share(exposed, measuring) * bias / math.sqrt(np.square(both.standard_error) + by_spread)
         if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
             return False
         probability = self.of_measure(main).probability
@@ -230,12 +234,15 @@ class Lacking:
         """Their expected effect and its factor, on each scale; and the sum of their sites' squared shares."""
         agreement = self.agreement
         baselines = agreement.unbiased_baselines
-        rows = floats([agreement.gaps.rows[site] for site in sites])
         return (
             agreement.mean_over(sites, agreement.by_models + baselines.by_scale),
             1 + agreement.mean_over(sites, baselines.factors - 1),
-            float(total(np.square(rows / total(rows)))),
+            self._concentration(sites),
         )
+
+    def _concentration(self, sites: Sequence[str]) -> float:
+        rows = floats([self.agreement.gaps.rows[site] for site in sites])
+        return float(total(np.square(rows / total(rows))))
 
     @cached_property
     def _between(self) -> float:
