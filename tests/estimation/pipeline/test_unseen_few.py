@@ -19,13 +19,13 @@ def test_a_subgroup_allows_for_the_few_outside_it_where_the_cohort_stands_for_it
     assert covers(found, -1) and found.high - found.low < 0.35
 
 
+def harm(random, rows, at):
+    return {"harm": (random.random(rows) < 0.004) * random.gamma(4, 25, rows)}
+
+
 @pytest.fixture(scope="module")
 def with_a_rare_harm():
     """About 45 patients have the whole effect of 0.4, and Profile's noise often hides them."""
-
-    def harm(random, rows, at):
-        return {"harm": (random.random(rows) < 0.004) * random.gamma(4, 25, rows)}
-
     sites = network([8000] * 2 + [600] * 12, harm, lambda c: c["harm"])
     return [run(sites, redrawn(draw), covariates=["age"]).estimate for draw in range(6)]
 
@@ -35,16 +35,28 @@ def test_a_rare_large_harm_counts_in_the_headline_whatever_the_noise(with_a_rare
     assert np.mean([each.effect.estimate for each in with_a_rare_harm]) > 0.25
 
 
-@on_some_draws(
-    "88% of sites were covered, since noise hides how far a site's own few harms spread its effect"
-)
 def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows(with_a_rare_harm):
+    entries = with_a_rare_harm[0].sites
+    assert sum(covers(site.own, 0.4) and covers(site.effect, 0.4) for site in entries) >= 13
+
+
+def test_a_sites_own_interval_allows_for_what_the_bounds_cut_as_the_headlines_does():
+    ratios = []
+    for seed in range(8):
+        found = run(network([8000], harm, lambda c: c["harm"], seed), covariates=["age"]).estimate
+        own, headline = found.sites[0].own, found.effect
+        ratios.append((own.high - own.low) / (headline.high - headline.low))
+    assert np.mean(ratios) > 0.9
+
+
+@on_some_draws("W20: a small site's error is nearly all noise, so one interval in twenty misses")
+def test_over_six_draws_the_small_sites_allow_for_it(with_a_rare_harm):
     entries = [site for each in with_a_rare_harm for site in each.sites]
     given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
     assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14
 
 
-@on_some_draws("over eight draws 10 to 14 sites were covered, and 12 to 14 were in 0.4.0")
+@on_some_draws("W20: two of fourteen 95% intervals miss in about one draw in seven")
 def test_in_every_draw_the_small_sites_own_intervals_allow_for_it(with_a_rare_harm):
     for estimate in with_a_rare_harm:
         entries = [site for site in estimate.sites if site.own]

@@ -3,6 +3,7 @@ missing."""
 
 import math
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from functools import reduce
 
 import numpy as np
@@ -16,8 +17,10 @@ from fedeffect.combining.totals.attrition import attrition, unassigned
 from fedeffect.combining.totals.carrying import Scale, factors_between
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
+from fedeffect.combining.totals.lacking import Weighed
 from fedeffect.combining.totals.network import Network, mixed, widened
 from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
+from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Z_95, Floats, floats, t_quantile, total
@@ -80,13 +83,19 @@ def _borrowed_corrections(network: Network) -> Floats:
     return borrowing.low_rank().times(network.lacking.corrections)
 
 
+def _with_allowances(network: Network, site: str) -> Reading:
+    """A site's own sums have no evidence of the models' bias, nor of what the outcome's bounds cut."""
+    everyone = network.everyone
+    further = network.lacking.at_site(site) if network.lacking else Weighed(np.zeros(2))
+    if by_bounds := everyone.cut(0):
+        further = replace(further, allowances=further.allowances + by_bounds.allowance(everyone.rows))
+    return widened(network.agreement.effects[site].with_bias_of(everyone), lambda _: further)
+
+
 def _with_own_effect(network: Network, place: int, entry: Site, correction: float) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
-    reading = agreement.own[place].with_bias_of(network.everyone)
-    if network.lacking:
-        by_gaps = network.lacking.at_site(entry.site)
-        reading = widened(reading, lambda _: by_gaps)
+    reading = _with_allowances(network, entry.site)
     own = reading.headline
     assert borrowing is not None and own is not None
     scale = own.scaling.scale
