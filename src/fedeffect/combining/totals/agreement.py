@@ -6,7 +6,7 @@ its own effect less what is expected for its patients, so a different mix or bas
 
 import math
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache, partial
 from itertools import compress
 from typing import Literal, NamedTuple
@@ -28,6 +28,7 @@ from fedeffect.combining.transfer.apart import FEWEST_SITES, contradict, divisio
 from fedeffect.combining.transfer.discordance import MARGIN, judge
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags, median
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
+from fedeffect.combining.transfer.swaps import allowances_for_swaps
 from fedeffect.exact.linalg import diagonal, dot
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
@@ -76,6 +77,7 @@ class Agreement:
     """Of the levels. It is None if no site has one."""
     is_outranked: bool = False
     """Whether a site lies apart only from the exposed ones, which cannot adjust for all that it does."""
+    by_policy: Mapping[str, float] = field(default_factory=dict)  # as `Mirrors` gives it
 
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
@@ -113,7 +115,7 @@ class Agreement:
         in_cluster = request.plan.rows_in_cluster / request.plan.rows_each
         mirrors = Mirrors.of(request.header, traits, len(summaries), unjudged._sides(), in_cluster)
         arms = request.plan.headline.whom.rows
-        kept = unjudged.without(mirrors.refused | impossible)
+        kept = replace(unjudged, by_policy=mirrors.by_policy).without(mirrors.refused | impossible)
         return kept._judged(mirrors.doubts, min(arms) / sum(arms))
 
     def without(self, reasons: Mapping[str, str]) -> "Agreement":
@@ -187,6 +189,17 @@ class Agreement:
         degrees = degrees + _BORROWED_DEGREES
         errors = np.sqrt(variances + lacking * _BORROWED_DEGREES / degrees)
         return [Level(*each) for each in np.column_stack([estimates, errors, degrees, allowances]).tolist()]
+
+    @cached_property
+    def by_swaps(self) -> Floats:
+        """The allowances below the headline and above it, for the sites that no verdict has set apart."""
+        kept = ~self._is_odd
+        estimates, errors, _, _ = floats(self.levels).reshape(-1, len(Level._fields))[kept].T
+        by_policy = floats([self.by_policy.get(site, 0.0) for site in self.names])
+        rows = sum(self.gaps.rows[site] for site in self.standing if site not in self.refused)
+        shares = self._rows * self._among(self.by_policy) / max(rows, 1)
+        effects = estimates + self.expected[kept]
+        return allowances_for_swaps(effects, estimates, errors * errors, by_policy[kept], shares[kept])
 
     @cached_property
     def copies(self) -> list[tuple[str, ...]]:

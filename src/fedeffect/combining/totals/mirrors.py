@@ -51,6 +51,9 @@ class Mirrors:
     """The sites that the others outvote, each with the reason."""
     doubts: dict[str, float]
     """The log odds that each site's traits give of its being mirrored, over those that make it sure."""
+    by_policy: dict[str, float]
+    """The log likelihood ratio of swapped arms, from whom a site treats, unless the dictionary vouches for
+    them."""
 
     @classmethod
     def of(
@@ -63,7 +66,7 @@ class Mirrors:
     ) -> "Mirrors":
         """`sites` counts also those that are too small to have traits. `sides` has those whose effect is
         clearly on the side of the others', or against it. `in_cluster` counts a cluster's patients."""
-        found = cls({}, dict.fromkeys(traits, 0.0))
+        found = cls({}, dict.fromkeys(traits, 0.0), {})
         if len(traits) < 2:
             return found
         vote = _Vote(list(traits.values()), in_cluster, are_few=sites < FEWEST_TO_OVERRULE)
@@ -77,6 +80,8 @@ class Mirrors:
                 if entry.is_checked_at(site_mark(site)):
                     continue
                 found.doubts[site] = max(found.doubts[site], float(odds[at] / vote.sure_odds))
+                if label == TREATMENT:
+                    found.by_policy[site] = float(vote.patterns[label].against_sound[at])
                 finding = vote.finding(at, label, sides.get(site))
                 if finding and not header.question.is_omop:  # whose columns no dictionary can vouch for
                     found.refused[site] = (
@@ -121,15 +126,20 @@ class _Pattern:
         return floats((np.abs(expected) * follows).max(axis=1))
 
     @cached_property
+    def against_sound(self) -> Floats:
+        """The log likelihood ratio of a mirror."""
+        return -2 * total(self.weights * self.figures)
+
+    @cached_property
     def log_odds(self) -> Floats:
         """Of a mirror, against a sound site and against one with no pattern. They count only where the
         reversal is material, and the site follows no direction, since a mirror reverses them all."""
-        own = total(self.weights * self.figures)
+        own = -self.against_sound / 2
         variance = np.maximum(total(np.square(self.weights * self.errors)), 1e-300)
         variance += self.together * self._reach
         usual = total(self.weights * np.apply_along_axis(median_of_others, 0, self.figures))
         is_reversed = (usual > 0) & (-own > self.mirrored_share * usual) & (self.followed == 0)
-        return floats(np.minimum(-2 * own, own * own / variance) * is_reversed)
+        return floats(np.minimum(self.against_sound, own * own / variance) * is_reversed)
 
     @cached_property
     def _reach(self) -> Floats:

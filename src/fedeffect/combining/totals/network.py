@@ -284,7 +284,8 @@ class Network:
 
         def further(measure: Measure) -> Weighed:
             by_gaps = self.lacking.of_measure(measure) if self.lacking else Weighed(np.zeros(2))
-            return replace(by_gaps, allowances=by_gaps.allowances + by_mix * (measure.outcome == 0))
+            by_sites = (by_mix + self.agreement.by_swaps) * (measure.outcome == 0)
+            return replace(by_gaps, allowances=by_gaps.allowances + by_sites)
 
         return widened(reading, further)
 

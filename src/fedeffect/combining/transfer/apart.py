@@ -29,9 +29,9 @@ def lying_apart(level: Floats, variance: Floats, degrees: Floats, immaterial: Fl
     if sites < FEWEST_SITES:
         return found
     precision = 1 / variance
-    of_others = _of_others(precision)
-    gap = np.abs(level - _of_others(precision * level) / of_others)
-    noise = variance + 1 / of_others
+    others = of_others(precision)
+    gap = np.abs(level - of_others(precision * level) / others)
+    noise = variance + 1 / others
     critical = t_quantile(1 - FALSE_ALARM / (2 * sites), degrees)
     site = int(np.argmax((gap > immaterial) * gap / np.sqrt(noise) / critical))
     between = between_sites(np.delete(level, site), np.delete(precision, site))
@@ -87,7 +87,7 @@ def median_of_others(values: Floats) -> Floats:
     return (low + high) / 2
 
 
-def _of_others(values: Floats) -> Floats:
+def of_others(values: Floats) -> Floats:
     """Each site's sum over the rest. Subtracting its own from the total could leave only rounding error."""
     before = np.r_[0.0, np.cumsum(values[:-1])]
     after = np.r_[np.cumsum(values[:0:-1])[::-1], 0.0]
@@ -117,5 +117,5 @@ def within_groups(groups: Iterable[tuple[Floats, Floats]]) -> float:
     for level, precision in groups:
         deviation = level - dot(precision, level) / total(precision)
         excess += float(dot(precision, deviation * deviation)) - (len(level) - 1)
-        scale += float(dot(precision, _of_others(precision)) / total(precision))
+        scale += float(dot(precision, of_others(precision)) / total(precision))
     return max(excess / scale, 0.0) if scale else 0.0
