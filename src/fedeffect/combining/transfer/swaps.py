@@ -5,12 +5,14 @@ journal/likely-swaps.md has the trials behind the constants, and the cost in sou
 
 import numpy as np
 
-from fedeffect.combining.transfer.apart import of_others
+from fedeffect.combining.transfer.apart import between_sites, of_others
 from fedeffect.combining.transfer.logspace import shares
 from fedeffect.exact.maths import Floats, floats, log
 
-_PRIOR_ODDS = 0.5  # that some site is swapped. They are high, since a miss costs more than a wider interval
-_BY_POLICY = -4.0, 1.0  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
+_PRIOR_ODDS, _LARGE_SHARE = 0.08, 1 / 3
+"""Those of a swap at a site with this share of the rows, or more. They stand for the harm of missing one too,
+so they are high, and fall with the square of a smaller share."""
+_BY_POLICY = -4.0, 2.0  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
 _UNLIKELY, _LIKELY = 0.1, 0.2
 """An interval allows in full for a swap with the second probability, and in part down to the first."""
 
@@ -26,10 +28,12 @@ def allowances_for_swaps(
         return np.zeros(2)
     precision = 1 / variance
     others = of_others(precision)
-    gap = level - of_others(precision * level) / others
-    implied = effect - gap
-    by_effect = -2 * effect * implied / (variance + 1 / others)
-    log_odds = log(_PRIOR_ODDS / len(effect)) + by_effect + by_policy.clip(*_BY_POLICY)
+    implied = effect - level + of_others(precision * level) / others
+    chance = variance + 1 / others
+    for site in np.flatnonzero(effect * implied < 0):
+        chance[site] += between_sites(np.delete(level, site), np.delete(precision, site))
+    prior = _PRIOR_ODDS * np.square(np.clip(share / _LARGE_SHARE, 1e-100, 1.0))
+    log_odds = log(prior) - 2 * effect * implied / chance + by_policy.clip(*_BY_POLICY)
     probabilities = shares(np.append(0.0, log_odds))[1:]
-    moves = -share * 2 * effect * np.clip((probabilities - _UNLIKELY) / (_LIKELY - _UNLIKELY), 0.0, 1.0)
+    moves = -2 * share * effect * np.clip((probabilities - _UNLIKELY) / (_LIKELY - _UNLIKELY), 0.0, 1.0)
     return floats(np.maximum([-moves.min(), moves.max()], 0.0))
