@@ -84,6 +84,7 @@ _RISKIER = replace(_RISKS, odd=(1, 5), riskier=1.2)
 _COSTS = replace(_RISKS, sizes=_RISKS.sizes[::2], scale="cost", baseline_spread=0.1, confounding=0.3)
 _MOSTLY = World(sizes=(15_000,) * 10, odd=tuple(range(1, 10)), fault=_without("lab", "proxy"))
 _EIGHT = World(sizes=(12_000, 9000, *(5000,) * 6), odd=(0,), riskier=1.0, baseline=-2.5, baseline_spread=0.1)
+_TWO_LARGE = (20_000, 20_000, *(3000,) * 10)
 WORLDS = {
     "sound": World(),
     "varied": World(spread=0.25),
@@ -139,6 +140,11 @@ WORLDS = {
     "difference-swapped": replace(_EIGHT, scale="difference", fault=_reversing("treated")),
     "riskier-no-effect": replace(_EIGHT, fault=_shuffling_arms),
     "safer-left-out": replace(_EIGHT, baseline=-1.0, riskier=-1.5, fault=_without("lab", "proxy")),
+    "two-largest": World(sizes=_TWO_LARGE),
+    "two-largest-varied": World(sizes=_TWO_LARGE, spread=0.25),
+    "two-largest-lost-events": World(sizes=_TWO_LARGE, odd=(0, 1), fault=_losing_events),
+    "two-largest-no-effect": World(sizes=_TWO_LARGE, odd=(0, 1), fault=_shuffling_arms),
+    "two-largest-swapped": World(sizes=_TWO_LARGE, odd=(0, 1), fault=_reversing("treated")),
     "prices": replace(_EIGHT, scale="cost", confounding=0.3, riskier=0.0, baseline_spread=0.4),
     "dearer-left-out": replace(_EIGHT, scale="cost", confounding=0.3, riskier=0.6, fault=_without("lab")),
 }

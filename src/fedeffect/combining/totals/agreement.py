@@ -277,7 +277,7 @@ class Agreement:
         by_scale[is_mirrored] = 0.0
         levels = _moved(levels, -self.baselines.explained(floats(levels)[:, 0] - self.borrowing.implied))
         found = judge(self.borrowing, _excused(levels, by_scale))
-        apart = self._apart(levels, ~found.discordant, doubts)
+        apart = self._apart(levels, ~found.discordant, doubts) | found.outnumbered
         outranked: set[str] = set()
         for at in np.flatnonzero(found.discordant | apart).tolist():
             lacking = self._outranked_by(at, levels)

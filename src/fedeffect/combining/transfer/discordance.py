@@ -52,10 +52,17 @@ class Discordance:
     """Sites whose effect is surely and materially unlike what the main family implies for their patients."""
     has_majority: bool
     """At least 80% of sites agree, and they hold most of the patients."""
+    are_few: bool
+    """At least 80% of sites agree."""
 
     @property
     def discordant(self) -> Flags:
         return self.unlike & self.has_majority
+
+    @property
+    def outnumbered(self) -> Flags:
+        """Those that would be discordant if they held fewer of the patients."""
+        return self.unlike & (self.are_few and not self.has_majority)
 
 
 def judge(borrowing: Borrowing, effects: Sequence[Estimated]) -> Discordance:
@@ -74,7 +81,7 @@ def judge(borrowing: Borrowing, effects: Sequence[Estimated]) -> Discordance:
     widest = float(np.max(gap * unlike))
     slight = (gap < SLIGHT_SHARE * widest) & ((gap < SLIGHT * unit) | (outlier_chance < SURE))
     dissent = _excusing(unlike | dissent, slight, gap, evidence.rows)
-    return Discordance(unlike & dissent, _is_minority(dissent, evidence.rows))
+    return Discordance(unlike & dissent, _is_minority(dissent, evidence.rows), _are_few(dissent))
 
 
 def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags:
@@ -92,6 +99,8 @@ def _excusing(dissent: Flags, slight: Flags, gap: Floats, rows: Floats) -> Flags
 
 
 def _is_minority(dissent: Flags, rows: Floats) -> bool:
-    return bool(
-        FEWEST_TO_OVERRULE * np.count_nonzero(dissent) <= len(rows) and 2 * dot(dissent, rows) < total(rows)
-    )
+    return _are_few(dissent) and bool(2 * dot(dissent, rows) < total(rows))
+
+
+def _are_few(dissent: Flags) -> bool:
+    return bool(FEWEST_TO_OVERRULE * np.count_nonzero(dissent) <= len(dissent))

@@ -1,0 +1,51 @@
+"""Intervals span the faults that remain likely, though no site can be replaced for them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.combining.totals.agreement import Agreement
+from fedeffect.combining.transfer.swaps import allowances_for_swaps
+from tests.estimation.pipeline.test_baseline_risks import swapped
+from tests.estimation.pipeline.test_site_apart import apart
+from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
+
+
+@pytest.mark.parametrize(
+    ("effects", "by_policy", "expected"),
+    [
+        ([1, -1.5, -1.5], 0, [2 / 3, 0]),
+        ([-1, 1.5, 1.5], 0, [0, 2 / 3]),
+        ([1, -1.5, -1.5], -9, [0, 0]),
+        ([-1, -1.5, -1.5], 9, [0, 0]),
+        ([1, 0, 0], 0, [0, 0]),
+        ([3, 3, 3, -5, -5, -5], 0, [0, 0]),
+    ],
+    ids=["above", "below", "the usual policy", "a contrary policy", "no effect", "two families"],
+)
+def test_a_swap_is_allowed_for_only_where_it_is_likely(effects, by_policy, expected):
+    effects, ones = np.array(effects, float), np.ones(len(effects))
+    found = allowances_for_swaps(effects, effects, ones, by_policy * np.eye(len(ones))[0], ones / len(ones))
+    assert found == pytest.approx(expected)
+
+
+def test_that_allowance_covers_studies_in_which_a_small_sites_swap_is_not_sure(monkeypatch):
+    networks = [wards(150, 150, 150, seed=seed) for seed in range(50)]
+    runs = [run(sites | {"site_1": swapped(sites["site_1"])}, **BINARY) for sites in networks]
+
+    def covered():
+        return sum(covers(replace(each).estimate.effect, -0.128) for each in runs)
+
+    with_it = covered()
+    monkeypatch.setattr(Agreement, "by_swaps", np.zeros(2))
+    assert with_it >= max(covered() + 3, 37)
+
+
+def test_two_faulty_sites_of_ten_lie_apart_though_they_hold_most_of_the_patients():
+    sites = wards(10_000, 10_000, *[2000] * 8)
+    for name in ("site_0", "site_1"):
+        sites[name]["days"] -= 1.5 * sites[name]["treated"]
+    found = run(sites).estimate
+    assert apart(found) == ["site_0", "site_1"] and covers(found.effect, true_effect(sites))
+    assert {site.status for site in found.sites} == {"included"}
