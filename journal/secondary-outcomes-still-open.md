@@ -15,3 +15,5 @@ A site's follow-up is a mixture of stopping after each interval. So it could sen
 Thirty draws cannot tell that from chance, and any fixed number of rows only moves the fault to larger sites, so it was not kept.
 
 The model of loss has since come to [read every row](fits-in-pages.md), and W42's test passes. Its coverage at 500,000 rows was not measured again.
+
+W43 and W19 were later fixed by [one score for every timed outcome](one-score-for-timed-outcomes.md).

@@ -22,7 +22,6 @@ def site(rng, rows, lost, bleeding=1.0):
     return columns
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W43: all short sites share one multiple")
 def test_short_sites_may_differ_in_both_risk_and_follow_up():
     rng = np.random.default_rng(0)
     kinds = {"risky": (0.15, 4.0), "safe": (0.6, 0.4), "long": (2.0, 1.0)}
@@ -35,7 +34,6 @@ def test_short_sites_may_differ_in_both_risk_and_follow_up():
     assert errors(arms.control.outcome, sites.pooled("_risk").mean()) < 3
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W19: the weights for censoring are capped")
 def test_a_secondary_risk_is_centred_where_most_are_lost():
     gaps = []
     for seed in range(6):

@@ -3,12 +3,11 @@
 import numpy as np
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import entry, known, on_some_draws
+from tests.estimation.pipeline.wards import entry, known
 from tests.pooled import test_on_treatment as on_treatment
 from tests.pooled.hospitals import BINARY, Hospitals, errors, hospitals
 
 
-@on_some_draws("W32: the weights for censoring are capped")
 def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
     def gap(seed, rows=20_000):
         rng = np.random.default_rng(seed)

@@ -12,12 +12,14 @@ from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.disclosure.sums import protected
+from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.sealed import score_layout
-from fedeffect.planning.course_plan import course_plan
-from fedeffect.scoring.totals.course import course_parts
+from fedeffect.planning.course_plan import course_plan, exposure_of
+from fedeffect.planning.patient_scale import patient_scales
+from fedeffect.scoring.totals.course import Course, ending_counts
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.scoring.totals.weighted import tilt
 from tests.disclosure.totals import total_of
@@ -109,9 +111,14 @@ class Rows:
 
 
 def course_of(rows):
-    parts = course_parts(rows, rows)
-    time_scale, patient_scale, uncensored = course_plan(parts["course"], parts["censoring"], noise=0.0)
-    scales = {"time_scale": tuple(time_scale.tolist()), "patient_scale": tuple(patient_scale.tolist())}
+    events = ending_counts(rows.block(0, rows.rows), rows.first)["outcomes' events"][:1] / ONE
+    parts = Course.of(rows, rows).parts(events)
+    time_scale, uncensored = course_plan(parts["course"], parts["censoring"], noise=0.0)
+    own_scale = patient_scales(events[0], parts["expected"][0], exposure_of(parts["censoring"][1]), noise=0.0)
+    scales = {
+        "time_scale": tuple(time_scale.tolist()),
+        "patient_scale": tuple(map(tuple, own_scale.tolist())),
+    }
     return scales | {"uncensored": tuple(map(tuple, uncensored.tolist()))}
 
 

@@ -58,6 +58,12 @@ class OtherOutcome:
     excluded: Places  # not at risk of this outcome, as after an earlier one
     chances: Floats | None = None  # (2, every row), if many are missing: of a record, in either arm
 
+    def is_present(self, rows: int) -> Mask:
+        """Whether each of the block's rows is at risk of it, and has it recorded."""
+        present = np.ones(rows, bool)
+        present[self.missing] = present[self.excluded] = False
+        return present
+
     def of_everyone(self, at_risk: FollowUp) -> FollowUp:
         assert self.follow_up is not None
         followed = FollowUp(at_risk.lived.copy(), at_risk.ending.copy())
@@ -101,6 +107,14 @@ class Block:
     leaving: tuple[tuple[Alike, Floats], ...] = ()
     """The `others` whose follow-up does not end with the main outcome's, and each row's log hazard of their
     end."""
+
+    def follow_up_of(self, place: int) -> FollowUp:
+        """For one of the `others`. A row that is absent from it is censored at the start."""
+        assert self.at_risk is not None
+        followed = self.others[place].of_everyone(self.at_risk)
+        absent = ~self.others[place].is_present(len(self.first))
+        followed.lived[absent], followed.ending[absent] = 0.0, Ending.CENSORED
+        return followed
 
     def model_codes(self) -> Codes:
         return np.vstack([self.codes, self.plain]) if len(self.plain) else self.codes

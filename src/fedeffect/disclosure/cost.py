@@ -217,20 +217,21 @@ class _Reading:
         name, weight = measure.name, measure.usual_weight
         return (
             self._told(f"means {name}", weight * (1.0 if measure.outcome else self._step), sealed.NUMERATORS)
-            + self._told(f"short {name}", weight, (..., 0))
             + self._told(f"rates {name}", weight, sealed.NUMERATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EVENTS)
             + self._told(f"events {name}", self._plan.rows_each)
+            + self._told(f"lateness {name}", self._plan.rows_each)
         )
 
     def _member(self, measure: Measure) -> float:
         name, weight = measure.name, measure.usual_weight
         intervals = len(measure.edges) - 1
         # With a model she adds about half of her weight to each arm's sum, and without one all to her own.
-        means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (1.0 if measure.outcome else _HALF)
+        means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (
+            _HALF if measure.has_model else 1.0
+        )
         return (
             means
-            + self._told(f"short {name}", weight, (..., 1)) * intervals * _HALF
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
         )

@@ -14,51 +14,47 @@ _LEAST_AT_RISK = 11.0
 _LEAST_RELATIVE = 0.01
 _MOST_CENSORING = 10.0  # cumulative hazard
 _SURE = 3.0  # standard deviations
-_HAZARD_DOUBT, _CASE_MIX_DOUBT = 1.0, 0.3
-"""How far each may be from constant, as a share of itself, before any sums are read."""
+_HAZARD_DOUBT = 1.0
+"""How far a hazard may be from constant, as a share of itself, before any sums are read."""
 
 
 class CoursePlan(NamedTuple):
     """`ScorePlan` describes these fields."""
 
     time_scale: Floats
-    patient_scale: Floats
     uncensored: Floats
 
 
-def course_plan(course: Floats, censoring: Floats, noise: float, onsets: Floats | None = None) -> CoursePlan:
-    """From the parts of those names. `noise` is the variance of that on a count.
+def course_plan(events: Floats, censoring: Floats, noise: float, onsets: Floats | None = None) -> CoursePlan:
+    """From the parts "course" and "censoring". `noise` is the variance of that on a count.
 
     `onsets` has the events in each fine interval. Their sums would be too noisy, so they give only shapes.
     """
-    events, expected = course
     censored, at_risk = censoring
-    by_arm = _exposure(at_risk)
+    by_arm = exposure_of(at_risk)
     exposure = total(by_arm, 0)
 
     shape = np.ones(len(_WIDTHS)) if onsets is None else _hazards(onsets, exposure, noise)
     merged = by_course_interval(exposure)
     shape *= (merged / by_course_interval(shape * exposure)).repeat(_FINE_IN_EACH)
 
-    case_mix = _hazards(expected, merged, noise, _CASE_MIX_DOUBT)
     of_everyone = (
         _hazards(never_negative(events), merged, noise, _spread(events, merged, noise)).repeat(_FINE_IN_EACH)
         * shape
     )
-    of_a_patient = _hazards(events, merged * case_mix, 2 * noise).repeat(_FINE_IN_EACH) * shape
     steps = _hazards(censored, by_arm, noise) * _WIDTHS
     by_middles = np.minimum(np.add.accumulate(steps, axis=1) - steps / 2, _MOST_CENSORING)
-    return CoursePlan(_scale(of_everyone), _scale(of_a_patient), exp(-by_middles))
+    return CoursePlan(_scale(of_everyone), exp(-by_middles))
 
 
 def other_endings(competing: Floats, censoring: Floats, noise: float) -> Floats:
     """(arms, intervals): the hazard, over each, of censoring or a competing event."""
     censored, at_risk = censoring
-    by_arm = _exposure(at_risk)
+    by_arm = exposure_of(at_risk)
     return (_hazards(censored, by_arm, noise) + _hazards(competing, total(by_arm, 0), noise)) * _WIDTHS
 
 
-def _exposure(at_risk: Floats) -> Floats:
+def exposure_of(at_risk: Floats) -> Floats:
     never_rising = np.maximum.accumulate(at_risk[:, ::-1], axis=1)[:, ::-1]
     return np.maximum(never_rising, _LEAST_AT_RISK) * _WIDTHS
 

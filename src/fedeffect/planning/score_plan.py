@@ -24,13 +24,15 @@ from fedeffect.messages.score.plan import (
     OutcomePlan,
     PopulationPlan,
     Repeats,
+    Scales,
     ScorePlan,
 )
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
-from fedeffect.planning.course_plan import course_plan, other_endings
+from fedeffect.planning.course_plan import course_plan, exposure_of, other_endings
 from fedeffect.planning.frequent_patients import row_counts
 from fedeffect.planning.interval_plan import cuts_for
+from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes, untimed
@@ -119,7 +121,7 @@ class Counted:
     def row(self, name: str, place: int) -> Floats:
         """One row of a part's sums, and its variances."""
         rows = (floats([each.sums[name][place], each.variances[name][place]]) for each in self._totals)
-        return total([np.zeros((2, self._shapes[name][-1])), *rows], 0)
+        return total([np.zeros((2, *self._shapes[name][1:])), *rows], 0)
 
     def surely(self, name: str) -> Floats:
         sums = self.sums(name)
@@ -130,11 +132,13 @@ def _outcome(kind: OutcomeType, spread: float, reach: float, sums: Floats, rows:
     recorded = max(rows - float(sums[census.ABSENT]), _LEAST_ROWS)
     share = min(recorded / rows, 1.0)
     if kind == "continuous":
-        return OutcomePlan(kind, 0.0, *_tidy([spread, reach, share]))
+        spread, reach, share = _tidy([spread, reach, share])
+        return OutcomePlan(kind, 0.0, spread, reach, share)
     events = min(max(float(sums[census.EVENTS]), 1.0), recorded - 1)
     risk = events / recorded
     rate = events / max(float(sums[census.LIVED]), _LEAST_ROWS) if kind == "survival" else 0.0
-    return OutcomePlan(kind, *_tidy([risk, math.sqrt(risk * (1 - risk)), 1.0, share, rate]))
+    risk, spread, share, rate = _tidy([risk, math.sqrt(risk * (1 - risk)), share, rate])
+    return OutcomePlan(kind, risk, spread, 1.0, share, rate)
 
 
 def _unexplained(question: Question, models: SharedModels, counted: Counted, spread: float) -> float:
@@ -149,17 +153,28 @@ def _unexplained(question: Question, models: SharedModels, counted: Counted, spr
 
 def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
     noise = float(counted.variances("course").max())
-    onsets, _ = counted.row("outcomes' events", 0)
+    onsets = total(counted.row("outcomes' events", 0)[0], 0)
     course = course_plan(counted.sums("course"), counted.sums("censoring"), noise, onsets)
     further = _further_losses(plan.outcomes)
+    has_short_sites = bool(counted.surely("short")[0])
+    exposure = exposure_of(counted.sums("censoring")[1])
+
+    def scale_of(outcome: int) -> Scales:
+        (events, variances), (expected, _) = (
+            counted.row(part, outcome) for part in ("outcomes' events", "expected")
+        )
+        return tuple(map(_tidy, patient_scales(events, expected, exposure, float(variances.max()))))
+
+    outcomes = [replace(each, further_loss=loss) for each, loss in zip(plan.outcomes, further, strict=True)]
+    for at, outcome in enumerate(outcomes):
+        if at and has_short_sites and outcome.kind == "survival":
+            outcomes[at] = replace(outcome, patient_scale=scale_of(at))
     plan = replace(
         plan,
-        outcomes=tuple(
-            replace(each, further_loss=loss) for each, loss in zip(plan.outcomes, further, strict=True)
-        ),
-        has_short_sites=bool(counted.surely("short")[0]) or max(further) >= 1,
+        outcomes=tuple(outcomes),
+        has_short_sites=has_short_sites,
         time_scale=_tidy(course.time_scale),
-        patient_scale=_tidy(course.patient_scale),
+        patient_scale=scale_of(0),
         uncensored=tuple(map(_tidy, course.uncensored)),
     )
     others = other_endings(counted.sums("competing"), counted.sums("censoring"), noise)
@@ -171,13 +186,12 @@ def _cuts(measure: Measure, counted: Counted, others: Floats) -> Cuts:
     if not measure.has_hazards:
         return USUAL_CUTS
     if measure.whom.subgroup is None:
-        part, place = "outcomes' events", measure.outcome
+        events, noise = total(counted.row("outcomes' events", measure.outcome), 1)
         rows = (total(counted.patients) + counted.surely("further rows")[0]) * measure.what.recorded
     else:
-        part, place = "subgroups' events", measure.whom.subgroup
-        rows = total(counted.sums("subgroups")[place])
+        events, noise = counted.row("subgroups' events", measure.whom.subgroup)
+        rows = total(counted.sums("subgroups")[measure.whom.subgroup])
     others = others + measure.what.further_loss * np.diff(FINE_EDGES)
-    events, noise = counted.row(part, place)
     return cuts_for(events, max(float(rows), _LEAST_ROWS), others, math.sqrt(noise.max()))
 
 

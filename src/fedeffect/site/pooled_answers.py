@@ -38,9 +38,9 @@ from fedeffect.messages.request import core_of, header_of, with_header
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
-from fedeffect.scoring.totals.course import course_parts
+from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
-from fedeffect.scoring.totals.recording import WithRecording
+from fedeffect.scoring.totals.recording import WithRecording, linear_basis
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
 from fedeffect.scoring.totals.tails import left_after
 from fedeffect.scoring.totals.traits import traits_vector
@@ -87,15 +87,18 @@ def answer(
         if header.step == "score":
             return _score(request, site, cohort, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
+        course = None
         if header.question.proxies:
             further |= moment_parts(request, cohort, _site_models(request, cohort))
         elif header.question.follow_up:
-            further |= course_parts(cohort, _site_models(request, cohort))
+            course = Course.of(
+                cohort, _site_models(request, cohort), linear_basis(SharedModels.of(request).problem)
+            )
         elif request.arrays:  # the models, of an outcome that they predict well
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
         kind = header.question.outcome_type
-        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further)
+        sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums)
 
 
@@ -158,12 +161,21 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         unknown_traits=_unknown_traits(asked, cohort),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
-    recorded = WithRecording.fit(cohort, SharedModels.of(request).problem)
+    basis = linear_basis(SharedModels.of(request).problem)
+    recorded = WithRecording.fit(cohort, basis)
     for place, in_arm in recorded.unrecorded.items():
         about = "unrecorded arm", census.about, other_outcomes(question)[place].text
         arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)
     vectors = score_vectors(
-        plans, asked.encoding, recorded, models, losses, for_study(limits, question), asked.features, bridges
+        plans,
+        asked.encoding,
+        recorded,
+        models,
+        losses,
+        for_study(limits, question),
+        asked.features,
+        bridges,
+        basis,
     )
     if own_plan:
         arrays["own"] = vectors[1]

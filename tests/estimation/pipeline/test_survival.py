@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from fedeffect.scoring.totals import censoring, hazards
+from fedeffect.scoring.totals import hazards
+from fedeffect.scoring.totals.prospects import Prospects
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
 from tests.estimation.pipeline.wards import EXACT, check, covers, entry, joined, rows_of, run
 
@@ -45,12 +46,12 @@ def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monk
         return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3)
 
     fit_hazard = hazards.fit_hazard
-    ahead = censoring._Prospects.ahead
+    ahead = Prospects.ahead
     sound = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     if wrong != "events":
         monkeypatch.setattr(hazards, "fit_hazard", wrong_fit)
     if wrong != "censoring":
-        monkeypatch.setattr(censoring._Prospects, "ahead", lambda prospects: ahead(prospects) / 3)
+        monkeypatch.setattr(Prospects, "ahead", lambda prospects: ahead(prospects) / 3)
     risk = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     assert near(risk, sound.estimate, 2) == (wrong != "both")
 

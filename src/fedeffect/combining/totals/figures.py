@@ -8,10 +8,10 @@ from typing import TypeVar
 import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
+from fedeffect.combining.totals.borrowed_course import with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
-from fedeffect.combining.totals.short_sites import risks_of_everyone
 from fedeffect.exact.maths import floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure, ScorePlan
@@ -21,7 +21,6 @@ from fedeffect.support.caching import cached_property
 
 T = TypeVar("T")
 
-_EVENTS_OF_PRIOR = 50.0  # the plan draws a hazard towards constant about as firmly as so many events would
 _MOST_SPENT = 0.9  # of the rows' degrees of freedom
 
 
@@ -70,23 +69,27 @@ class Pooled:
 
     def _means(self, measure: Measure) -> TwoArms | None:
         arms, left_out = self._weighted_means(measure), self.left_out(measure)
-        return left_out.restored(arms) if arms and left_out else arms
+        return left_out.restored(arms) if arms and left_out and not measure.has_model else arms
 
     def _means_as_weighted(self, measure: Measure) -> TwoArms | None:
         if not measure.has_means:
             course = self.course(measure)
-            if course and (short := self.part(f"short {measure.name}")):
-                return risks_of_everyone(course, short)
             return None if course is None else course.risks(len(course.edges) - 1)
+        arms = self._scored(measure)
+        if arms is None or measure.what.kind != "survival":
+            return arms
+        parts = added(self.batches, f"unseen 0.{measure.outcome}", f"lateness 0.{measure.outcome}")
+        everyone = self._scored(self.plan.headline) if measure.population else arms
+        return with_borrowed_course(arms, everyone, *parts) if parts and everyone else arms
+
+    def _scored(self, measure: Measure) -> TwoArms | None:
         part = self.part(f"means {measure.name}")
         if part is None:
             return None
         known = self._expectations(measure)
-        if measure.outcome:
-            return two_arms(part, known)
-        known = replace(known, inflation=self.repeats * self._inflation())
-        arms = two_arms(part, known)
-        return arms and self._with_borrowed_course(arms)
+        if measure.outcome == 0:
+            known = replace(known, inflation=self.repeats * self._inflation())
+        return two_arms(part, known)
 
     def _course(self, measure: Measure) -> Course | None:
         parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")
@@ -111,18 +114,6 @@ class Pooled:
             return part
         kept = (np.arange(len(part.values)) != COMPETING)[:, None, None]
         return replace(part, values=part.values * kept, variances=part.variances * kept)
-
-    def _with_borrowed_course(self, risks: TwoArms) -> TwoArms:
-        """Where follow-up stops short, the later risk rests on the ratio of late events to early ones among
-        the patients who were followed for longer. This adds that ratio's sampling error."""
-        parts = added(self.batches, "unseen events", "events 0.0", "followed")
-        if parts is None:
-            return risks
-        unseen, seen, followed = (np.maximum(each.values, 0.0) for each in parts)
-        reached = total(followed[sealed.REACHED]) / (total(followed.ravel()) + 1)
-        borrowed = np.clip(risks.values, 0.0, 1.0) * unseen / (unseen + seen + 1)
-        relative_variance = 4 / (reached * total(seen) + _EVENTS_OF_PRIOR)
-        return replace(risks, sampling=risks.sampling + borrowed[:, None] * borrowed * relative_variance)
 
     def _expectations(self, measure: Measure) -> Expectations:
         return Expectations(

@@ -321,6 +321,9 @@ class Course:
         squares = np.square(before * (of_competing - forgone) / self.exposed)
         sampling = self._sampling(slopes * np.sqrt(1 - leaving))  # a share of those exposed is binomial
         sampling += np.diag(dot(squares * (1 - leaving), self.competing) * self.weight_of_an_event)
+        # However sure a patient is to leave, it is chance that decides by which kind of event.
+        apart = before * (of_event - of_competing) / self.exposed
+        sampling += self._sampling(apart * np.sqrt(self.competing / self.exposed))
         noise = self._noise(slopes)
         noise = noise + dot(squares, np.square(self.competing / self.exposed) * self.exposed_noise)
         noise = noise + dot(squares, self.competing_noise)

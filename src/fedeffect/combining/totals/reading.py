@@ -48,11 +48,14 @@ class Reading:
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)
-        if found is None or measure.what.kind != "survival" or not self.stops_short:
+        if found is None or measure.what.kind != "survival":
+            return found
+        shortness = max(self._shortness, self._own_shortness(measure))
+        if not shortness:
             return found
         # Any of those who were last seen with no event could have had it by the horizon.
         course = self.course(measure.plan.headline if measure.is_restated else measure)
-        unseen = self._shortness * (1.0 if course is None else float(course.unseen().max()))
+        unseen = shortness * (1.0 if course is None else float(course.unseen().max()))
         below, above = found.allowances
         return replace(found, allowances=(below + unseen, above + unseen))
 
@@ -170,12 +173,25 @@ class Reading:
         is_many = followed.values[sealed.UNKNOWN] > np.maximum(
             _MANY_NOISES * noise, MOST_WITHOUT_CHOICE * self.rows
         )
+        reached, variance = followed.values[sealed.REACHED], followed.variances[sealed.REACHED]
+        if last_seen := self.totals.part("last seen"):  # which counts them again
+            share = variance / (variance + last_seen.variances[-1] + 1e-300)
+            reached, variance = reached + share * (last_seen.values[-1] - reached), (1 - share) * variance
         # At two deviations, the noise would hide one empty arm in forty.
-        is_short = is_many & (followed.values[sealed.REACHED] <= 1.75 * noise + 0.5)
+        is_short = is_many & (reached <= 1.75 * _SURE * np.sqrt(variance) + 0.5)
         if is_short.any() and (course := self.course(self.totals.plan.headline)):
-            event_free = course.unseen(doubt=1.0)[is_short].max()
-            return float(np.clip((event_free - FEW_EVENT_FREE) / (_MANY_EVENT_FREE - FEW_EVENT_FREE), 0, 1))
+            return _left_to_follow(course, is_short)
         return float(is_short.any())
+
+    def _own_shortness(self, measure: Measure) -> float:
+        """The same, for a further outcome whose follow-up runs out while the main one's plainly goes on."""
+        own, main = self.course(measure), self.course(self.totals.plan.headline)
+        if not (measure.outcome and own and main):
+            return 0.0
+        noise = np.sqrt(own.exposed_noise[:, -1]) + 1e-6
+        if_alike = main.exposed[:, -1] * own.exposed[:, 0] / main.exposed[:, 0] * own.unseen()
+        is_short = (own.exposed[:, -1] <= 1.75 * _SURE * noise) & (if_alike > 2 * _MANY_NOISES * noise)
+        return _left_to_follow(own, is_short) if is_short.any() else 0.0
 
     @cached_property
     def curve(self) -> list[TwoArms]:
@@ -196,7 +212,7 @@ class Reading:
         No weight makes up for hospitals that stop short, so the curve's late part is of the others' patients.
         It is 0 unless some do, and the gap is beyond chance.
         """
-        unseen = self.totals.part("unseen events")
+        unseen = self.totals.part("unseen 0.0")
         course = self.course(self.totals.plan.headline)
         risks = self.totals.means(self.totals.plan.headline)
         if (
@@ -250,6 +266,11 @@ def furthest_mean(measure: Measure) -> float:
     """How far the mean outcome of some patients can be from everyone's."""
     mean = measure.what.mean
     return max(mean, 1 - mean) if measure.is_risk else min(_FURTHEST_MEAN, measure.what.reach)
+
+
+def _left_to_follow(course: Course, is_short: Mask) -> float:
+    event_free = course.unseen(doubt=1.0)[is_short].max()
+    return float(np.clip((event_free - FEW_EVENT_FREE) / (_MANY_EVENT_FREE - FEW_EVENT_FREE), 0, 1))
 
 
 def _nobody(tails: Noisy) -> Floats:

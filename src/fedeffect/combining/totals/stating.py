@@ -75,6 +75,8 @@ class Contrast:
         return self.ratio(self.log_risk_ratio(), quantile)
 
     def odds_ratio(self) -> Interval | None:
+        if self.arms.values.max() >= 1:
+            return None
         return self.ratio(self._linked(logit, lambda risks: 1 / (risks * (1 - risks))))
 
     def ratio(self, found: LogRatio | None, quantile: float = UPPER_95) -> Interval | None:
@@ -115,9 +117,9 @@ class Contrast:
         return (np.sqrt(lean * lean + shrinking * variances) + lean * floats([-1.0, 1.0])) / shrinking
 
     def _linked(self, link: Callable[[Floats], Floats], slope: Callable[[Floats], Floats]) -> LogRatio | None:
-        """None unless both risks are surely above 0, and are below 1."""
-        risks = self.arms.values
-        if not self.is_risk or (risks <= np.sqrt(self.arms.noise) / 2).any() or risks.max() >= 1:
+        """None unless both risks are surely above 0."""
+        risks = np.minimum(self.arms.values, 1.0)
+        if not self.is_risk or (risks <= np.sqrt(self.arms.noise) / 2).any():
             return None
         control, treated = link(risks).tolist()
         error = self.arms.standard_error(slope(risks) * DIFFERENCE)

@@ -19,6 +19,7 @@ from fedeffect.messages.sums import Layout, Part
 from fedeffect.study.model import Question
 
 NOISE = 8.0  # patients
+_BY_ARM = NOISE * math.sqrt(0.5)  # on each of two counts that are also read together
 _BEYOND_NOISE = 2.5
 """Few patients are beyond an outcome's bounds, and a few dozen of them can be the whole effect."""
 MOST_ROWS = 20
@@ -31,6 +32,10 @@ WELL_EXPLAINED = 0.6
 """With a larger share of an outcome's spread unexplained, the usual noise widens an interval by under 6%."""
 _UNUSED = part("unused", np.repeat([NOISE, NOISE * math.sqrt(len(COURSE_EDGES) - 1)], [36, 24]))
 """Zeros, in a study with no times. Noise is keyed on the layout, so removing them would redraw all of it."""
+
+FIRST_LINK = FINE_EDGES.index(0.02)
+LINK_EDGES = (0.0, *FINE_EDGES[FIRST_LINK:])
+"""Of the intervals whose events are compared with those that came before."""
 
 ABSENT, EVENTS, LIVED = range(3)
 """An outcome's sums: the rows that lack it, its events, and the horizons for which rows were at risk."""
@@ -46,12 +51,13 @@ def _timed_parts(outcomes: int, subgroups: int, in_subgroup: float) -> list[Part
     fine = len(FINE_EDGES) - 1
     by_arm = np.full((2, fine), NOISE)
     return [
+        part("course", np.full(len(COURSE_EDGES) - 1, NOISE)),  # main events, in the rows of "censoring"
         part(
-            "course", np.full((2, len(COURSE_EDGES) - 1), NOISE)
-        ),  # main events, and those the models expect
+            "expected", np.full((outcomes, 2, len(LINK_EDGES) - 2), _BY_ARM)
+        ),  # from each one's earlier hazard
         part("censoring", [by_arm, by_arm * math.sqrt(fine)]),  # each arm's censored, and at risk
         part("competing", np.full(fine, NOISE)),
-        part("outcomes' events", np.full((outcomes, fine), NOISE)),
+        part("outcomes' events", np.full((outcomes, 2, fine), _BY_ARM)),
         part("subgroups' events", np.full((subgroups, fine), in_subgroup)),
     ]
 

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.study.model import Estimand, OutcomeType
 from fedeffect.support.caching import cached_property
@@ -32,6 +32,8 @@ _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limi
 
 LEAST_UNEXPLAINED = 0.05
 MOST_LOSS = 8.0
+MOST_WEIGHT = 20.0
+"""For not being censored."""
 
 CURVE_POINTS = 10
 CURVE_EDGES = tuple(point / CURVE_POINTS for point in range(1, CURVE_POINTS + 1))
@@ -41,6 +43,7 @@ FINE_EDGES = tuple(
 """The shares of the horizon at which a site cuts follow-up. It sends sums for fewer intervals."""
 Cuts = tuple[float, ...]
 """The fine edges that lie between one measure's intervals."""
+Scales = tuple[tuple[float, ...], ...]
 USUAL_CUTS: Cuts = (0.05, 0.2, 0.4, 0.7)
 COURSE_EDGES = (0.0, 0.02, 0.05, *CURVE_EDGES)
 """Those that the main outcome always has."""
@@ -84,10 +87,12 @@ class OutcomePlan(Struct, frozen=True):
     """For survival: its events for each horizon at risk."""
     further_loss: Annotated[float, Meta(ge=0, le=MOST_LOSS)] = 0.0
     """About how much more hazard of censoring it has than the main outcome, over the horizon."""
+    patient_scale: Scales | UnsetType = UNSET
+    """For a further outcome that sites are to model: as the plan's is for the main one."""
 
 
 class ScorePlan(Struct, frozen=True, cache_hash=True):
-    """The first population is the headline's. The first outcome is the main one, which alone has a model."""
+    """The first population is the headline's. The first outcome is the main one."""
 
     populations: tuple[PopulationPlan, ...]
     outcomes: tuple[OutcomePlan, ...]
@@ -98,14 +103,14 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """The mean number of a cluster's rows, if the study names a column of clusters."""
     time_scale: tuple[float, ...] = ()
     """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
-    patient_scale: tuple[float, ...] = ()
-    """The same for one patient. The network's hazard also falls as its sickest patients leave."""
+    patient_scale: Scales = ()
+    """The same for one patient in each arm. The network's hazard also falls as its sickest leave."""
     uncensored: tuple[tuple[float, ...], ...] = ()
     """For survival: each arm's chance of not having been censored, in each of those intervals."""
     cuts: tuple[Cuts, ...] | UnsetType = UNSET
     """For survival: each measure's, unless they all have the usual ones."""
     has_short_sites: bool = False
-    """Whether some sites follow few of their patients to the horizon."""
+    """Whether some sites follow few of their patients to the horizon, for any outcome."""
     has_competing: bool = True
     unexplained: Annotated[float, Meta(ge=LEAST_UNEXPLAINED, le=1)] = 1.0
     """If the covariates nearly fix the main outcome, the share of its standard deviation that they leave.
@@ -224,9 +229,18 @@ class Measure:
         return self.what.kind != "continuous"
 
     @property
+    def has_model(self) -> bool:
+        return self.outcome == 0 or bool(self.what.patient_scale)
+
+    @property
+    def borrows_course(self) -> bool:
+        """Whether its sums say how much of its risk rests on the plan's `patient_scale`."""
+        return self.plan.has_short_sites and self.has_model and self.population == 0 and not self.plan.is_own
+
+    @property
     def has_means(self) -> bool:
-        """Another outcome's risk by the horizon follows from its hazards."""
-        return self.outcome == 0 or self.what.kind != "survival"
+        """With no model, a risk by the horizon follows from the hazards."""
+        return self.has_model or self.what.kind != "survival"
 
     @property
     def unexplained(self) -> float:
@@ -291,9 +305,29 @@ class Measure:
         """That on a sum of rows, which far bounds give no reason to raise."""
         return self._noise_for(1.0, 1.0)
 
-    def _noise_for(self, reach: float, unexplained: float) -> Floats:
+    @cached_property
+    def uncensored(self) -> Floats:
+        """The plan's, with this outcome's further loss."""
+        times = (floats(FINE_EDGES[:-1]) + FINE_EDGES[1:]) / 2
+        return np.clip(floats(self.plan.uncensored) * exp(-self.what.further_loss * times), 1e-9, 1.0)
+
+    @cached_property
+    def score_noise(self) -> Floats:
+        """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
+        if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
+            return self.noise
+        scale = floats(self.what.patient_scale or self.plan.time_scale)
+        seen = np.maximum(-np.diff(exp(-self.what.rate * scale)), 1e-12) * self.uncensored
+        weights = np.minimum(1 / self.uncensored, MOST_WEIGHT)
+        return self._noise_for(self.what.reach, np.sqrt(total(seen * weights * weights) / total(seen)))
+
+    @property
+    def score_furthest(self) -> Floats:
+        return FURTHEST * self.score_noise
+
+    def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
-        sampling = SAMPLING_SHARE * unexplained * self.what.spread * np.sqrt(self.patients)
+        sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
         least *= self.plan.rows_hidden / self.plan.rows_each
         return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 

@@ -42,6 +42,11 @@ rows, and adds up how far after the interval's middle the events came, as a shar
 UNKNOWN, REACHED = range(2)
 """The rows of the part "followed": an outcome that is missing or censored, and follow-up to the horizon."""
 
+SLOPE, SCORE, INFORMATION = range(3)
+"""For a tilt of the hazard towards late times: the slope of each arm's sum of risks, which is the part
+"unseen"; and its score and information within sites and arms, which are the part "lateness"."""
+SLOPE_UNIT = 2.0  # about how far the tilt in unseen time is from that in seen time
+
 TAILS = (0.02, 0.05, 0.1, 0.2)
 """Chances of being in an arm, were the arms of one size. One under the first is next to none."""
 UNLIKELY, AGAINST_ODDS = range(2)
@@ -72,7 +77,6 @@ _BULKY = {
     "propensities",
     "shared",
     "intervals",
-    "short",
 }
 _ROOM_TO_GROW, _LEAST_ROOM = 8, 2**24
 """Narrow parts can hold so many times the planned rows, and so many rows in any study."""
@@ -171,14 +175,12 @@ def _with_arms_noise(plain: Part, plan: ScorePlan) -> Part:
 def _with_common_noise(plain: Part, measure: Measure) -> Part:
     """A patient adds the same weight and time at risk to every other outcome that she does not have."""
     kind = plain.name.split()[0]
-    if measure.outcome == 0 or len(measure.plan.outcomes) <= 2 or kind == "events":
+    if measure.outcome == 0 or len(measure.plan.outcomes) <= 2 or kind in ("events", "unseen", "lateness"):
         return plain
     least = float((LEAST_NOISE * measure.usual_weight / measure.noise).min())
     shares = np.zeros(plain.shape)
     if kind == "intervals":
         shares[[COMPETING, EXPOSED]] = least
-    elif kind == "short":
-        shares[:, 1:] = least
     elif kind == "left":
         shares[:2] = least
     elif kind == "absent":
@@ -197,12 +199,7 @@ def _parts(measure: Measure) -> Iterator[Part]:
     subgroup = measure.whom.subgroup
     needs = outcome_counts(plan, measure.outcome) if subgroup is None else subgroup_counts(subgroup)
     if measure.has_means:
-        yield part(f"means {measure.name}", _ratio_noise(measure, has_model=measure.outcome == 0), needs)
-    if measure.has_hazards and measure.outcome and plan.has_short_sites:
-        by_interval = _interval_noise(measure)
-        yield part(
-            f"short {measure.name}", np.hstack([by_interval[EVENTS, :, :1], by_interval[EXPOSED]]), needs
-        )
+        yield part(f"means {measure.name}", _ratio_noise(measure, has_model=measure.has_model), needs)
     if measure.has_hazards:
         yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
@@ -227,9 +224,11 @@ def _parts(measure: Measure) -> Iterator[Part]:
         return
     if measure.counts_events:
         yield part(f"events {measure.name}", count, needs)
+    if measure.borrows_course:
+        yield part(f"unseen {measure.name}", DETAIL * measure.score_noise, needs)
+        yield part(f"lateness {measure.name}", floats([2 * count, 3 * count]), needs)
     if measure.is_headline and plan.is_survival:
         yield part("time at risk", count, needs)
-        yield part("unseen events", DETAIL * count, needs)
         yield part("last seen", np.tile(count, (CURVE_POINTS + 1, 1)), needs)
 
 
@@ -356,7 +355,7 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
         denominators = np.minimum(denominators, DETAIL * measure.rows_noise)
         denominators = np.maximum(denominators, measure.most_members / FURTHEST)
-        numerators = np.maximum(numerators, measure.most_rows / (2 * FURTHEST))
+        numerators = np.maximum(measure.score_noise, measure.most_rows / (2 * FURTHEST))
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
     if has_model:  # a denominator then counts rows, with no weights

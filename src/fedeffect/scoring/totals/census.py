@@ -14,7 +14,7 @@ from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.score import census
 from fedeffect.messages.sums import Layout, Vector
 from fedeffect.scoring.totals import table
-from fedeffect.scoring.totals.course import counted_rows, ending_counts
+from fedeffect.scoring.totals.course import Course, counted_rows, ending_counts
 from fedeffect.scoring.totals.weighted import Named, added
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import OutcomeType
@@ -28,6 +28,7 @@ def census_sums(
     kind: OutcomeType,
     cohort: Cohort,
     further: dict[str, Floats] | None = None,
+    course: Course | None = None,
 ) -> Vector:
     """`further` has the parts that need the models or the table, and not just the cohort's rows."""
 
@@ -46,7 +47,9 @@ def census_sums(
         encoding, flags.sums(leading.codes, leading.treated, weights, np.ones(len(leading.first)))
     )
     parts["terms"] = terms[0, 0] + terms[0, 1]
-    parts |= dict.fromkeys(("course", "censoring", "short", "residuals", "unused"), floats(0.0))
+    parts |= dict.fromkeys(("short", "residuals", "unused"), floats(0.0))
+    if course:
+        parts |= course.parts(parts["outcomes' events"])
     return layout.pack(sums["patients"] / ONE, parts | (further or {}))
 
 

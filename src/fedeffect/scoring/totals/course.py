@@ -1,23 +1,28 @@
 """A site's sums for the Census on how the hazards of the event and of censoring change during follow-up."""
 
-from itertools import product
+from dataclasses import dataclass
 
 import numpy as np
 
-from fedeffect.cohort.rows import Block, Cohort, Ending, OtherOutcome
+from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp, OtherOutcome, Places
+from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import SiteFit
+from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
-from fedeffect.messages.score.plan import FINE_EDGES, by_course_interval
+from fedeffect.messages.score.plan import MOST_WEIGHT, by_course_interval
 from fedeffect.scoring.totals.clock import CONTINUOUS
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval
+from fedeffect.scoring.totals.other_hazards import Predictors
 from fedeffect.study.conditions import Mask
+from fedeffect.support import checkpoints
 
 _LEADING_ROWS = 1 << 15
 _LOST_FOR_EACH = 4
-_EARLY = slice(0, FINE_EDGES.index(0.2))
+_EDGES = floats(census.LINK_EDGES)
+_FITTING_STEPS = 8
 
 
 def counted_rows(first: Mask) -> Mask:
@@ -31,17 +36,22 @@ def counted_rows(first: Mask) -> Mask:
 def ending_counts(block: Block, counted: Mask) -> dict[str, Floats]:
     """In each fine interval, in units of 1 / ONE."""
 
+    def by_arm(lived: Floats, rows: Places) -> Floats:
+        cells = last_interval(lived) + len(WIDTHS) * block.treated[rows]
+        return ONE * floats(np.bincount(cells, minlength=2 * len(WIDTHS))).reshape(2, -1)
+
     def of_other(other: OtherOutcome) -> Floats:
         if other.follow_up is None:
-            return np.zeros(len(WIDTHS))
-        return _by_interval(other.follow_up.lived[counted[other.rows] & (other.values == 1)])
+            return np.zeros((2, len(WIDTHS)))
+        counts = counted[other.rows] & (other.values == 1)
+        return by_arm(other.follow_up.lived[counts], other.rows[counts])
 
     struck = np.flatnonzero(counted & (block.ending == np.uint8(Ending.EVENT)))
     lived = block.outcome[struck]
     return {
         "competing": _by_interval(block.outcome[counted & (block.ending == np.uint8(Ending.COMPETING))]),
         "subgroups' events": floats([_by_interval(lived[inside[struck]]) for inside in block.subgroups]),
-        "outcomes' events": floats([_by_interval(lived), *map(of_other, block.others)]),
+        "outcomes' events": floats([by_arm(lived, struck), *map(of_other, block.others)]),
     }
 
 
@@ -49,29 +59,94 @@ def _by_interval(lived: Floats) -> Floats:
     return ONE * floats(np.bincount(last_interval(lived), minlength=len(WIDTHS)))
 
 
-def course_parts(cohort: Cohort, models: SiteFit) -> dict[str, Floats]:
-    """The expected events are those of the patients still at risk, had each kept her early hazard.
+@dataclass(frozen=True)
+class Course:
+    """What a site's leading rows show of follow-up."""
 
-    Every site sees the early part, so the length of its follow-up does not change their scale. The models'
-    hazards are off for patients who are censored early, so each stratum of that has a scale of its own.
-    """
-    block = cohort.block(0, _LEADING_ROWS, ())
-    means = models.predict(cohort.read(0, _LEADING_ROWS)).means
-    hazards = means[EVENT]
-    leaving = np.where(block.treated, means["censored"][1], means["censored"][0])
-    strata = np.frexp(np.square(np.maximum(leaving, 1.0)))[1]
-    counted = counted_rows(block.first)
-    course = np.zeros((2, len(WIDTHS)))
-    censoring = np.zeros((2, 2, len(WIDTHS)))
-    for arm, stratum in product((0, 1), np.unique(strata)):
-        rows = counted & (block.treated == arm) & (strata == stratum)
-        shares = CONTINUOUS.shares(block.outcome[rows])
-        last = last_interval(block.outcome[rows])
-        events = np.bincount(last, block.ending[rows] == Ending.EVENT, len(WIDTHS))
-        censored = np.bincount(last, block.ending[rows] == Ending.CENSORED, len(WIDTHS))
-        expected = total(shares * hazards[arm, rows]) * WIDTHS
-        course += floats([events, expected * (total(events[_EARLY]) / (total(expected[_EARLY]) + 1e-300))])
-        censoring[:, arm] += floats([censored, total(shares)])
-    lost, at_risk = censoring
-    short = np.maximum(total(lost) - _LOST_FOR_EACH * at_risk[:, -1], 0.0)
-    return {"course": by_course_interval(course), "censoring": censoring, "short": total(short)}
+    events: Floats
+    """The main outcome's, in each of the course's intervals."""
+    censoring: Floats
+    short: float
+    exposed: Floats
+    """(outcomes, arms, intervals): the time at risk, with each patient's weighted by her relative hazard."""
+
+    @classmethod
+    def of(cls, cohort: Cohort, models: SiteFit, covariates: Basis | None = None) -> "Course":
+        """With no `covariates`, it is the main outcome's alone."""
+        block, rows = cohort.block(0, _LEADING_ROWS, ()), cohort.read(0, _LEADING_ROWS)
+        means = models.predict(rows).means
+        hazards, leaving = (
+            np.where(block.treated, means[name][1], means[name][0]) for name in (EVENT, "censored")
+        )
+        # Hazards are fitted as if constant, so they are off for those who are censored early.
+        strata = 2 * (np.frexp(np.square(np.maximum(leaving, 1.0)))[1] - 1) + block.treated
+        counted = counted_rows(block.first)
+        arms = np.array([~block.treated, block.treated]) & counted
+        main = FollowUp(block.outcome, block.ending)
+        exposed = [_exposed(main, hazards, strata, counted)]
+        short = _short(main, strata, counted)
+        if covariates is not None:
+            predictors = Predictors.of_leading(covariates, rows, means)
+            for place, other in enumerate(block.others):
+                if other.follow_up is None:
+                    exposed.append(np.zeros_like(exposed[0]))
+                    continue
+                checkpoints.check()
+                followed = block.follow_up_of(place)
+                ratios = predictors.ratios(predictors.fit(followed.ending == Ending.EVENT, followed.lived))
+                exposed.append(_exposed(followed, ratios, strata, counted))
+                short = max(short, _short(followed, strata, counted & other.is_present(len(counted))))
+        events = _by_interval(main.lived[counted & (main.ending == Ending.EVENT)]) / ONE
+        censored = [_by_interval(main.lived[arm & (main.ending == Ending.CENSORED)]) / ONE for arm in arms]
+        at_risk = [total(CONTINUOUS.shares(main.lived[arm])) for arm in arms]
+        return cls(by_course_interval(events), floats([censored, at_risk]), short, floats(exposed))
+
+    def parts(self, events: Floats) -> dict[str, Floats]:
+        """From every row's events, for each outcome, arm and fine interval.
+
+        An interval's expected events are those of its patients, had each kept her mean hazard up to its
+        start. So sites are compared only with their own past, whatever their risk and length of follow-up.
+        """
+        first, later = np.split(events, [census.FIRST_LINK], axis=-1)
+        events = np.concatenate([total(first)[..., None], later], axis=-1)
+        so_far = np.add.accumulate(events / (self.exposed + 1e-9) * np.diff(_EDGES), axis=-1) / _EDGES[1:]
+        return {
+            "course": self.events,
+            "expected": so_far[..., :-1] * self.exposed[..., 1:],
+            "censoring": self.censoring,
+            "short": floats(self.short),
+        }
+
+
+def _short(followed: FollowUp, strata: Places, counted: Mask) -> float:
+    """The lost patients for whom the rest of their arm, or of their stratum, are too few to stand."""
+    nearly_reached = np.clip((followed.lived - _EDGES[-2]) / WIDTHS[-1], 0.0, 1.0)
+    lost, left = (
+        _by_stratum(strata, counted * each)[..., 0]
+        for each in (followed.ending == Ending.CENSORED, nearly_reached)
+    )
+    of_arms = total(lost - _LOST_FOR_EACH * left, 0)
+    return float(total(np.maximum(of_arms, total(np.maximum(lost - MOST_WEIGHT * left, 0.0), 0))))
+
+
+def _exposed(followed: FollowUp, hazards: Floats, strata: Places, counted: Mask) -> Floats:
+    """Each stratum's hazards get a level of their own, by iterative proportional fitting."""
+    lengths = np.diff(_EDGES)
+    last = np.clip(_EDGES.searchsorted(followed.lived - 1 / ONE) - 1, 0, len(lengths) - 1)
+    events, leaving, spent = (
+        _by_stratum(strata, counted * each, last, len(lengths))
+        for each in (followed.ending == Ending.EVENT, hazards, hazards * (followed.lived - _EDGES[last]))
+    )
+    spent[..., :-1] += np.add.accumulate(leaving[..., :0:-1], axis=-1)[..., ::-1] * lengths[:-1]
+    events = events + 1e-6 * spent
+    by_interval, by_stratum = total(events, 0), total(events)
+    for _ in range(_FITTING_STEPS):
+        course = by_interval / (total(spent, 0) + 1e-30)
+        spent *= (by_stratum / (dot(spent, course) + 1e-30))[..., None]
+    return total(spent, 0)
+
+
+def _by_stratum(strata: Places, values: Floats, intervals: Places | int = 0, count: int = 1) -> Floats:
+    """(hazards of censoring, arms, intervals): the sums of the values."""
+    size = (int(strata.max()) // 2 + 1) * 2 * count
+    return floats(np.bincount(strata * count + intervals, values, size)).reshape(-1, 2, count)

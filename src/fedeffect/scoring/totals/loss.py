@@ -12,12 +12,11 @@ import numpy as np
 
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.messages.score.plan import MOST_WEIGHT
 from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
 from fedeffect.scoring.totals.hazards import CELLS, Cells, Hazard
 from fedeffect.support.caching import cached_property
 
-MOST_WEIGHT = 20.0
-"""For not being censored."""
 _MOST_HAZARD = 10.0
 _BALANCED_ROWS = 4096
 _HALVINGS = 6
@@ -28,6 +27,8 @@ _RESTRAINT = 2.0  # patients' imbalance, in log hazards, that the steepest weigh
 class Loss:
     hazard: Hazard
     clock: Clock
+    after: Floats
+    """(intervals, 1): the share of each that comes after its censoring. It is a half unless that is tied."""
     needed: Floats
     """(intervals, rows), for a random sample of the arm: as `weights` gives them."""
     proneness: Floats
@@ -39,8 +40,11 @@ class Loss:
     def of(cls, hazard: Hazard, clock: Clock, indices: Floats, in_arm: Floats) -> "Loss":
         cumulative = accrued(hazard, hazard.ratios_at(indices[:, :_BALANCED_ROWS], EDGE_CELLS))
         proneness = log(middles(cumulative) + 1e-9)
-        needed = _needed(hazard, clock, surviving(cumulative))
-        return cls(hazard, clock, needed, proneness, in_arm[:_BALANCED_ROWS])
+        at_edges = hazard.baseline[EDGE_CELLS]
+        within = clock.means(hazard.baseline) - at_edges[:-1]
+        after = np.clip(within / (np.diff(at_edges) + 1e-9), 0, 1)[:, None]
+        needed = _needed(hazard, after, surviving(cumulative))
+        return cls(hazard, clock, after, needed, proneness, in_arm[:_BALANCED_ROWS])
 
     @cached_property
     def usual(self) -> Floats:
@@ -78,8 +82,8 @@ class Loss:
         hers = next_edge, np.arange(len(last))
         endured = cumulative[hers] - ratios[hers] * (baseline[EDGE_CELLS][next_edge] - baseline[last])
         at_edges = surviving(cumulative)
-        inverse = 1 / np.maximum(at_edges, np.maximum(surviving(endured), 1 / MOST_WEIGHT))
-        return inverse, _needed(self.hazard, self.clock, at_edges)
+        inverse = 1 / np.maximum(at_edges, surviving(endured))
+        return inverse, _needed(self.hazard, self.after, at_edges)
 
 
 def accrued(hazard: Hazard, ratios: Floats) -> Floats:
@@ -87,12 +91,8 @@ def accrued(hazard: Hazard, ratios: Floats) -> Floats:
     return running(np.add, ratios * np.diff(hazard.baseline[EDGE_CELLS], prepend=0.0)[:, None])
 
 
-def _needed(hazard: Hazard, clock: Clock, uncensored: Floats) -> Floats:
-    at_edges = hazard.baseline[EDGE_CELLS][:, None]
-    within = clock.means(hazard.baseline)[:, None] - at_edges[:-1]
-    # The share of each interval that comes after its censoring, which is a half unless that is tied.
-    after = np.clip(within / (np.diff(at_edges, axis=0) + 1e-9), 0, 1)
-    return middles(surviving(at_edges), after) / middles(uncensored, after)
+def _needed(hazard: Hazard, after: Floats, uncensored: Floats) -> Floats:
+    return middles(surviving(hazard.baseline[EDGE_CELLS][:, None]), after) / middles(uncensored, after)
 
 
 def steepened(needed: Floats, steepness: Floats) -> Floats:

@@ -7,6 +7,7 @@ import numpy as np
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded
+from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
@@ -18,6 +19,8 @@ from fedeffect.study.conditions import Mask
 
 _EDGES = floats(FINE_EDGES)
 WIDTHS = np.diff(_EDGES)
+LEAST_RECORDED = 0.05
+"""The floor on a row's chance of having its outcome recorded, as a share of the network's."""
 
 
 @dataclass(frozen=True)
@@ -28,6 +31,8 @@ class Modelled:
     residual: Floats
     recorded: Floats
     """The inverse of a row's chance of having the outcome recorded, or 0 if it has not."""
+    tilt: Floats | None = None
+    """For survival, (3, rows): terms of `sealed.SLOPE` and the two that follow it."""
 
     def take(self, rows: Places | slice) -> "Modelled":
         means = self.means[:, rows] if isinstance(rows, slice) else self.means.take(rows, axis=1)
@@ -45,7 +50,7 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> W
         members = members * share
         weights *= share
     sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
-    weights = rows.held(weights, sizes, measure.furthest)
+    weights = rows.held(weights, sizes, measure.score_furthest)
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
     return ratio_sums(
         rows, (np.zeros(len(members)), weights * outcome.residual, described), (members, outcome.means)
@@ -124,6 +129,22 @@ def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Float
         f"intervals {measure.name}": floats([*ended, exposed + unspent[0] + unspent[1]]),
         f"timing {measure.name}": late,
         f"competing {measure.name}": total(ended[Ending.COMPETING]),
+    }
+
+
+def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
+    """How far a risk rests on the plan's course of the hazard, and how far off that is."""
+    assert outcome.tilt is not None
+    slopes = outcome.tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * rows.weights * outcome.recorded
+    most = np.full(2, FURTHEST * COUNT_NOISE * measure.plan.rows_hidden)
+    lateness = (
+        rows.held(each, np.abs(each), 2 * most) for each in outcome.tilt[sealed.SCORE :] * rows.inside
+    )
+    return {
+        "unseen": masked_sums(
+            rows.arms, rows.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_furthest)
+        ),
+        "lateness": np.concatenate([masked_sums(rows.arms, each) for each in lateness]),
     }
 
 

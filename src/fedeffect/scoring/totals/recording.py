@@ -35,6 +35,11 @@ _LEAST_SEEN = 0.25  # of an outcome's losses, for another's model of loss to ser
 _ENDS_COMPARED = 4  # the latest, so that the work is linear in the outcomes
 
 
+def linear_basis(problem: Problem) -> Basis:
+    design = DesignColumns(problem.covariates)
+    return Basis.of(design, [(), *linear_terms(design)])
+
+
 @dataclass(frozen=True)
 class WithRecording:
     """A cohort whose further outcomes have those weights."""
@@ -49,9 +54,7 @@ class WithRecording:
     nobody to be compared with, so the outcome counts as missing in both."""
 
     @classmethod
-    def fit(cls, cohort: Cohort, problem: Problem) -> "WithRecording":
-        design = DesignColumns(problem.covariates)
-        basis = Basis.of(design, [(), *linear_terms(design)])
+    def fit(cls, cohort: Cohort, basis: Basis) -> "WithRecording":
         stop = min(cohort.rows, _PAGE_ROWS)
         block = cohort.block(0, stop)
         places = [at for at, each in enumerate(block.others) if _FEW_BLANK * stop < len(each.missing) < stop]

@@ -7,10 +7,10 @@ import numpy as np
 
 from fedeffect.cohort.rows import Alike, Block
 from fedeffect.exact.maths import Floats, floats
-from fedeffect.messages.score.plan import Heaviest, Measure, ScorePlan
+from fedeffect.messages.score.plan import MOST_WEIGHT, Heaviest, Measure, ScorePlan
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.intervals import Uncensored
-from fedeffect.scoring.totals.loss import MOST_WEIGHT, steepened
+from fedeffect.scoring.totals.loss import steepened
 from fedeffect.scoring.totals.measures import WIDTHS
 from fedeffect.scoring.totals.weighted import Retention
 

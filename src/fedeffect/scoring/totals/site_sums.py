@@ -7,11 +7,12 @@ from itertools import chain
 import numpy as np
 
 from fedeffect.cohort import blocks
-from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, FollowUp, Places
+from fedeffect.cohort.rows import Alike, Block, Cohort, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, masked_sums, rounded, summed
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed
@@ -24,14 +25,17 @@ from fedeffect.scoring.totals import table
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.checks import check_sums, in_tails, unrecorded_sums
 from fedeffect.scoring.totals.measures import (
+    LEAST_RECORDED,
     Modelled,
     counted,
     crude_sum,
     hazard_parts,
     hazard_sums,
     modelled_means,
+    tilt_sums,
 )
 from fedeffect.scoring.totals.other_outcomes import other_sums
+from fedeffect.scoring.totals.other_risks import OtherRisks
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.retention import Weighting, weightings
@@ -40,8 +44,6 @@ from fedeffect.scoring.totals.tails import tail_sums
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows, added
 
 _ON_TIME = 1e-5  # a time has seven digits, so one that is on a point of the curve may seem just short of it
-_LEAST_RECORDED = 0.05
-"""The floor on a row's chance of having its outcome recorded, as a share of the network's."""
 
 
 @dataclass(frozen=True)
@@ -70,8 +72,6 @@ class _Scored:
     checked: Modelled
     outcome: Modelled
     """The same, unless the study has proxies."""
-    unseen: Floats | float = 0.0
-    """Each row's `Censoring.unseen`."""
     retentions: Mapping[Alike, Retention] = field(default_factory=dict)
     """For the further outcomes that do not share the main one's."""
 
@@ -85,20 +85,28 @@ def score_vectors(
     limits: Limits,
     features: EffectFeatures | None = None,
     bridges: SiteBridges | None = None,
+    covariates: Basis | None = None,
 ) -> list[Vector]:
-    """The exact sums in each plan's layout. They are the network's, and then perhaps the site's own."""
+    """The exact sums in each plan's layout. They are the network's, and then perhaps the site's own.
+
+    `covariates` are for the models of further outcomes.
+    """
     censoring = Censoring.fit(cohort, models, plans[0]) if plans[0].is_survival else None
     apart = censoring.of_others(cohort, models) if censoring else {}
     weighting = {plan: weightings(plan, {(): censoring, **apart}) for plan in plans if censoring}
+    other_risks = None
+    if censoring and covariates and any(each.outcome and each.has_model for each in plans[0].measures()):
+        other_risks = OtherRisks.fit(plans[0], cohort, models, covariates, {(): censoring, **apart})
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
-        fitted = models.predict(cohort.read(start, stop))
+        read = cohort.read(start, stop)
+        fitted = models.predict(read)
         needed = {end: apart[end].retention(block, fitted.means, leaving) for end, leaving in block.leaving}
         if censoring is None:
             checked = _uncensored(plans[0], block, fitted)
         else:
-            checked, needed[()] = censoring.scores(block, fitted.means)
+            checked, needed[()] = censoring.scores(block, fitted)
         outcome = checked
         if bridges:
             fitted, outcome = bridges.scores(plans[0].outcomes[0], block, fitted, checked)
@@ -107,6 +115,8 @@ def score_vectors(
         for plan in plans:
             its = _retained(scored, censoring, weighting[plan], needed) if censoring else scored
             sums.append(added(_block_sums(plan, encoding, its)))
+        for measure, by_kind in other_risks.sums(block, read, fitted, scored.whole) if other_risks else ():
+            sums[0] |= _named(measure, by_kind)
         of_profiles: Named = {}
         if features:
             bins = bins_of(features, block, losses.unknown_traits)
@@ -125,7 +135,7 @@ def score_vectors(
         if features:
             parts |= profile_parts(plan, sums[-1])
         if censoring:
-            parts |= _hazard_parts(plan, summed_up, censoring, apart)
+            parts |= _hazard_parts(plan, summed_up, censoring)
         parts |= {
             "freedom": floats([models.freedom]),
             "lost": losses.by_step,
@@ -156,23 +166,15 @@ def _retained(
         scored,
         whole=replace(scored.whole, retention=retention),
         rows=replace(scored.rows, retention=retention),
-        unseen=scored.rows.of_own_arm(censoring.unseen),
         retentions=retentions,
     )
 
 
-def _hazard_parts(
-    plan: ScorePlan, sums: Named, censoring: Censoring, apart: Mapping[Alike, Censoring]
-) -> dict[str, Floats]:
+def _hazard_parts(plan: ScorePlan, sums: Named, censoring: Censoring) -> dict[str, Floats]:
     parts: dict[str, Floats] = {}
-    by_place = {place: each for places, each in apart.items() for place in places}
     for measure in plan.measures():
         if measure.has_hazards:
             parts |= hazard_parts(measure, censoring.clock, sums)
-        if measure.has_hazards and plan.has_short_sites:
-            events, _, exposed = parts[f"intervals {measure.name}"]
-            shortness = by_place.get(measure.outcome - 1, censoring).shortness(measure)
-            parts[f"short {measure.name}"] = shortness * np.column_stack([total(events), exposed])
     return parts
 
 
@@ -184,7 +186,7 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     chance: Floats | float = plan.outcomes[0].recorded
     if "observed" in fitted.means:
         control, treated = fitted.means["observed"]
-        chance = np.maximum(np.where(block.treated, treated, control), _LEAST_RECORDED * chance)
+        chance = np.maximum(np.where(block.treated, treated, control), LEAST_RECORDED * chance)
     return Modelled(means, residual * block.known, block.known / chance)
 
 
@@ -213,10 +215,9 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterato
         yield {"shared": shared_sums(plan, block, rows, scored.outcome)}
     if plan.is_survival:
         yield {"time at risk": crude_sum(plan, rows, block.outcome)}
-        yield {
-            "unseen events": crude_sum(plan, rows, scored.unseen * (block.ending == np.uint8(Ending.EVENT)))
-        }
         yield {"last seen": _last_seen(plan, rows, block.outcome)}
+    if plan.headline.borrows_course:
+        yield _named(plan.headline, tilt_sums(plan.headline, rows, scored.checked))
     if plan.shares:
         terms = table.Terms.of(plan, encoding)
         yield {"table": terms.sums(block.codes, rows.treated, table.table_weights(plan, rows), rows.shares)}

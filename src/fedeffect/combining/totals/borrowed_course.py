@@ -1,0 +1,39 @@
+"""What a risk owes to the plan's course of the hazard, where follow-up stops short.
+
+The later risk then rests on the ratio of late events to early ones, among patients who were followed for
+longer. The Census saw that through heavy noise, and perhaps without some sites. So Score measures how far off
+it was, and the risks take one scoring step, with that step's error.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fedeffect.combining.totals.batches import Noisy
+from fedeffect.combining.totals.ratios import TwoArms
+from fedeffect.exact.linalg import inverse, matvec
+from fedeffect.exact.maths import exp, floats
+from fedeffect.messages.score.sealed import SLOPE_UNIT
+
+_PRIOR_PRECISION = inverse(floats([[0.5, 0.35], [0.35, 0.5]]))
+"""Of the arms' tilts. One of a half is about a factor of e in that ratio."""
+_EVERY_SHAPE = 1.5
+"""The variance from all of the course's errors, over that from its tilt. It was set by simulation."""
+_MOST_SLOPE = 2.0
+
+
+def with_borrowed_course(risks: TwoArms, everyone: TwoArms, unseen: Noisy, lateness: Noisy) -> TwoArms:
+    """From the parts of those names. Any population borrows the same share of its risk as `everyone`."""
+    score, information = lateness.values[0], np.maximum(lateness.values[1], 0.0)
+    worth = information / (information + lateness.variances[0] + 1e-9)
+    variance = inverse(_PRIOR_PRECISION + np.diag(worth * information))
+    step = matvec(variance, worth * score)
+    sure = np.sqrt(np.maximum(np.square(unseen.values.clip(0.0)) - unseen.variances, 0.0))
+    relative = SLOPE_UNIT * sure / np.maximum(everyone.values * everyone.denominators, sure / _MOST_SLOPE + 1)
+    # Borrowed events scale with the seen ones, and so does the error that they bring.
+    scaling = exp(np.clip(step * relative, -1.0, 1.0))
+    slopes = relative * scaling * risks.values
+    sampling = (
+        risks.sampling * scaling[:, None] * scaling + slopes[:, None] * slopes * variance * _EVERY_SHAPE
+    )
+    return replace(risks, values=risks.values * scaling, sampling=sampling)

@@ -1,0 +1,70 @@
+"""What a model of a timed outcome expects of each patient, through the rest of her follow-up."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.cohort.rows import Places
+from fedeffect.exact.linalg import matmul
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.scoring.totals.loss import middles, running, surviving
+from fedeffect.scoring.totals.measures import WIDTHS, last_interval
+
+
+@dataclass(frozen=True)
+class Prospects:
+    """Some rows' hazards: of the event on a patient's time scale, and of a competing one in plain time."""
+
+    event: Floats
+    competing: Floats
+    scale: Floats
+
+    def take(self, rows: Places | slice) -> "Prospects":
+        return Prospects(self.event[rows], self.competing[rows], self.scale)
+
+    def ahead(self) -> Floats:
+        """(edges, rows): the chance of the event by the horizon, for one who is still at risk at each."""
+        risks, staying = self._by_interval()
+        ahead = np.zeros((len(self.scale), len(self.event)))
+        for at in reversed(range(len(risks))):
+            ahead[at] = risks[at] + staying[at] * ahead[at + 1]
+        return ahead
+
+    def events(self) -> Floats:
+        """(intervals, rows): the chance of the event in each, if nobody were censored."""
+        risks, staying = self._by_interval()
+        return risks * running(np.multiply, staying) / staying
+
+    def expected(self, lived: Floats) -> Floats:
+        """Each row's events, in so much time at risk."""
+        return self.event * on_scale(lived, self.scale)
+
+    def _by_interval(self) -> tuple[Floats, Floats]:
+        """For one who enters it: the chances of the event, and of neither kind of event."""
+        event = self.event * np.diff(self.scale)[:, None]
+        leaving = event + self.competing * WIDTHS[:, None] + 1e-12
+        staying = surviving(leaving)
+        return event / leaving * (1 - staying), staying
+
+
+def on_scale(lived: Floats, scale: Floats) -> Floats:
+    """Within an interval, the hazard has the gentler of its slopes towards those on either side."""
+    rates = np.diff(scale) / WIDTHS
+    towards = np.concatenate([[0.0], np.diff(rates) / middles(WIDTHS), [0.0]])
+    slopes = np.sort([towards[:-1], towards[1:], np.zeros(len(rates))], axis=0)[1]
+    at = last_interval(lived)
+    into = lived - floats(FINE_EDGES)[at]
+    return floats(scale[at] + into * np.maximum(rates[at] + slopes[at] * (into - WIDTHS[at]) / 2, 0.0))
+
+
+def stretch(leaving: Floats, scale: Floats) -> Floats:
+    """A patient's expected time at risk on the scale, over that in plain time.
+
+    It is above 1 for one who is likely to be followed only while the hazard is high.
+    """
+    accruing = np.maximum(leaving, 1e-3) * WIDTHS[:, None]
+    staying = surviving(accruing)
+    shares = running(np.multiply, staying) / staying * (1 - staying) / accruing
+    scaled, plain = matmul([np.diff(scale), WIDTHS], shares)
+    return floats(scaled / plain)

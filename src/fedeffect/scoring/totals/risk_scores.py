@@ -1,0 +1,184 @@
+"""A timed outcome's risk by the horizon, in a form that is doubly robust to censoring as well.
+
+Let G(t) be the chance of not being censored by t, M the censoring martingale, and Q(t) the chance of the
+event by the horizon for a patient still followed at t. The event's indicator Y is replaced by
+
+    Y* = 1{not censored} Y / G(T-) + integral of Q(t) dM(t) / G(t),
+
+whose mean is Y's if either G or Q is right. Where 1 / G reaches its limit, or nobody is followed any longer,
+time goes unseen and rests on Q. So Q's error in the time that was seen is carried through it.
+journal/one-score-for-timed-outcomes.md has the trials.
+"""
+
+from dataclasses import dataclass
+from itertools import product
+
+import numpy as np
+
+from fedeffect.cohort.rows import Ending, FollowUp, Places
+from fedeffect.exact.linalg import dot, matmul, solve
+from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.messages.score.plan import MOST_WEIGHT, Measure
+from fedeffect.scoring.totals import hazards
+from fedeffect.scoring.totals.clock import CONTINUOUS, EDGE_CELLS
+from fedeffect.scoring.totals.intervals import MOST_RAISED
+from fedeffect.scoring.totals.loss import Loss, accrued, middles, surviving
+from fedeffect.scoring.totals.measures import WIDTHS, Modelled, last_interval
+from fedeffect.scoring.totals.prospects import Prospects
+from fedeffect.study.conditions import Mask
+
+_TILE_ROWS = 8192  # whose figures for every interval stay in the processor's cache
+_EVENTS_TO_RAISE = 10.0
+"""For every so many events, a site's level is its own enough to be carried through once more unseen time."""
+_LEAST_ACCRUED = 0.02
+_LATEST = 2.0  # deviations, so that no trend is carried far beyond the events that show it
+_STEADYING_ROWS, _STEADYING_SHARE = 20.0, 0.01
+"""The ridge on the slopes of a `_Carrying`, as rows with a log hazard of 1."""
+
+
+@dataclass(frozen=True)
+class Timed:
+    """One outcome in some rows."""
+
+    treated: Mask
+    weights: Floats  # for being in that arm
+    known: Mask
+    followed: FollowUp
+    indices: Floats
+    """(indices, arms, rows): what the model of censoring reads. The first is its own log hazard."""
+    prospects: tuple[Prospects, ...]  # in each arm
+
+    def traits(self, arm: int, rows: Places) -> Floats:
+        """The log hazards of censoring and of the event."""
+        return np.array([self.indices[0, arm, rows], log(self.prospects[arm].event[rows] + 1e-9)])
+
+
+@dataclass(frozen=True)
+class _Carrying:
+    """The weight on a patient's events less those expected, by which they stand for an arm's unseen time.
+
+    It is linear in her `traits`. So it does what refitting the hazard on those would, and the score's
+    variance has the error of that fit.
+    """
+
+    centre: Floats
+    coefficients: Floats
+    """On 1 and the centred traits: of that weight, and of the lateness that is expected of her event."""
+    most: float
+    lateness: Floats  # of each interval
+    spread: float
+    """The variance of an event's lateness, around what is expected."""
+    beyond: float
+    """How much later the unseen events are than that."""
+
+    @classmethod
+    def fit(cls, timed: Timed, arm: int, loss: Loss, room: float, lateness: Floats) -> "_Carrying":
+        rows = np.flatnonzero(timed.treated == bool(arm))
+        weights, prospects = timed.weights[rows], timed.prospects[arm].take(rows)
+        lived = timed.followed.lived[rows] * timed.known[rows]
+        ratios = loss.hazard.ratios_at(timed.indices[:, arm].take(rows, axis=1), EDGE_CELLS)
+        stood_for = np.minimum(_limits(weights, room) * surviving(accrued(loss.hazard, ratios)), 1.0)
+        is_cut_short = len(rows) and timed.followed.ending[rows[lived.argmax()]] == Ending.CENSORED
+        reached = CONTINUOUS.shares(np.array([lived.max() if is_cut_short else 1.0]))
+        at_stake = prospects.events() * (1 - middles(prospects.ahead()))
+        at_stake *= 1 - np.minimum(middles(stood_for, loss.after), reached)
+        unseen = total(at_stake, 0)
+        by_interval = CONTINUOUS.shares(lived) * prospects.event * np.diff(prospects.scale)[:, None]
+        seen, late = matmul([np.ones(len(lateness)), lateness], by_interval)
+        events = float(total(seen)) + 1e-12
+
+        traits = timed.traits(arm, rows)
+        centre = dot(traits, seen) / events
+        terms = _terms(traits, centre)
+        ridge = events * (_STEADYING_SHARE + _STEADYING_ROWS / max(len(rows), 1))
+        gram = dot(terms[:, None], terms * seen) + np.diag([1e-12, ridge, ridge])
+        coefficients = solve(gram, dot(terms[:, None], [unseen, late])).T
+        usual = matmul(coefficients[1:], terms)[0]
+        spread = (dot(total(by_interval), lateness * lateness) - dot(usual, late)) / events
+        beyond = (dot(total(at_stake), lateness) - dot(usual, unseen)) / (total(unseen) + 1e-12)
+        most = min(MOST_RAISED - 1 + events / _EVENTS_TO_RAISE, MOST_WEIGHT)
+        return cls(centre, coefficients, most, lateness, float(spread), float(beyond))
+
+    def of(self, traits: Floats, lived: Floats, limits: Floats) -> tuple[Floats, Floats]:
+        """Each row's weight, and what her event would add to `Modelled.tilt`."""
+        weights, usual = matmul(self.coefficients, _terms(traits, self.centre))
+        weights = np.clip(weights, -1.0, np.minimum(limits, self.most))
+        score = self.lateness[last_interval(lived)] - usual
+        return weights, floats([weights * self.beyond, score, np.full(len(lived), self.spread)])
+
+
+@dataclass(frozen=True)
+class RiskScore:
+    """One outcome's, at one site. Its fields are by arm."""
+
+    losses: tuple[Loss, ...]
+    room: Floats
+    """How far one row may move the sum."""
+    carrying: tuple[_Carrying, ...]
+
+    @classmethod
+    def fit(cls, measure: Measure, losses: tuple[Loss, ...], sample: Timed) -> "RiskScore":
+        room = measure.score_furthest / measure.plan.rows_each
+        lateness = map(_lateness, (each.scale for each in sample.prospects), measure.uncensored)
+        carrying = (
+            _Carrying.fit(sample, arm, losses[arm], room[arm], its) for arm, its in enumerate(lateness)
+        )
+        return cls(losses, room, tuple(carrying))
+
+    def of(self, timed: Timed) -> tuple[Modelled, Floats]:
+        """The outcome, and the weight that each row needs in each interval."""
+        count = len(timed.treated)
+        risks = np.empty((2, count))
+        residual = np.empty(count)
+        tilt = np.zeros((3, count))
+        retention = np.empty((len(WIDTHS), count))
+        for start, arm in product(range(0, count, _TILE_ROWS), (0, 1)):
+            tile = slice(start, start + _TILE_ROWS)
+            ahead = timed.prospects[arm].take(tile).ahead()
+            risks[arm, tile] = ahead[0]
+
+            own = np.flatnonzero(timed.treated[tile] == bool(arm))
+            rows = start + own
+            ahead = ahead.take(own, axis=1)
+            lived = timed.followed.lived[rows]
+            ending = timed.followed.ending[rows]
+            cells = hazards.cells_of(lived, timed.known[rows])
+            last = np.maximum(hazards.last_at_risk_of_censoring(cells, ending), 0)
+            inverse, weights = self.losses[arm].weights(timed.indices[:, arm].take(rows, axis=1), last)
+            for whole, part in zip(retention, weights, strict=True):
+                whole[rows] = part
+            # A limit that waited to see who has the event would fall on events alone, and lower the risk.
+            limits = _limits(timed.weights[rows], self.room[arm])
+            inverse = np.minimum(inverse, limits)
+            carried, if_event = self.carrying[arm].of(timed.traits(arm, rows), lived, limits - 1)
+            # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
+            standing = inverse * ((ending != Ending.CENSORED) | (EDGE_CELLS[:, None] < cells))
+            had_event = ending == Ending.EVENT
+            imputed = total(middles(ahead, 1 - self.losses[arm].after) * (standing[:-1] - standing[1:]), 0)
+            surprise = had_event - timed.prospects[arm].take(rows).expected(lived)
+            residual[rows] = inverse[-1] * had_event + imputed - ahead[0] * standing[0]
+            residual[rows] += carried * surprise
+            tilt[:, rows] = if_event * had_event
+        return Modelled(risks, residual, np.ones(count), tilt), retention
+
+
+def _lateness(scale: Floats, uncensored: Floats) -> Floats:
+    """In each interval, with a deviation of 1: the tilt of the log hazard that a borrowed risk is least sure
+    of. At each link it rises with the patients who have left, over the earlier events of those who remain."""
+    steps = np.diff(scale)
+    rises = (
+        (1 - uncensored) / np.maximum(uncensored, 1 / MOST_WEIGHT) / np.maximum(scale[:-1], _LEAST_ACCRUED)
+    )
+    lateness = rises + np.append(0.0, np.add.accumulate(rises * steps / (scale[1:] + 1e-12))[:-1])
+    seen = steps * uncensored / dot(steps, uncensored)
+    lateness -= dot(lateness, seen)
+    return floats(lateness / np.sqrt(dot(lateness * lateness, seen) + 1e-12)).clip(-_LATEST, _LATEST)
+
+
+def _terms(traits: Floats, centre: Floats) -> Floats:
+    return np.vstack([np.ones(traits.shape[1]), traits - centre[:, None]])
+
+
+def _limits(weights: Floats, room: float) -> Floats:
+    """On each row's 1 / G."""
+    return np.clip(room / np.maximum(weights, 1e-9), 1.0, MOST_WEIGHT)
