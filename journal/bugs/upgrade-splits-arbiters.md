@@ -7,3 +7,5 @@
 **The fix.** The epoch decides: etcd if all its voting members have it, and otherwise Paxos, which all have. The ledger's protocol is raised, since an earlier release would not follow that.
 
 **Tests:** `test_coordinators_serve_though_only_some_name_etcd`.
+
+The new protocol also ends `mixed_releases_share_a_ledger`, in which an upgraded coordinator joined two of 0.5.0 and crashed them. Only its script shows that, since it needs both releases.

@@ -92,3 +92,18 @@ def test_a_bare_majority_serves_again_after_a_crash():
 @pytest.mark.parametrize("seed", range(3))
 def test_the_promises_hold_through_orderly_stops_and_old_disks(seed):
     assert run_schedule("farewells", seed)["virtual ms"] > 0
+
+
+def test_a_second_orderly_stop_may_come_at_any_moment_of_the_start():
+    async def scenario(world):
+        clients, _, b, c = await begin(world)
+        c.crash()
+        for gap_ms in range(0, 600, 10):
+            await stop_in_order(b)
+            b.boot()
+            await asyncio.sleep(gap_ms / 1000)
+            await stop_in_order(b)
+            b.boot()
+            await eventually(world, b, clients.create, 10)
+
+    simulate(scenario, 0, sizes=(3,))

@@ -32,6 +32,8 @@ READMIT_S = 3.0
 """A replica that keeps restarting may interrupt a working epoch only this often."""
 STEP_S = 2.0
 """Each change of voters holds up writes for a moment, so an epoch lasts this long before the next."""
+JOINING_S = 5.0
+"""A run that is stopped sooner first tries to catch up, since it may have used up the last run's farewell."""
 NEWCOMERS_S = 30.0
 """Without a trusted majority, a replica that has just started waits this long for all who are wanted. They
 may have got their votes since its disk was copied."""
@@ -290,6 +292,12 @@ class Membership:
 
     async def take_leave(self) -> None:
         """Ends this run's part for good, and leaves the state of its store with others, if they answer."""
+        while (
+            len(self._mesh.voters) > 1
+            and not self._store.standing().trusted
+            and self._clock() < self._started_at + JOINING_S
+        ):
+            await asyncio.sleep(BEAT_S)
         mesh, epoch, self.held = self._mesh, self.epoch, True
         if epoch is None or mesh.name not in epoch.voters or not (needed := epoch.majority - 1):
             return
