@@ -143,6 +143,12 @@ def reject(study: str, home: Path) -> None:
                 "was published before now may hold them. `site log --study` lists them.",
                 FAILED,
             )
+        if operator.stands_by(home):
+            raise Failure(
+                f"Nothing more of {study} will leave. But this standby cannot tell whether that id is right, "
+                "or whether summaries have left. Give the command on the machine that answers to find out.",
+                FAILED,
+            )
         if operator.is_unheard_of(home, study):
             raise Failure(
                 f"This site has not seen a study {study!r}, so check the id. If one comes, it is declined.",

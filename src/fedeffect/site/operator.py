@@ -49,6 +49,7 @@ __all__ = [
     "rejoin",
     "release_log",
     "released_bytes",
+    "stands_by",
     "waiting_to_seal",
     "withdraw",
 ]
@@ -137,10 +138,14 @@ def reject(home: Path, study: str) -> bool:
 
 
 def is_unheard_of(home: Path, study: str) -> bool:
-    """Whether this machine answers for the site, and has neither held nor answered the study."""
+    """Whether this machine has neither held nor answered the study."""
     with _approvals(home) as approvals:
         was_held = approvals.was_held(study)
-    return not (was_held or _another_answers(_site(home)) or any(e.study == study for e in release_log(home)))
+    return not (was_held or any(e.study == study for e in release_log(home)))
+
+
+def stands_by(home: Path) -> bool:
+    return _another_answers(_site(home))
 
 
 def accept_coordinators(home: Path, committee: Committee, names: Collection[str]) -> bool:
@@ -218,7 +223,8 @@ def _is_running(site: SiteHome) -> bool:
 
 
 def _another_answers(site: SiteHome) -> bool:
-    return BookStore(site).read().answering not in ("", place_of(node_name(site)))
+    book = BookStore(site).read()
+    return book.answering not in ("", book.place if _is_running(site) else place_of(node_name(site)))
 
 
 def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lambda: None) -> bool:

@@ -152,3 +152,22 @@ async def test_commands_leave_files_that_a_running_node_of_the_last_release_can_
         assert operator.held_studies(site.home.path) == []
         (entry,) = msgspec.json.decode(site.home.decisions_file.read_bytes())["entries"]
         assert entry["kind"] in ("withdrawal", "rejoining", "policy", "seating", "removal", "return", "doubt")
+
+
+async def test_a_command_that_sees_another_host_name_knows_its_own_node(tmp_path, monkeypatch):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nhold = true\n')
+        site.start()
+        site.script.post("s", first_step(question()))
+        await until(lambda: operator.held_studies(site.home.path))
+        monkeypatch.setattr("socket.gethostname", lambda: "renamed")
+        await asyncio.to_thread(operator.approve, site.home.path, "s")
+        assert not operator.held_studies(site.home.path)
+
+
+async def test_a_standby_does_not_report_a_rejection_as_whole(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.script.node, site.script.is_taken = "another.1", True
+        result = await rejected(site, "s")
+        assert result.exit_code == 1 and "cannot tell" in result.output
+        assert site.script.log.rejected == {"s"}

@@ -97,3 +97,21 @@ def test_a_file_that_needs_no_cut_is_not_entered_again():
     standby = Book().enter_policy(SIGNER, SEAL, own, 2)
     book, _ = Book().enter_policy(SIGNER, SEAL, own, 1).learn(SIGNER, standby.entries).cut_policy(SEAL, own)
     assert book.enter_policy(SIGNER, SEAL, own, 1) == book
+
+
+def test_a_machine_that_stays_out_does_not_withdraw_because_a_restore_gave_it_the_lease():
+    withdrawn = Book().withdraw(SIGNER, "1")
+    book, entries = withdrawn, withdrawn.rejoin(SIGNER, "2").entries
+    for holder in ("standby.1", "main.1", "main.1"):
+        book = book.exchanged(
+            SIGNER, Exchanged(entries=entries, lease=Lease(node=holder)), "main.2", is_news=False
+        )
+    assert book.stays_out and book.entries == entries
+
+
+def test_a_standby_that_signs_an_outdated_acceptance_again_does_not_revive_it():
+    standby, later = Book().accept_seating(SIGNER, "1", b"three").under(SIGNER), signer(root_key=new_key())
+    main = standby.accept_seating(SIGNER, "2", b"five").under(later)
+    for own, other in [(main, standby.under(later)), (standby.under(later), main)]:
+        standing = own.learn(later, other.entries).log.standing("seating")
+        assert [each.content for each in standing if later.is_hospitals(each)] == [b"five"]

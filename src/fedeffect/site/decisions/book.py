@@ -7,6 +7,8 @@ that an old disk has forgotten, is never undone by one who had not seen it.
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
+import msgspec
+
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.support.caching import cached_property
@@ -24,6 +26,8 @@ class Book:
     """The names of the policies that the file has been kept within. A change to it replaces just these."""
     answering: str = ""
     """The place of the machine that had the lease, as of the last exchange."""
+    place: str = ""
+    """That of the node that last ran here. A command may see another host name or path than the node does."""
     stays_out: bool = False
     """It had withdrawn, and found a rejoining as it started. This disk may be old, and have lost a later
     withdrawal that the network never heard of."""
@@ -83,15 +87,16 @@ class Book:
             name = f"endorsement/{log.digest}"
             entry = Decision(kind="return", name=name, number=log.next_number, ends=tuple(sorted(ends)))
             book = book.learn(signer, [signer.signed(entry)])
-        match [*filter(former.is_hospitals, log.standing("seating"))]:
-            case [seating] if seating.id in old:
-                book = book.accept_seating(signer, log.digest, seating.content)
-        return book
+        seatings = (each for each in log.standing("seating") if each.id in old and former.is_hospitals(each))
+        # Each keeps its name, so that whatever has ended it on another machine still does.
+        again = (msgspec.structs.replace(each, number=each.number + 1) for each in seatings)
+        return book.learn(signer, map(signer.signed, again))
 
     def exchanged(self, signer: Signer, reply: Exchanged, node: str, *, is_news: bool) -> "Book":
         """Takes in a reply. If it `is_news`, its entries reached the network while this `node` ran.
 
-        If the machine that last answered stays out, it withdraws anew, so that no study waits for it.
+        If the machine that last answered stays out, it withdraws anew, so that no study waits for it. One
+        that stays out never takes the lease, so if that returns to it, a restore has put it back.
         """
         book = self.learn(signer, reply.entries)
         learned = book.entries[len(self.entries) :]
@@ -99,10 +104,10 @@ class Book:
         stays_out = (self.stays_out or self._has_open_withdrawal) and not (
             has_rejoined or book._has_open_withdrawal
         )
-        answering = place_of(reply.lease.node)
+        answering = (self.stays_out and self.answering) or place_of(reply.lease.node)
         if stays_out and node and answering == place_of(node):
             book, stays_out = book.withdraw(signer, book.log.digest), False
-        return replace(book, stays_out=stays_out, answering=answering)
+        return replace(book, stays_out=stays_out, answering=answering, place=place_of(node) or self.place)
 
     def enter_policy(self, signer: Signer, seal: Seal, policy: Policy, saved_at: int) -> "Book":
         """Enters the policy file, if it has changed. Copies of one file give entries of one name.
