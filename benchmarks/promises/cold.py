@@ -27,7 +27,7 @@ def cold_runs_agree(record: Record) -> Iterator[str]:
     """Twins in one network share its sites' caches, so they could be wrong together."""
     for version in _whole(record):
         cold = record.cold.get((version.posed.question, version.posed.seed))
-        if cold and cold.digest != version.seen.digest:
+        if cold and cold.unsealed == version.seen.unsealed and cold.digest != version.seen.digest:
             unlike = {site.site for site in {*version.content.sites} ^ {*cold.content.sites}}
             yield f"{version} differs from the same study in a new network, at the sites {sorted(unlike)}"
 
@@ -70,4 +70,10 @@ def _run(world: synth.World, sites: Path, replicas: int, question: int, seed: in
         finally:
             network.terminate()
     content = msgspec.convert(result | {"id": "cold"}, Content)
-    return Cold(question=question, seed=seed, digest=result["digest"], content=content)
+    return Cold(
+        question=question,
+        seed=seed,
+        digest=result["digest"],
+        content=content,
+        unsealed=tuple(result.get("unsealed", ())),
+    )

@@ -70,7 +70,7 @@ class Version:
 
     @property
     def is_whole(self) -> bool:
-        return not (self.seen.missed_planning or self.seen.unsealed or self.sites("absent"))
+        return not (self.seen.missed_planning or self.sites("absent"))
 
     def steps_sent(self, record: Record, site: str) -> set[str]:
         return {line.note for line in record.sent[site, self.seen.study]}
@@ -263,11 +263,15 @@ def stragglers_get_their_time(record: Record) -> Iterator[str]:
 
 
 def twins(record: Record) -> list[list[Version]]:
-    """Groups of versions that are owed one digest: of one study, with every site in every round."""
-    groups = defaultdict(list)
+    """Groups of versions that are owed one digest: of one study, with every site in every round.
+
+    The same sites must have sealed. Around a change of coordinators, one may have in only some rounds.
+    """
+    groups, sent = defaultdict(list), record.first_sent()
     for version in versions(record).values():
-        if version.is_whole:
-            groups[version.posed.question, version.posed.seed, version.posed.probe].append(version)
+        posed, unsealed = version.posed, version.seen.unsealed
+        if version.is_whole and not (unsealed and record.overlaps_a_resize(version.call, sent[posed.title])):
+            groups[posed.question, posed.seed, posed.probe, unsealed].append(version)
     return [group for group in groups.values() if len(group) > 1]
 
 

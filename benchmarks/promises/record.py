@@ -187,6 +187,7 @@ class Cold(Part, frozen=True, tag=True):
     seed: int
     digest: str
     content: Content
+    unsealed: tuple[str, ...] = ()
 
 
 class Stalled(Part, frozen=True, tag=True):
@@ -227,6 +228,8 @@ class Episode:
 
 
 RESIZES = ("grow", "shrink", "lone-folder", "lone-home")
+SEATING_S = 3.0
+"""The coordinators record their seats a moment after they serve."""
 
 Line = Began | Posed | Content | Call | Audited | Cold | Stalled | Phase
 
@@ -281,6 +284,12 @@ class Record:
         """When a coordinator was first added or removed. No hospital here accepts the new list."""
         starts = (each.start - self.began.unix for each in self.episodes if each.kind in RESIZES)
         return min(starts, default=math.inf)
+
+    def overlaps_a_resize(self, call: Call, sent_at: float) -> bool:
+        """Whether the list was other than the accepted one, between a study's submission and this call."""
+        start, end = self.began.unix + sent_at, self.began.unix + call.end
+        resizes = (each for each in self.episodes if each.kind in RESIZES)
+        return any(each.start <= end and start <= each.whole + SEATING_S for each in resizes)
 
     def sightings(self) -> dict[str, list[tuple[Call, Seen]]]:
         """By study, every status that any answer held. Studies from before this run are left out."""

@@ -50,9 +50,12 @@ def sites_keep_sealing(record: Record) -> Iterator[str]:
     """No fault but a change of coordinators makes a site protect its own sums."""
     if len(record.began.coordinators) < LEAST_COORDINATORS:
         return
+    sent = record.first_sent()
     for study, sightings in record.sightings().items():
-        early = (seen for call, seen in sightings if call.end < record.first_resized())
-        if unsealed := {site for seen in early for site in seen.unsealed}:
+        owed = (
+            seen for call, seen in sightings if not record.overlaps_a_resize(call, sent.get(seen.title, 0))
+        )
+        if unsealed := {site for seen in owed for site in seen.unsealed}:
             yield f"{study}: {sorted(unsealed)} did not seal"
 
 

@@ -470,3 +470,12 @@ def test_overlapping_slow_probes_are_one_gap():
     probes = [call("show", start, actor="probe", end=end) for start, end in spans]
     record = Record.of([Began(unix=1000, coordinators=("a",)), *probes, Stalled(start=5, end=6)])
     assert outages.gaps(record) == [outages.Gap("reads", 1002, 3.5, 3, pytest.approx(2.4), 0.5)]
+
+
+@pytest.mark.parametrize(("ended", "is_excused"), [(0, True), (-20, False)])
+def test_a_site_must_seal_again_once_the_accepted_coordinators_are_back(ended, is_excused):
+    resize = Episode("shrink", ("a",), -30, ended, ended)
+    doctor = both(
+        change("began", coordinators=("a", "b", "c")), everywhere("late", unsealed=("mid",)), add(resize)
+    )
+    assert ("sites_keep_sealing" not in failed(doctor(sound()))) == is_excused

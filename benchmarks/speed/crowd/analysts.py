@@ -73,7 +73,7 @@ class Trial:
     async def _ask(
         self, fleet: Fleet, path: Path, arrivals: Iterator[Arrival], pending: int, for_s: float | None
     ) -> Record:
-        rule = {"min_site_share": 0.5, "min_patient_share": 0.5, "wait_s": self.wait_s}
+        rule = {"min_site_share": 0.8, "min_patient_share": 0.8, "wait_s": self.wait_s}
         path.write_bytes(b"")
         with closing(Recorder(path)) as recorder:
             async with Load(fleet, {"coverage": rule}, 0, recorder) as load:
