@@ -5,11 +5,13 @@ import datetime
 import shutil
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedeffect.data.omop import compiler
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.access.policy import open_policy
-from fedeffect.site.omop.cohorts import Cohorts
+from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.omop import hospitals
@@ -98,3 +100,15 @@ def test_parquet_files_that_are_all_new_are_whole_whatever_they_hold(tmp_path):
     database.rows["measurement"].clear()
     database.write(site.tables)
     assert site.cohort_rows() == 600
+
+
+def test_no_study_goes_on_with_a_cohort_that_an_earlier_release_compiled(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(compiler, "RULES", UNSET)
+        site = Site(tmp_path)
+    cohorts = DesignCohorts(
+        Cohorts(tmp_path / "cohorts", lambda: site.source), DESIGN, open_policy(), lambda: None
+    )
+    (version,) = cohorts.versions()
+    assert cohorts.open(version) is None and cohorts.cohorts.latest(DESIGN, open_policy()).version == version
+    assert cohorts.open(cohorts.current().version)

@@ -13,7 +13,7 @@ from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.losses import count_losses, find_homes, weigh_losses
-from fedeffect.data.omop.manifest import FORMAT, Access, Allowance, CohortManifest
+from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
 from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.shelf import Shelf
@@ -87,6 +87,7 @@ def compile_cohort(
         problems=resolved.problems,
         provenance=provenance,
         extract_date=sources.extract_date(source),
+        rules=RULES,
     )
     checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
     return tables.state

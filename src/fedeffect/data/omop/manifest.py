@@ -3,14 +3,16 @@
 import datetime
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from fedeffect.data.sources.source import Verdict
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
 
 FORMAT = 2
-"""Of the files' layout. A node compiles afresh after a restart, so new rules need no new format."""
+"""Of the files' layout."""
+RULES = 1
+"""Of compiling. A release that could make another cohort of the same tables raises it."""
 
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
 PRIOR = -1
@@ -64,4 +66,5 @@ class CohortManifest(Struct, frozen=True, kw_only=True):
     problems: dict[str, Problem]
     provenance: Provenance
     extract_date: datetime.date
-    """The only field that the cohort's version does not cover."""
+    rules: int | UnsetType = UNSET
+    """The cohort's version covers neither this nor the date."""

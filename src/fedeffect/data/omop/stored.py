@@ -44,7 +44,7 @@ class StoredCohort:
         self.extract_date = manifest.extract_date
         files = [file for file in FILES if has_history or file != "history"]
         self._sums = {file: checked.Checksums.stored_in(folder / file) for file in files}
-        undated = msgspec.structs.replace(manifest, extract_date=datetime.date.min)
+        undated = msgspec.structs.replace(manifest, extract_date=datetime.date.min, rules=msgspec.UNSET)
         hashes = [sha256(each.blocks) for each in self._sums.values()]
         self.version = sha256(canonical_json([undated, hashes])) if has_history else folder.name
         design = manifest.design

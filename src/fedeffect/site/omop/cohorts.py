@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import Access, Allowance, Problem, Unusable
+from fedeffect.data.omop.manifest import RULES, Access, Allowance, Problem, Unusable
 from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
@@ -185,10 +185,10 @@ class Cohorts:
         return cohort
 
     def _keep(self, new: StoredCohort) -> str:
-        """A cohort that is here already takes the new extract date, which its version does not cover."""
+        """A cohort that is here already takes the new date and rules, which its version does not cover."""
         target = self._folder / new.version
         kept = self.open(new.version)
-        if kept and kept.extract_date == new.extract_date:
+        if kept and kept.manifest == new.manifest:
             os.utime(target)
             return new.version
         for path in (*new.folder.iterdir(), new.folder):
@@ -239,9 +239,9 @@ class DesignCohorts:
         return self.cohorts.versions()
 
     def open(self, version: str) -> StoredCohort | None:
-        """A cohort that holds what the policy no longer allows counts as gone."""
+        """One that earlier rules made, or that holds what the policy no longer allows, counts as gone."""
         cohort = self.cohorts.open(version)
-        if cohort is None or cohort.manifest.design != self.design:
+        if cohort is None or (cohort.manifest.design, cohort.manifest.rules) != (self.design, RULES):
             return None
         return cohort if self.policy.omop_access().allows(cohort.manifest.access) else None
 
