@@ -1,5 +1,6 @@
 """Runs against a real PostgreSQL server, and skips where none is installed."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,7 @@ import tomli_w
 from msgspec.structs import replace
 from pyarrow import csv
 
-from fedeffect.data.omop import compiler
+from fedeffect.data.omop import compiler, sources
 from fedeffect.data.omop.cdm import TABLES
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site import operator
@@ -18,7 +19,7 @@ from fedeffect.study.parse import parse_study
 from tests.end_to_end.network import Network
 from tests.omop import eunomia, hospitals
 from tests.omop import records as cdm
-from tests.site.tables.test_postgres import dbapi, execute, pytestmark, server
+from tests.site.tables.test_postgres import INITDB, dbapi, execute, pytestmark, server
 
 __all__ = ["pytestmark", "server"]
 
@@ -214,3 +215,19 @@ def test_a_stated_zone_moves_no_column_of_midnights(server, tmp_path):
     execute(server, "ALTER TABLE western.drug_exposure ALTER drug_exposure_start_date TYPE timestamptz")
     source = replace(source, time_zone="Pacific/Honolulu")
     assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)
+
+
+def test_nothing_that_was_read_from_a_standby_is_reused(server):
+    source = loaded(server, "replica", cdm.Database().patient(1, (cdm.TARGET, 0)))
+    folder = Path(server.partition("host=")[2])
+
+    def run(program, *arguments):
+        command = [Path(INITDB).with_name(program), "-D", folder / "standby", *arguments]
+        subprocess.run(command, user=folder.stat().st_uid, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+
+    run("pg_basebackup", "-d", server, "-RN", "-c", "fast")
+    run("pg_ctl", "start", "-l", "standby.log", "-o", f"-k {folder}/standby -c listen_addresses=")
+    try:
+        assert sources.state(source) and not sources.state(replace(source, postgres=f"{server}/standby"))
+    finally:
+        run("pg_ctl", "stop", "-m", "immediate")

@@ -11,7 +11,7 @@ from fedeffect.exact.message import canonical_json, sha256
 
 _SCHEMA_STATE = """
     SELECT pg_postmaster_start_time()::text, txid_current_snapshot()::text, current_setting('TimeZone')
-    WHERE NOT EXISTS (
+    WHERE NOT pg_is_in_recovery() AND NOT EXISTS (
         WITH RECURSIVE used(id) AS (
             SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
             WHERE nspname::text IN ($1, $2) AND lower(relname) = ANY(string_to_array($3, ' '))
@@ -19,7 +19,10 @@ _SCHEMA_STATE = """
         )
         SELECT FROM used JOIN pg_class ON oid = id WHERE relkind IN ('v', 'f') OR relrowsecurity
     )"""
-"""A view, a foreign table or a policy can give other rows with no write to this server."""
+"""A view, a foreign table or a policy can give other rows with no write to this server.
+
+A standby's snapshot lists no running transaction, so a commit may leave it the same.
+"""
 
 
 def is_omop(source: Source) -> bool:
