@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.data.omop import files
+from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from tests.omop import hospitals
 from tests.omop import records as cdm
@@ -354,3 +355,13 @@ def test_the_settings_reach_ids_but_not_athena_s_files(tmp_path, database, clean
     concepts.to_csv(folder / "concept.csv", sep="\t", index=False)
     source = Source(path=str(folder), missing=("None",), encoding="cp1252")
     assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
+
+
+def test_a_fault_in_what_a_study_never_uses_does_not_stop_it(tmp_path, database, clean):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    drugs = folder / "drug_exposure.csv"
+    drugs.write_text(drugs.read_text().replace(",,90", ",0000-00-00,90", 1))
+    (folder / "cdm_source.csv").write_text('name,description,holder,year\nx,"a, b, 2020\nc, d",y,2020\n')
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+    with pytest.raises(Unusable, match="drug_exposure_end_date holds a value that is not a date"):
+        cdm.compiled(folder, tmp_path, cdm.study(new_users={"on_treatment": {}}))

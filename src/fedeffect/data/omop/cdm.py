@@ -105,6 +105,8 @@ SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""
 
 NEVER = 47_117  # 1 January 2099, in days from 1970
+UNREAD = 2**31 - 1
+"""Stands for the ends of records in a batch that has an unreadable one. Most studies never need them."""
 IS_UNDATED = f"coalesce(day <= -25567 OR day IN (0, -3653) OR day >= {NEVER}, true)"
 """No date, one up to 1900-01-01, the day zero of Unix or of SAS, or one that stands for never."""
 DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date

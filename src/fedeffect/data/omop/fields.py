@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedeffect.data.omop.cdm import CdmTable, Field
+from fedeffect.data.omop.cdm import UNREAD, CdmTable, Field
 from fedeffect.data.sources import cells as reading
 from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, Unreadable
@@ -104,15 +104,20 @@ def typed(
             cells = stored.get(field.column, pa.nulls(rows))
             columns[name] = _values(field, cells, spelling, moved.get(field.column))
         except reading.UNREADABLE as error:
-            fault = f"{table.name}.{field.column} {_fault(field, error)}"
+            if field.kind == "day" and field.is_optional:
+                columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), rows)
+                continue
+            fault = fault_of(table, name, error)
             raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
     return pa.table(columns)
 
 
-def _fault(field: Field, error: Exception) -> str:
+def fault_of(table: CdmTable, name: str, error: Exception | None = None) -> str:
+    field = table.fields[name]
+    holds = f"{table.name}.{field.column} holds"
     if isinstance(error, reading.LostDigits):
-        return "holds long numbers that have lost their last digits. Export them as whole numbers or text."
-    fault = f"holds a value that is not {_WANTED[field.kind]}."
+        return f"{holds} long numbers that have lost their last digits. Export them as whole numbers or text."
+    fault = f"{holds} a value that is not {_WANTED[field.kind]}."
     if setting := _SETTINGS.get(field.kind):
         fault += f" Correct it, set `{setting}`, or list it under `missing` if it means a blank."
     return fault

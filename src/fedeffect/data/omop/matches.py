@@ -7,13 +7,15 @@ from collections.abc import Iterable
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.fields import fault_of
+from fedeffect.data.omop.manifest import Problem, Unusable
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 
 _LAST_DAYS: dict[Domain, str] = {
-    "drug": f"""CASE WHEN last_day >= day AND last_day < {cdm.NEVER} THEN last_day
+    "drug": f"""CASE WHEN last_day BETWEEN day AND {cdm.NEVER - 1} OR last_day = {cdm.UNREAD} THEN last_day
         WHEN supply > 0 AND supply < 1e9 THEN day + ceil(supply)::BIGINT - 1
         ELSE greatest(day, last_day) END""",
     "visit": "greatest(day, last_day)",
@@ -41,6 +43,8 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
             WHERE day IS NOT NULL AND person IS NOT NULL AND {_has_result(design, table)}""",
             domain=DOMAINS.index(domain),
         )
+        if engine.rows(f"FROM matches WHERE last_day = {cdm.UNREAD} AND {in_sets(design, lasting)} LIMIT 1"):
+            raise Unusable(Problem(f"The site's column {fault_of(table, 'last_day')}"))
     _add_deaths(engine, tables, design, [name for name in others if design.concepts[name].death == "during"])
     _keep_during(engine, design)
     _add_deaths(engine, tables, design, [name for name in others if design.concepts[name].death is True])

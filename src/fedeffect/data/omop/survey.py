@@ -9,6 +9,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
 from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
@@ -266,16 +267,20 @@ def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[
     is_open = "coalesce(last_day < day, true)" if "supply" in table.fields else "false"
     has_supply = "supply > 0" if "supply" in table.fields else "false"
     has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
-    [(records, unmapped, posthumous, open_ended, supplied, unitless)] = engine.rows(
+    is_unread = f"last_day = {cdm.UNREAD}" if "last_day" in table.fields else "false"
+    [(records, unmapped, posthumous, open_ended, supplied, unitless, unread)] = engine.rows(
         f"""SELECT count(*), count(*) FILTER (coalesce(concept, 0) = 0),
             count(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}), count(*) FILTER ({is_open}),
-            count(*) FILTER ({is_open} AND {has_supply}), count(*) FILTER ({has_no_unit})
+            count(*) FILTER ({is_open} AND {has_supply}), count(*) FILTER ({has_no_unit}),
+            bool_or({is_unread})
         FROM {tables.read(table, _SAMPLED)}
             LEFT JOIN (SELECT person, min(day) AS death FROM deaths GROUP BY person) USING (person)
         WHERE {_IN_SAMPLE}"""
     )
     if not records:
         yield Fault(table.name, "It has no record of any of these people.", table.name in _HISTORY_TABLES)
+    if unread:
+        yield Fault(table.name, f"{fault_of(table, 'last_day')} Until then, no study can read that column.")
     if unmapped:
         message = f"{unmapped / records:.1%} of {records:,} records have concept 0, which no study can match."
         yield Fault(table.name, message, unmapped >= _MANY_UNMAPPED * records)

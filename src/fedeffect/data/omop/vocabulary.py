@@ -17,6 +17,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access, Problem, Unusable
 from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains, unlisted_domains
 from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.sources.source import Unreadable
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Domain
 from fedeffect.study.omop.sections import ConceptSet
@@ -152,11 +153,14 @@ def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Acce
 
 
 def versions(engine: Engine, tables: Tables) -> tuple[str, str]:
-    """The vocabulary's version and the data's, as far as the tables state them."""
-    (stated,) = engine.rows(f"SELECT max(version) FROM {tables.read(cdm.VOCABULARY)} WHERE id = 'None'")[0]
-    model, released, noted = engine.rows(
-        f"SELECT max(model), max(released[:10]), max(vocabulary) FROM {tables.read(cdm.CDM_SOURCE)}"
-    )[0]
+    """The vocabulary's version and the data's, if their tables can be read. No figure rests on them."""
+    stated = model = released = noted = None
+    with suppress(Unreadable):
+        [(stated,)] = engine.rows(f"SELECT max(version) FROM {tables.read(cdm.VOCABULARY)} WHERE id = 'None'")
+    with suppress(Unreadable):
+        [(model, released, noted)] = engine.rows(
+            f"SELECT max(model), max(released[:10]), max(vocabulary) FROM {tables.read(cdm.CDM_SOURCE)}"
+        )
     return stated or noted or "", ", ".join(filter(None, (model and f"CDM {model}", released)))
 
 
