@@ -68,6 +68,7 @@ class MappedSource:
         self._keeps_zones = keeps_zones
         self._clocks: dict[str, zones.ClockTally] = {}
         self._instants: list[str] = []
+        self._shifted: Collection[str] = ()
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
         self.identifying: set[str] = set()
@@ -80,7 +81,7 @@ class MappedSource:
 
         Text is taken for numbers or dates wherever it looks like them. If later cells show that to have
         been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
-        So it is if the table's instants turn out to be on several clocks.
+        So it is if the table's instants turn out to be on several clocks, or not on the hospital's.
         """
         result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
@@ -88,6 +89,9 @@ class MappedSource:
         self._clocks = {
             name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)
         }
+        if not self._shifted and (found := zones.shifts_in_table(self._clocks, bool(self._source.time_zone))):
+            self._shifted, self._clocks = found, {}
+            return self.read(consume, keep_blank_rows)
         self._instants = zones.on_several_clocks(self._clocks)
         if self._instants or (worded & self._converted) - self.problems.keys():
             self._text |= worded
@@ -145,6 +149,8 @@ class MappedSource:
         return suspects
 
     def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
+        if (own := name.removeprefix(AS_OFFSETS)) in self._shifted:
+            pieces = map(partial(self._on_own_clock, own), pieces)
         for start, given in _with_starts(pieces):
             cells = self._clean(name, given, self._tallies.get(name))
             if cells.type == datetimes.DATE and self._keeps_zones and not self._instants:
@@ -152,6 +158,10 @@ class MappedSource:
             if len(blank_rows):
                 cells = cells.filter(~np.isin(np.arange(start, start + len(cells)), blank_rows))
             yield cells
+
+    def _on_own_clock(self, name: str, given: Any) -> Any:
+        dates = self._clean(name, given, self._tally(name))
+        return zones.shifted(dates, given, self._source.time_zone) if dates.type == datetimes.DATE else dates
 
     def _positions(self, header: list[str]) -> dict[str, int]:
         own = [_column_name(name) for name in header]

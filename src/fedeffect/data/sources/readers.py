@@ -144,7 +144,8 @@ def _gathered(batches: Iterable[Any], typed: bool = True) -> Iterator[RowRange]:
 class _ParquetFile:
     """Read a column at a time, so that pieces are long and memory is small however wide the table is."""
 
-    def __init__(self, path: Path, partition: Mapping[str, str | None]) -> None:
+    def __init__(self, path: Path, partition: Mapping[str, str | None], has_zone: bool) -> None:
+        """Spark's INT96 states no zone. If the hospital has stated its own, it is taken to be in UTC."""
         self._file, self._threads = pa.OSFile(str(path)), threading.local()
         self._path = path
         self._metadata = pq.read_metadata(self._file)
@@ -157,6 +158,9 @@ class _ParquetFile:
         self._labels = sorted(labels - _not_in_a_dictionary(self._metadata, labels))
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
         self._numbers = {each.name for each in schema if is_number(each.type)}
+        self._in_utc = {
+            each.path for each in self._metadata.schema if has_zone and each.physical_type == "INT96"
+        }
         self._nested = {each.name for each in schema if pa.types.is_nested(each.type)}
         self._decoded_chunks: dict[str, list[Any]] = {}
         decoded = set(schema.names) - self._numbers - set(self._labels)
@@ -179,7 +183,8 @@ class _ParquetFile:
             row_bytes = max(_row_bytes(self._decoded_chunks.get(name, ())), self._longest_entry(name), 1)
             length = min(length, _PIECE_BYTES // row_bytes + 1)
             batches = parquet_batches(self._reader(), self._path, length, [name])
-            yield from _joined(batch.column(batch.schema.names.index(name)) for batch in batches)
+            for piece in _joined(batch.column(batch.schema.names.index(name)) for batch in batches):
+                yield piece.cast(pa.timestamp("us", "UTC")) if name in self._in_utc else piece
 
     def _longest_entry(self, name: str) -> int:
         """The bytes of the longest value in the dictionaries of a column that is read decoded.
@@ -278,4 +283,4 @@ def _has_text_dictionary(chunk: Any) -> bool:
 def _parquet_folder(folder: Path, files: Sequence[Path]) -> Iterator[RowRange]:
     folders.check(folder, files)
     for file in files:
-        yield _ParquetFile(file, folders.partition(file.relative_to(folder)))
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), bool(source.time_zone))

@@ -78,7 +78,7 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     accept: tuple[LossKind, ...] = ()
     """The faults of OMOP tables that the hospital has looked into, and says are harmless."""
     time_zone: str | None = None
-    """The hospital's, on whose clock OMOP timestamps that state a zone give their dates."""
+    """The hospital's, on whose clock timestamps that state a zone are read."""
     extract_date: datetime.date | None = None
 
     encoding: str = "utf-8"

@@ -46,31 +46,6 @@ def offsets(cells: Any) -> Any:
 
 
 @dataclass
-class ClockTally:
-    """The clocks on which one column's dates have been written so far."""
-
-    stated: set[int] = field(default_factory=set)
-    has_times: bool = False
-    """A column of midnights holds dates, whatever zone it states."""
-
-    def add(self, dates: Any, stored: Any) -> None:
-        self.has_times |= bool((dates.drop_null().view(pa.int64()).to_numpy() % _DAY).any())
-        self.stated.update(pc.unique(offsets(stored).filter(dates.is_valid())).drop_null().to_pylist())
-
-
-def on_several_clocks(clocks: Mapping[str, ClockTally]) -> list[str]:
-    """The columns of instants, unless all are on one clock."""
-    instants = {name: each.stated for name, each in clocks.items() if each.stated and each.has_times}
-    return sorted(instants) if len(instants) > 1 and len(set[int]().union(*instants.values())) > 1 else []
-
-
-def in_zone(dates: Any, stored: Any, zone: str) -> Any:
-    """Those whose stored cells state a zone, on the clock of another."""
-    ahead = pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME)
-    return pc.coalesce(datetimes.from_typed(pc.subtract(dates, ahead).view(pa.timestamp("us", zone))), dates)
-
-
-@dataclass
 class Stamps:
     """The cells that state a zone, in one part of a column of dates."""
 
@@ -103,6 +78,51 @@ class Stamps:
     @cached_property
     def are_eastern(self) -> bool | None:
         return _are_eastern_midnights(self.in_utc)
+
+
+@dataclass
+class ClockTally:
+    """The clocks on which one column's dates have been written so far."""
+
+    stated: set[int] = field(default_factory=set)
+    stamps: Stamps = field(default_factory=Stamps)
+    has_times: bool = False
+    """A column of midnights holds dates, whatever zone it states."""
+
+    def add(self, dates: Any, stored: Any) -> None:
+        self.has_times |= bool((dates.drop_null().view(pa.int64()).to_numpy() % _DAY).any())
+        self.stated.update(pc.unique(offsets(stored).filter(dates.is_valid())).drop_null().to_pylist())
+        if self.stated and not self.stamps.is_settled:
+            self.stamps.add(stored.filter(dates.is_valid()))
+
+
+def on_several_clocks(clocks: Mapping[str, ClockTally]) -> list[str]:
+    """The columns of instants, unless all are on one clock."""
+    instants = {name: each.stated for name, each in clocks.items() if each.stated and each.has_times}
+    return sorted(instants) if len(instants) > 1 and len(set[int]().union(*instants.values())) > 1 else []
+
+
+def shifts_in_table(clocks: Mapping[str, ClockTally], has_zone: bool) -> dict[str, Shift]:
+    """For a flat table's columns. With no zone, midnights stay instants if other columns must."""
+    found = {
+        name: shifts([each.stamps], has_zone)[0] for name, each in clocks.items() if each.stamps.has_times
+    }
+    moved: dict[str, Shift] = {name: shift for name, shift in found.items() if shift in ("east", "zone")}
+    return moved if moved == found else {}
+
+
+def shifted(dates: Any, stored: Any, zone: str | None) -> Any:
+    """The stored cells as they would be on that zone's clock. With none, they are eastern midnights."""
+    if zone is None:
+        return pc.floor_temporal(pc.add(dates, datetimes.FURTHEST_EAST), unit="day")
+    ahead = pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME)
+    unzoned = pc.assume_timezone(dates, zone, ambiguous="earliest", nonexistent="latest")
+    return pc.coalesce(pc.subtract(dates, ahead).view(unzoned.type), unzoned)
+
+
+def in_zone(dates: Any, stored: Any, zone: str) -> Any:
+    """Those whose stored cells state a zone, on the clock of another."""
+    return datetimes.from_typed(shifted(dates, stored, zone))
 
 
 def shifts(parts: Sequence[Stamps], has_zone: bool) -> list[Shift | None]:
