@@ -233,3 +233,13 @@ def test_a_frame_may_hold_dates_as_text(tmp_path):
             assert with_effects(bundle, pd.DataFrame({"Came": dates}), None).estimate[:2].tolist() == expected
     with pytest.raises(profiles.PredictionError, match="came"):
         with_effects(bundle, pd.DataFrame({"came": ["01/06/2022"]}), None)
+
+
+def test_two_zoned_times_in_a_profile_are_subtracted_as_instants(tmp_path):
+    bundle = bundle_of("wait", derived={"wait": "seen - came"})
+    times = "2022-06-01 09:00:00+00:00", "2022-05-01 19:00:00+10:00"
+    meant = predict(tmp_path, bundle, "seen,came", "2022-06-01 09:00:00,2022-05-01 09:00:00")
+    frame = pa.table({"seen": [pd.Timestamp(times[0])], "Came": [pd.Timestamp(times[1])]})
+    assert meant != predict(tmp_path, bundle, "seen,came", "2022-06-01 09:00:00,2022-05-01 19:00:00")
+    assert predict(tmp_path, bundle, "seen,came", ",".join(times)) == meant
+    assert profiles.effects(bundle, frame, None) == meant

@@ -10,6 +10,7 @@ from fedeffect.cli.terminal import show, table
 from fedeffect.combining import bundle as bundles
 from fedeffect.combining.combine import intervals_of
 from fedeffect.console.wording import decimals, interval, level, plural
+from fedeffect.study.dates import AS_OFFSETS
 
 _bundle = click.argument("file", type=options.EXISTING_FILE)
 
@@ -58,6 +59,7 @@ def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None
     if as_json:
         return options.print_json(intervals)
     places = decimals(*intervals)
+    patients = patients.select([name for name in patients.column_names if not name.startswith(AS_OFFSETS)])
     rows = (
         [*("" if cell is None else level(cell) for cell in row.values()), interval(effect, places)]
         for row, effect in zip(patients.to_pylist(), intervals, strict=True)

@@ -1,6 +1,6 @@
 """The effect for given patients, computed on this machine from a bundle."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,20 +14,25 @@ from fedeffect.combining.combine import intervals_of
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import FLAG_WORDS, ProfileColumns
+from fedeffect.data.sources import zones
 from fedeffect.data.sources.cells import is_string
 from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_text, from_typed
 from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.data.sources.readers import is_number
 from fedeffect.data.sources.source import Source
 from fedeffect.data.sources.texts import as_text
+from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import fold
 
 
 def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
-    """Reads a file of profiles as a hospital's table is read, so that the same text gives the same values."""
+    """Reads a file of profiles as a hospital's table is read, so that the same text gives the same values.
+
+    Instants that are on several clocks each bring a column of their offsets.
+    """
     columns = _columns(bundle)
-    source = MappedSource(Source(path=str(path)), columns.coded, columns.needed)
+    source = MappedSource(Source(path=str(path)), columns.coded, columns.needed, keeps_zones=True)
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column in sorted(source.problems.keys() & columns.needed):
         raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
@@ -68,13 +73,24 @@ def causes(found: Sequence[Interval | str]) -> list[str]:
 def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interval | str]:
     read = _columns(bundle)
     given = zip(profiles.column_names, profiles.columns, strict=True)
-    columns = {
-        name: _cells(each, fold(name) in read.coded) for name, each in given if fold(name) in read.needed
-    }
+    wanted = {name: each for name, each in given if fold(name).removeprefix(AS_OFFSETS) in read.needed}
+    columns = {name: _cells(each, fold(name) in read.coded) for name, each in wanted.items()}
+    columns |= _offsets(wanted, columns)
     method = bundle.estimate.method
     return dispatch.answers(
         method, bundle.request, bundle.summaries, columns, profiles.num_rows, site, bundle.opening
     )
+
+
+def _offsets(stored: Mapping[str, pa.ChunkedArray], read: Mapping[str, np.ndarray]) -> dict[str, np.ndarray]:
+    """Of instants that still have their zones, as a data frame's do."""
+    clocks = {name: zones.ClockTally() for name in read if read[name].dtype == "datetime64[us]"}
+    for name, clock in clocks.items():
+        clock.add(pa.array(read[name]), stored[name].combine_chunks())
+    return {
+        AS_OFFSETS + fold(name): zones.offsets(stored[name].combine_chunks()).to_numpy(zero_copy_only=False)
+        for name in zones.on_several_clocks(clocks)
+    }
 
 
 def _dated(column: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -12,6 +12,7 @@ from fedeffect.dictionary.model import Dictionary
 from fedeffect.exact.message import Message
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.study.computing import WithDerived
+from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.derived import behind
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
@@ -32,7 +33,9 @@ def answers(
     """An interval for each profile, in their order, or a sentence that says why there is none."""
     question = question_of(request)
     wanted = _used(question, {*map(fold, profiles)})
-    columns = {name: cells for name, cells in profiles.items() if fold(name) in wanted}
+    columns = {
+        name: cells for name, cells in profiles.items() if fold(name).removeprefix(AS_OFFSETS) in wanted
+    }
     table = MemoryTable.of(columns | {_POSITION: np.arange(rows)})
     table = _as_declared(table, header_of(request).dictionary)
     found = effects_or_causes(request, summaries, _completed(question, table), site, opening)

@@ -9,7 +9,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
-from fedeffect.study.dates import Temporal, as_numbers, kind_of
+from fedeffect.study.dates import AS_OFFSETS, Temporal, as_numbers, kind_of
 from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes, tie_breakers
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold, to_precision
@@ -57,6 +57,9 @@ class MemoryTable:
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         values = self.columns[fold(column)]
         return values[start:stop] if isinstance(values, np.ndarray) and values.dtype == bool else None
+
+    def offsets(self, column: str, start: int, stop: int) -> Values | None:
+        return self.read(AS_OFFSETS + column, start, stop) if AS_OFFSETS + column in self.columns else None
 
     def listed(self, column: str) -> Listed | None:
         return None

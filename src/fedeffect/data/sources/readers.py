@@ -66,7 +66,7 @@ def read_parts(
     if path.is_dir():
         return _named(_parquet_folder(path, files(source)), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
-        return _named(iter([_ParquetFile(path, {})]), source)
+        return _named(iter([_ParquetFile(path, {}, bool(source.time_zone))]), source)
     if is_text(path):
         return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
