@@ -183,9 +183,6 @@ def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tm
     assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="W34: only files are compared with before"
-)
 def test_a_schema_that_is_half_reloaded_is_waited_for(server, tmp_path):
     source = loaded(server, "halved", hospitals.hospital(0, 600)[0])
     cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
@@ -231,3 +228,18 @@ def test_nothing_that_was_read_from_a_standby_is_reused(server):
         assert sources.state(source) and not sources.state(replace(source, postgres=f"{server}/standby"))
     finally:
         run("pg_ctl", "stop", "-m", "immediate")
+
+
+@pytest.mark.parametrize(
+    ("schema", "lost"),
+    [("early", "condition_occurrence WHERE condition_start_date > '2000-12-31'"), ("bare", "measurement")],
+)
+def test_a_table_that_lacks_its_later_years_or_every_row_waits_for_a_new_date(server, tmp_path, schema, lost):
+    source = loaded(server, schema, hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    cohorts.compiled(design, open_policy())
+    execute(server, f"DELETE FROM {schema}.{lost}")
+    with pytest.raises(TableError, match="unfinished"):
+        cohorts.compiled(design, open_policy())
+    source = replace(source, extract_date=cdm.date(9000))
+    assert cohorts.compiled(design, open_policy()).rows == 600

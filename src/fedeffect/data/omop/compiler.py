@@ -1,6 +1,6 @@
 """Turns a design and a site's OMOP tables into the files of a `StoredCohort`."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
@@ -37,12 +37,14 @@ def compile_cohort(
     folder: Path,
     shelf: Shelf | None = None,
     copies: bool = False,
+    check: Callable[[Engine, Tables], None] = lambda engine, tables: None,
 ) -> object | None:
     """Fills a folder, and gives the tables' state. The same rows give the same files, in any order or format.
 
     Raises `Unusable` without the sets of the arms, main outcome or censoring; `TableError` for faulty tables.
     """
     with opening.opened(source, allowance, folder / "spill", shelf, copies) as (engine, tables):
+        check(engine, tables)
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)

@@ -5,6 +5,7 @@ It leaves the tables `members (place, concept)`, by each set's place in the desi
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np

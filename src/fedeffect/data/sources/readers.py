@@ -64,7 +64,7 @@ def read_parts(
         return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
     path = existing(source)
     if path.is_dir():
-        return _named(_parquet_folder(path, files(source)), source)
+        return _named(_parquet_folder(path, files(source), bool(source.time_zone)), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return _named(iter([_ParquetFile(path, {}, bool(source.time_zone))]), source)
     if is_text(path):
@@ -280,7 +280,7 @@ def _has_text_dictionary(chunk: Any) -> bool:
     return bool(is_text and chunk.has_dictionary_page and chunk.num_values)
 
 
-def _parquet_folder(folder: Path, files: Sequence[Path]) -> Iterator[RowRange]:
+def _parquet_folder(folder: Path, files: Sequence[Path], has_zone: bool) -> Iterator[RowRange]:
     folders.check(folder, files)
     for file in files:
-        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), bool(source.time_zone))
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), has_zone)

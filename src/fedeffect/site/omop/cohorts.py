@@ -212,10 +212,13 @@ class Cohorts:
         arms = {design.concepts[name] for name in design.arms}
         recurs = not arms.isdisjoint(self._arms)
         self._arms |= arms
+        check = partial(self.refreshes.check_schema, source, access)
         while True:
             checked = self.refreshes.check_finished(source, access, allowed)
             folder.mkdir()
-            work = partial(compiler.compile_cohort, source, design, access, allowed, folder, copies=recurs)
+            work = partial(
+                compiler.compile_cohort, source, design, access, allowed, folder, copies=recurs, check=check
+            )
             state = self._shelf.tried(work)
             if source.postgres or state == checked:
                 return state

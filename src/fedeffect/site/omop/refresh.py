@@ -1,4 +1,4 @@
-"""Tells a refresh of OMOP files that has stopped half way from one that has finished.
+"""Tells a refresh of OMOP tables that has stopped half way from one that has finished.
 
 A table that is missing, cut short, or older than the observation periods covers less of patients' observed
 time than it did. journal/omop-cohorts.md has the other options.
@@ -25,7 +25,9 @@ from fedeffect.support import checked
 from fedeffect.support.disk import write_text
 
 if TYPE_CHECKING:
+    from fedeffect.data.omop.engine import Engine
     from fedeffect.data.omop.survey import Survey
+    from fedeffect.data.omop.tables import Tables
 
 _MOST_LOST = 0.1  # of a table's coverage, from one sound version to the next; a judgement
 _DEVIATIONS = 5  # by which a loss must also pass what two samples of people differ by
@@ -53,6 +55,7 @@ class Refreshes:
         self._faults = TableFaults()
         self._misfiled = TableFaults()
         self._checking = threading.RLock()
+        self._comparing = threading.Lock()
 
     def survey(self, source: Source, access: Access, allowed: Allowance) -> "Survey":
         """Once for each version of the tables. That of files outlives a restart."""
@@ -67,6 +70,7 @@ class Refreshes:
                     self._surveyed = msgspec.json.decode(stored, type=tuple[str, survey.Survey])
             if self._surveyed is None or key is None or self._surveyed[0] != key:
                 with self._scratch() as scratch, opening.opened(source, allowed, scratch) as (engine, tables):
+                    self.check_schema(source, access, engine, tables)
                     found = survey.survey(engine, tables, access)
                 self._surveyed = sources.key_of(tables.state, RELEASE, source, access), found
                 with suppress(OSError):  # it only saves time
@@ -98,16 +102,31 @@ class Refreshes:
 
     def _check(self, source: Source, access: Access, allowed: Allowance) -> None:
         before = self._last_finished(source)
-        now = self._measure(source, access, allowed, before)
+        self._compare(source, before, self._measure(source, access, allowed, before))
+
+    def check_schema(self, source: Source, access: Access, engine: "Engine", tables: "Tables") -> None:
+        """The same for a database, within the very transaction that goes on to read it."""
+        from fedeffect.data.omop.reach import measure_reach
+
+        if not source.postgres:
+            return
+        now = {}
+        for name, reach in measure_reach(engine, tables, access).items():
+            now[name] = _Table([], reach.people, reach.ids)
+            now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates)
+        with self._comparing:
+            self._compare(source, self._last_finished(source), now)
+
+    def _compare(self, source: Source, before: dict[str, _Table], now: dict[str, _Table]) -> None:
         for name in sorted(before.keys() & now.keys()):
             is_settled = all(_is_replaced(before[each], now[each]) for each in (name, cdm.PERIOD.name))
-            if _has_lost(before[name], now[name]) and not is_settled:
+            if _has_lost(before[name], now[name]) and (source.postgres or not is_settled):
                 raise TableError(
                     f"A refresh seems unfinished: the table {name} covers much less of the patients than it "
                     "did. If the tables are whole, give [source] a new `extract_date` in site.toml."
                 )
         if now != before:
-            finished = _Finished(source.path, source.extract_date, now)
+            finished = _Finished(source.path or source.schema, source.extract_date, now)
             write_text(self._file, msgspec.json.encode(finished).decode())
 
     def _last_finished(self, source: Source) -> dict[str, _Table]:
@@ -115,7 +134,8 @@ class Refreshes:
             last = msgspec.json.decode(self._file.read_bytes(), type=_Finished)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return {}
-        return last.tables if (last.path, last.extract_date) == (source.path, source.extract_date) else {}
+        is_same = (last.path, last.extract_date) == (source.path or source.schema, source.extract_date)
+        return last.tables if is_same else {}
 
     def _measure(
         self, source: Source, access: Access, allowed: Allowance, before: dict[str, _Table]

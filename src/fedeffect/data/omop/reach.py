@@ -1,0 +1,52 @@
+"""Measures how far each table reaches over a site's people and years.
+
+A table is loaded in the order of its ids or its dates. So one that is half loaded lacks a whole range of
+them, and one that has been corrected does not.
+"""
+
+import time
+from typing import NamedTuple
+
+from fedeffect.data.omop import cdm
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.tables import Among, Tables
+
+_PEOPLE, _RANGES, _DAYS = 5000, 20, 91  # judgements
+_PROBED = Among("person", "SELECT person FROM probed")
+
+
+class Reach(NamedTuple):
+    people: int  # in the sample, with a record
+    ids: float  # the share of the ranges of ids in which it has any
+    dates: float  # the share of the observed time that falls in quarters in which it has any
+
+
+def measure_reach(engine: Engine, tables: Tables, access: Access) -> dict[str, Reach]:
+    engine.run(
+        f"""CREATE TEMP TABLE probed AS SELECT person, ntile({_RANGES}) OVER (ORDER BY person) AS band FROM (
+            FROM (SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}) ORDER BY hash(person) LIMIT {_PEOPLE}
+        );
+        CREATE TEMP TABLE reached (name VARCHAR, person BIGINT, band BIGINT, quarter INTEGER)"""
+    )
+    engine.run(
+        f"""CREATE TEMP TABLE quarters AS SELECT unnest(generate_series(
+            greatest(first_day, 0) // {_DAYS}, least(last_day, $today) // {_DAYS}
+        )) AS quarter FROM {tables.read(cdm.PERIOD, _PROBED)}""",
+        today=int(time.time() // 86_400),
+    )
+    read = [cdm.PERIOD, cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
+    for table in read:
+        quarter = f"day // {_DAYS}" if "day" in table.fields else "NULL"
+        engine.run(
+            f"""INSERT INTO reached SELECT DISTINCT $name, person, band, {quarter}
+            FROM {tables.scan(table, _PROBED)} JOIN probed USING (person)""",
+            name=table.name,
+        )
+    query = """WITH own AS (FROM reached WHERE name = $name)
+        SELECT count(DISTINCT person), count(DISTINCT band) / (SELECT coalesce(max(band), 1) FROM probed), (
+            SELECT coalesce(avg((quarter IN (SELECT quarter FROM own))::INT), 0) FROM quarters
+        ) FROM own"""
+    found = {table.name: Reach(*engine.rows(query, name=table.name)[0]) for table in read}
+    engine.run("DROP TABLE probed; DROP TABLE reached; DROP TABLE quarters")
+    return found
