@@ -1,5 +1,6 @@
 """Runs against a real PostgreSQL server, and skips where none is installed."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -214,12 +215,18 @@ def test_a_stated_zone_moves_no_column_of_midnights(server, tmp_path):
     assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)
 
 
+@pytest.mark.skipif(not shutil.which("pg_basebackup"), reason="pg_basebackup is not installed")
 def test_nothing_that_was_read_from_a_standby_is_reused(server):
     source = loaded(server, "replica", cdm.Database().patient(1, (cdm.TARGET, 0)))
     folder = Path(server.partition("host=")[2])
 
     def run(program, *arguments):
-        command = [Path(INITDB).with_name(program), "-D", folder / "standby", *arguments]
+        command = [
+            shutil.which(program, path=Path(INITDB).parent) or program,
+            "-D",
+            folder / "standby",
+            *arguments,
+        ]
         subprocess.run(command, user=folder.stat().st_uid, cwd=folder, check=True, stdout=subprocess.DEVNULL)
 
     run("pg_basebackup", "-d", server, "-RN", "-c", "fast")
