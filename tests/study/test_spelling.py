@@ -7,8 +7,8 @@ from fedeffect.study.parse import parse_study
 from tests.study.test_parse import CATALOG, STUDY
 
 
-def is_asked(word, known):
-    catalog = CATALOG | {"payer": [Offer("text", (known, "north"), complete=True)]}
+def is_asked(word, *known):
+    catalog = CATALOG | {"payer": [Offer("text", (*known, "north"), complete=True)]}
     study = parse_study(STUDY | {"cohort": f"payer IN ('north', '{word}')"})
     try:
         check_columns(study.question(), catalog)
@@ -32,6 +32,15 @@ def is_asked(word, known):
         ("cat scan", "ct scan"),
         ("i214", "i21.4"),
         ("stageiii", "stage iii"),
+        ("stage 3", "stage iii"),
+        ("stage iv", "stage iva"),
+        ("stage l", "stage i"),
+        ("0 negative", "o negative"),
+        ("18-40", "18-39"),
+        ("1-5", "1-4"),
+        ("<5 cm", "<6 cm"),
+        (">=65", ">65"),
+        ("gleason 3-4", "gleason 3+4"),
     ],
 )
 def test_punctuation_order_and_a_wrong_letter_make_a_slip(word, known):
@@ -42,9 +51,6 @@ def test_a_neighbouring_code_is_another_value():
     assert not is_asked("i21.4", "i21.0")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="R4: any word that is like a level is asked about"
-)
 @pytest.mark.parametrize(
     ("word", "known"),
     [
@@ -62,3 +68,8 @@ def test_a_neighbouring_code_is_another_value():
 )
 def test_a_sign_a_direction_or_a_lone_letter_makes_another_value(word, known):
     assert not is_asked(word, known) and not is_asked(known, word)
+
+
+@pytest.mark.parametrize(("last", "expected"), [("stage iii", False), ("stage 4", True), ("stage_iv", True)])
+def test_a_sibling_of_some_levels_may_be_a_slip_for_another(last, expected):
+    assert is_asked("stage iv", "stage i", "stage ii", last) == expected

@@ -1,7 +1,5 @@
 """Checks a study against the columns and sites that a network offers, before any site does work."""
 
-import difflib
-import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from msgspec import UNSET, Struct
@@ -12,6 +10,7 @@ from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.model import FollowUp, Question, Study, StudyError
 from fedeffect.study.roles import condition_of, conditions, every_test, formulas, measures, operands, uses
+from fedeffect.study.slips import may_be_a_slip
 from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.table import USUAL_BLANKS, Kind, fold
 
@@ -40,8 +39,6 @@ class UnknownValue(StudyError):
         self.levels = set(levels)
 
 
-_CODE = re.compile(r"[a-z]?\d\d[\w.]*")
-_ALIKE = 0.55  # the share of letters in common, as 'mdcr' has with 'medicare'; a judgement
 _BLANKS = frozenset(map(fold, USUAL_BLANKS))
 _HIDDEN = "A site offers only the columns that its policy allows."
 _READ_AS_BLANK = "That value is read as a blank: test for it with IS NULL, or have sites change `missing`."
@@ -181,22 +178,6 @@ def _kinds(offers: Collection[Offer]) -> set[Kind]:
     return {offer.kind for offer in offers} - {"blank"}
 
 
-def _has_same_words(value: str, level: str) -> bool:
-    """Whether the two differ only in punctuation, or in the order of their words."""
-    words, level_words = (re.findall(r"[^\W_]+", each) for each in (value, level))
-    return "".join(words) == "".join(level_words) or sorted(words) == sorted(level_words)
-
-
-def _may_be_a_slip(value: str, unlisted: Collection[str]) -> bool:
-    """A list may hold a value that is too rare to register, or a code that nobody has. A word that is
-    anything like a level which the list lacks may stand for that level."""
-    if value in _BLANKS:
-        return True
-    if any(_has_same_words(value, level) for level in unlisted):
-        return True
-    return not _CODE.fullmatch(value) and bool(difflib.get_close_matches(value[:100], unlisted, 1, _ALIKE))
-
-
 def _check_test(test: Test, offers: Collection[Offer]) -> None:
     kinds = _kinds(offers)
     if len(kinds) != 1:
@@ -214,7 +195,7 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
     unknown_values = [written for written, value in sought if value not in levels]
     if len(unknown_values) < len(test.constants):
         unlisted = levels.difference(test.sought(tuple(sorted(levels))))
-        unknown_values = [each for each in unknown_values if _may_be_a_slip(each, unlisted)]
+        unknown_values = [each for each in unknown_values if each in _BLANKS or may_be_a_slip(each, unlisted)]
     if unknown_values:
         if unknown_values[0] in _BLANKS:
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
