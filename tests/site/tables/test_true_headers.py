@@ -32,12 +32,6 @@ def beside_figures(names, cell):
     return f"age,died,{','.join(map(str, names))}\n{rest}"
 
 
-@pytest.mark.parametrize("names", [range(2010, 2024), range(32)])
-def test_many_numbered_columns_need_a_declared_name(tmp_path, names):
-    text = beside_figures(names, lambda n, name: str(n * n * name * 37 % 9000))
-    assert rows_once_declared(tmp_path, text) == 40
-
-
 @pytest.mark.parametrize("visits", [2, 3, 12])
 def test_a_patient_whose_values_count_up_is_no_header(tmp_path, visits):
     def row(n, age, visits):
@@ -81,7 +75,6 @@ def test_a_patient_who_was_seen_daily_is_no_header_where_nothing_else_shows_one(
         snapshot_of(saved(tmp_path, "\n".join(map(row, range(90)))))
 
 
-@pytest.mark.xfail(strict=True, raises=TableError, reason="R3: many numbers are taken for a patient's values")
 @pytest.mark.parametrize("names", [range(2010, 2024), range(32)])
 def test_columns_may_be_counted_off(tmp_path, names):
     text = beside_figures(names, lambda n, name: str(n * n * name * 37 % 9000))

@@ -1,6 +1,7 @@
 """Tells a file's header from a patient's row, which must never be taken for the columns' names."""
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 
 from fedeffect.data.sources import datetimes
@@ -17,6 +18,7 @@ _FIGURE = re.compile(rf"[-+<>=$€£ ]*[.,]?\d[\d.,' ]*(e[-+]?\d+)?[%+]?|true|fa
 _SERIAL = re.compile(r"[\da-f-]{16,}|\d{4,}")  # as in a record's number
 _ROWS_A_KIND = 5  # with so many rows to each of its words, a column is a category; a judgement
 _FIGURES_WEIGHT = 4  # a true name is far more seldom a figure than a word of its own column; a judgement
+_COUNTED_OFF = 6  # so many figures that count up are no chance, and say no more than the first; a judgement
 _BLANKS = {*map(fold, USUAL_BLANKS)}
 
 
@@ -34,6 +36,7 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
     rows = [row for row in rows if len(row) == len(header) and row != header]
     alike = 0
     unlike = 0
+    runs = Counter[float]()  # figures that count up by one from column to column share a key
     for at, name in enumerate(map(fold, header)):
         if name in _BLANKS or name.startswith("unnamed: "):  # as pandas names a blank
             continue
@@ -41,13 +44,14 @@ def is_a_row(header: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
         below = [cell for cell in below if cell not in _BLANKS]
         shapes = {_SERIAL.sub("\0", cell) for cell in below}
         if is_figure(name):
-            alike += _FIGURES_WEIGHT * _could_be_among(name, below)
+            runs[as_number(name) - at] += _could_be_among(name, below)
         elif name in below:
             alike += set(below) != {name}  # a flag may be its own name, or blank
         elif _SERIAL.sub("\0", name) in shapes:
             return True
         elif 2 * sum(map(is_figure, below)) > len(below) or 0 < _ROWS_A_KIND * len(shapes) <= len(below):
             unlike += 1
+    alike += _FIGURES_WEIGHT * sum(1 if length >= _COUNTED_OFF else length for length in runs.values())
     return alike > 0 and (unlike < 2 or alike > 2 * unlike)
 
 
