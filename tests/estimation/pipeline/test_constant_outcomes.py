@@ -58,10 +58,9 @@ def test_an_outcome_that_a_filler_makes_the_same_for_everyone_is_refused(form, f
     broken[column][rows] = sites["site_0"][column][rows]
     found = refusals(sites | {"site_0": broken}, **changes)
     assert list(found) == ["site_0"] and column in found["site_0"]
-    assert re.search(FILLED, found["site_0"]) or (form, few) == ("ones", 10)
+    assert re.search(FILLED, found["site_0"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P10: it is told that its flag is reversed")
 def test_a_filler_of_ones_beside_ten_true_values_is_named_as_the_cause():
     sites = hospitals()
     own = sites["site_0"]

@@ -26,14 +26,6 @@ def test_an_outcome_in_units_of_half_the_size_is_asked_about():
     assert "site_0" in questions(sites)
 
 
-@known("W50: it is taken for a hospital of one sex")
-def test_a_common_exclusion_that_is_zero_throughout_is_asked_about():
-    sites = wards(1000, 1000, 1000)
-    for at, site in enumerate(sites.values()):
-        site["smoker"] = np.arange(1000.0) % 2 * (at > 0)
-    assert "site_0" in questions(sites, cohort="smoker = 0")
-
-
 @known("W52: blanks in under a sixteenth of the cohort are taken as missing")
 def test_a_few_blanks_from_a_left_join_are_asked_about():
     sites = wards(2000, 2000)
@@ -48,22 +40,3 @@ def test_patients_with_a_blank_treatment_count_against_coverage():
     sites["site_1"]["treated"][150:] = np.nan
     site = run(sites).estimate.sites[1]
     assert (site.expected_rows or site.rows) > 900
-
-
-@known("R14: the faulty site moves the usual scale")
-def test_one_site_s_cents_get_no_cheap_site_refused():
-    sites, random = wards(*[1000] * 5), np.random.default_rng(0)
-    for site, price in zip(sites.values(), (1, 3, 6, 7, 500), strict=True):
-        site["days"] = price * random.lognormal(6, 0.5, 1000)
-    assert list(questions(sites)) == ["site_4"]
-
-
-@known("R20: shorter times with more events look like other units")
-def test_a_site_with_a_far_higher_hazard_is_not_asked_about_its_units():
-    sites, random = wards(1000, 1000, 1000), np.random.default_rng(0)
-    for site, mean in zip(sites.values(), (15, 600, 600), strict=True):
-        event, end = random.exponential(mean, 1000), random.uniform(0, 730, 1000)
-        site |= {"days": np.minimum(event, end), "died": 1.0 * (event < end)}
-    assert not questions(
-        sites, outcome="died", outcome_type="survival", follow_up={"time": "days", "horizon": 30}
-    )

@@ -32,6 +32,7 @@ REVERSED = "seems to be the other way round here than at other sites, as when 0 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
 _MANY_PATIENTS = 220  # among whom the few that a description hides are a small share
 _MOST_MOVED = 0.03  # of the patients whom a threshold selects, who may depend on the units
+_OTHER_RISK = 0.25  # a gap between two sites' shares of events, which no rounding or noise makes
 _HELD = {"date": "dates", "time": "times of day", "number": "numbers"}
 
 
@@ -70,7 +71,7 @@ class Units(Struct, frozen=True, tag=True, omit_defaults=True):
             return None
         if self.thresholds and not any(each.is_moved(own) for each in self.thresholds):
             return None
-        if self._is_other_period(own, events):
+        if self._is_other_follow_up(own, events):
             return None
         is_larger = (abs(own.centre), own.spread) > (abs(self.typical.centre), self.typical.spread)
         size = "larger" if is_larger else "smaller"
@@ -82,13 +83,16 @@ class Units(Struct, frozen=True, tag=True, omit_defaults=True):
         low, high = sorted((abs(own.centre), abs(self.typical.centre)))
         return high >= LARGE_FACTOR * low > 0 and max(own.spread, self.typical.spread) <= high / 10
 
-    def _is_other_period(self, own: Description, events: float) -> bool:
-        """A site that follows its patients for less time sees fewer events. Other units change none."""
+    def _is_other_follow_up(self, own: Description, events: float) -> bool:
+        """Times are short where follow-up stops early, so that few have the event, or where the event comes
+        early, so that few are censored. Other units change neither share."""
         if not (events and self.events and own.centre * self.typical.centre > 0):
             return False
         longer = own.centre / self.typical.centre
-        more = events / self.events
-        return more > math.sqrt(longer) if longer > 1 else more < math.sqrt(longer)
+        more = [events / self.events]
+        if abs(events - self.events) > _OTHER_RISK and self.events < 1:
+            more.append((1 - events) / (1 - self.events))
+        return max(more) > math.sqrt(longer) if longer > 1 else min(more) < math.sqrt(longer)
 
 
 class Clock(Struct, frozen=True, tag=True):
@@ -169,6 +173,8 @@ class Majority(Struct, frozen=True, tag=True):
         here = own.share(self.value)
         is_rare = self.share >= 0.75 and here < 0.25
         is_absent = here == 0 and own.filled >= _MANY_PATIENTS
+        if is_absent and (1 - self.share) * own.filled >= SURELY_EXPECTED:  # a swap would leave it to those
+            return "is the same for nearly every patient here, though not at other sites"
         return REVERSED if own.filled >= _LEAST_PATIENTS and (is_rare or is_absent) else None
 
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.dictionary.model import Entry
+from fedeffect.dictionary.usual_names import SEX, is_named_for
 from fedeffect.exact.maths import coarse
 from fedeffect.messages.cohort.conventions import (
     BLANK,
@@ -49,9 +50,8 @@ _MOST_NAMED = 4  # sites in one message
 _SMALL_CODES = frozenset(map(level_of, range(-1, 10)))
 _EVENTS = {"outcome", "follow_up", "negative_control"}
 _SELECTING = {"cohort", "subgroup"}
-_LEAST_EXCLUDED, _MOST_EXCLUDED = 0.05, 0.4
-"""The shares of patients between which a cohort's flag is taken for an exclusion. One that halves them, as a
-sex does, is a kind of patient, and a hospital may treat only one kind."""
+_LEAST_EXCLUDED = 0.05  # of the patients, for a cohort's flag to be taken for an exclusion
+_LEAST_OF_A_SEX = 0.4  # of the patients at a general hospital
 _SHOWN_ZEROS = 20  # expected zeros at which a profile nearly always shows some
 
 
@@ -174,10 +174,14 @@ def _recorded(use: _Use, registered: RegisteredSites) -> Iterator[Recorded]:
         return
     is_needed = bool(use.roles & {"outcome", "follow_up"})
     if "cohort" in use.roles and recorded.least_share >= _LEAST_EXCLUDED:
-        sites = registered.descriptions(use.column).values()
-        halving = [own for own in sites if len(own.levels) == 2 and varied_share(own) > _MOST_EXCLUDED]
-        is_needed |= 2 * len(halving) < len(sites)
+        is_needed |= not _is_a_sex(use.column, registered.descriptions(use.column))
     yield replace(recorded, is_needed=is_needed)
+
+
+def _is_a_sex(column: str, sites: Sites) -> bool:
+    """A hospital may treat only one. Its values alone are those of any other flag that half have."""
+    halving = sum(len(own.levels) == 2 and varied_share(own) > _LEAST_OF_A_SEX for own in sites.values())
+    return is_named_for(SEX, column) and 2 * halving >= len(sites)
 
 
 def _held(site: RegisteredSite, column: str) -> str:
@@ -203,12 +207,31 @@ def _units(use: _Use, sites: Sites, events: Mapping[str, float]) -> Iterator[Uni
     sites = {name: own for name, own in sites.items() if _reaches(own, numbers)} or sites
     if not sites or not (numbers or use.is_measured) or use.entry.is_coded:
         return
+    voters = dict(sites)
+    units = _usual_units(use, voters, events)
+
+    def doubt(name: str) -> str | None:
+        return units.doubt(sites[name], events.get(name, 0.0))
+
+    _check_usual(use.column, sites, doubt)
+    while len(doubted := [*filter(doubt, voters)]) > 1:  # the furthest out has no say on the others
+        gaps = {name: _gap(voters[name].centre, units.typical.centre) for name in doubted}
+        del voters[max(gaps, key=gaps.__getitem__)]
+        units = _usual_units(use, voters, events)
+        _check_usual(use.column, sites, doubt)
+    yield units
+
+
+def _gap(centre: float, usual: float) -> float:
+    """It grows with their ratio, whichever is the larger."""
+    return abs(centre - usual) / (abs(centre) + abs(usual) or 1)
+
+
+def _usual_units(use: _Use, sites: Sites, events: Mapping[str, float]) -> Units:
     typical = typical_of([*sites.values()])
     alike = {name: own for name, own in sites.items() if 0.5 <= own.centre / (typical.centre or 1) <= 2}
     usual_events = median_low([events.get(name, 0.0) for name in alike] or [0.0])
-    units = Units(use.column, typical, _thresholds(use, alike), float(coarse(usual_events, 6)))
-    _check_usual(use.column, sites, lambda name: units.doubt(sites[name], events.get(name, 0.0)))
-    yield units
+    return Units(use.column, typical, _thresholds(use, alike), float(coarse(usual_events, 6)))
 
 
 def _reaches(site: Description, numbers: Iterable[float]) -> bool:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.memo import Memo
 from fedeffect.dictionary.lines import add, top_line
+from fedeffect.dictionary.usual_names import AGE, SEX, is_named_for
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
@@ -29,8 +30,6 @@ _LEAST_REPEATED = 0.05  # of the whole table's rows; fewer would not change an i
 _LEAST_ALIKE = 0.9  # of the way from chance agreement to full agreement
 _LEAST_CLOSER = 0.75  # of the pairs; by chance it is half
 _MOST_STRATA = 250  # of sex and year of age
-_SEX = {"sex", "gender", "male", "female", "woman"}
-_AGE = {"age", "birth", "born", "dob", "birthdate"}
 _NO_REPEATS = top_line("row", "patient")
 
 _Pairs = NDArray[np.intp]
@@ -95,13 +94,13 @@ def suspects(table: Snapshot, used: Collection[str], among: Collection[str], lim
 
 
 def _fixes_sex_and_age(table: Table, column: str, pairs: _Pairs) -> bool:
-    def named(words: set[str]) -> Iterator[NDArray[np.float64]]:
+    def named(words: frozenset[str]) -> Iterator[NDArray[np.float64]]:
         for name, kind in table.kinds.items():
-            if name != column and kind != "blank" and words.intersection(re.split(r"[\W_]", name)):
+            if name != column and kind != "blank" and is_named_for(words, name):
                 yield _numbers(table, name)
 
-    return any(_is_fixed(sex, pairs) for sex in named(_SEX)) and any(
-        _is_close(age, pairs) for age in named(_AGE)
+    return any(_is_fixed(sex, pairs) for sex in named(SEX)) and any(
+        _is_close(age, pairs) for age in named(AGE)
     )
 
 
