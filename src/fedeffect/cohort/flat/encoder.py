@@ -18,6 +18,7 @@ from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.decisions import counted_by, is_enough, lowered, slack
 from fedeffect.exact import lines
 from fedeffect.exact.message import sha256
+from fedeffect.messages.cohort.conventions import NAMEABLE
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.messages.learner.problem import BLANK, CODE_UNIT
 from fedeffect.messages.protocol import UNFORESEEN, Limits, NotEstimable
@@ -140,9 +141,7 @@ class Encoder:
                 unforeseen.check_values(column, values, limits, about)
             may_be_codes = kind == "number" and not entry.type and column.name not in (question.derived or ())
             if isinstance(column, Number) and isinstance(values, np.ndarray) and may_be_codes:
-                numerals.check(
-                    column.name, values, sample, question.covariates, slack(limits, "numerals", about)
-                )
+                numerals.check(column.name, values, sample, question, slack(limits, "numerals", about))
             odd |= {index} if strange else set()
         filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
         crowded = (encoding.columns[index].name for index in encoding.crowded)
@@ -211,6 +210,9 @@ def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:
 def _has_odd_levels(column: Category, values: Values, limits: Limits, about: object) -> bool:
     positions = column.positions(values)
     strange = (positions >= column.expected) & (positions <= len(column.levels))
+    # Beside all the usual levels, a few patients' others may only be too rare for small sites to have named.
+    has_usual = np.isin(np.arange(column.expected), positions).all()
+    least = max(_ODD_SHARE * len(positions), NAMEABLE if has_usual else 0)
     return column.expected > 0 and is_enough(
-        int(np.count_nonzero(strange)), limits, "odd levels", about, least=_ODD_SHARE * len(positions)
+        int(np.count_nonzero(strange)), limits, "odd levels", about, least=least
     )

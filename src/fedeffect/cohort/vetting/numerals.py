@@ -12,6 +12,7 @@ from fedeffect.cohort.profile.sample import PatientSample
 from fedeffect.dictionary.lines import add, line
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.protocol import NotEstimable
+from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Values, is_blank
 
 # These are judgements, between missing a column of codes and refusing a measurement.
@@ -24,9 +25,7 @@ _FULL_GRID = 0.8  # a measurement with decimals takes this share of the possible
 _MOST_GROUPS, _BINS, _SWEEPS = 48, 12, 3  # for taking out what the other covariates explain
 
 
-def check(
-    column: str, values: Floats, sample: PatientSample, covariates: Sequence[str], slack: float
-) -> None:
+def check(column: str, values: Floats, sample: PatientSample, question: Question, slack: float) -> None:
     """Refuses if both the treatment and the outcome jump about from each value to the next.
 
     A score such as the Injury Severity Score jumps too, and passes if the other covariates explain that.
@@ -34,6 +33,8 @@ def check(
     if np.count_nonzero(~np.isnan(few := values[:64]) & ~_is_on_grid(few, 100)) > 10 * slack:
         return
     rows = np.flatnonzero(~np.isnan(sample.outcome) & _is_on_grid(values, 100))
+    if question.cluster:
+        rows = rows[_independent(values[rows], sample.read(question.cluster)[rows])]
     if len(rows) < _LEAST_VALUES * _LEAST_EACH + 10 * slack:
         return
     distinct, places, counts = np.unique(values[rows], return_inverse=True, return_counts=True)
@@ -42,13 +43,20 @@ def check(
     labels = floats(sample.treated[rows]), sample.outcome[rows]
     if not all(_is_jagged(each, places, counts, slack) for each in labels):
         return
-    groups = [_groups(sample.read(name)[rows]) for name in covariates if name != column]
+    groups = [_groups(sample.read(name)[rows]) for name in question.covariates if name != column]
     if all(_is_jagged(_unexplained(each, groups), places, counts, slack) for each in labels):
         raise NotEstimable(
             f"The covariate {column!r} seems to hold codes, but is read as a measurement, so it would not be "
             f"adjusted for. If they are codes, {add(line(column, 'type', 'code'))}. If it is a measurement, "
             f"{add(line(column, 'type', 'number'))}."
         )
+
+
+def _independent(values: Floats, clusters: Values) -> NDArray[np.intp]:
+    """The rows to judge by. A cluster's own number jumps just as clusters differ, so each counts once."""
+    codes = clusters.codes if isinstance(clusters, Labels) else clusters
+    _, firsts, places = np.unique(codes, return_index=True, return_inverse=True)
+    return firsts if (values == values[firsts][places]).all() else np.arange(len(values))
 
 
 def _is_on_grid(values: Floats, steps: int) -> NDArray[np.bool_]:

@@ -58,7 +58,9 @@ def _unassigned(network: Network) -> Iterator[str]:
     share = unassigned(network.everyone)
     own = zip(agreement.names, agreement.own, strict=True)
     sites = [site for site, reading in own if unassigned(reading) > _MUCH]
-    if sites or share > _MUCH:
+    if (
+        share and sites
+    ) or share > _MUCH:  # a small site's own count may be all noise, unless the total has it
         where = f", and for over a fifth at {names_of(sites)}" if sites else ""
         yield f"The treatment is blank for {share:.1%} of the cohort{where}. No figure speaks for them."
 
