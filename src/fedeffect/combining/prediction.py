@@ -7,9 +7,10 @@ import numpy as np
 
 from fedeffect.combining.combine import effects_or_causes
 from fedeffect.combining.estimate.types import Interval
+from fedeffect.combining.estimate.unseen import study_levels
 from fedeffect.dictionary.blanks import with_declared_blanks
-from fedeffect.dictionary.model import Dictionary
 from fedeffect.exact.message import Message
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.study.computing import WithDerived
 from fedeffect.study.dates import AS_OFFSETS
@@ -37,18 +38,20 @@ def answers(
         name: cells for name, cells in profiles.items() if fold(name).removeprefix(AS_OFFSETS) in wanted
     }
     table = MemoryTable.of(columns | {_POSITION: np.arange(rows)})
-    table = _as_declared(table, header_of(request).dictionary)
+    table = _as_declared(table, request)
     found = effects_or_causes(request, summaries, _completed(question, table), site, opening)
     return [found[row] for row in np.argsort(np.asarray(table.columns[_POSITION]))]
 
 
-def _as_declared(profiles: MemoryTable, dictionary: Dictionary) -> MemoryTable:
+def _as_declared(profiles: MemoryTable, request: Message) -> MemoryTable:
     """A cell means in a profile what it meant in the study's tables."""
     columns = dict(profiles.columns)
-    for name, entry in dictionary.columns.items():
+    levels = study_levels(PooledScore.read(request))
+    for name, entry in header_of(request).dictionary.columns.items():
         if profiles.kinds.get(name) in ("number", "text", "blank"):
             missing = to_precision(np.array(entry.missing or (), float))
-            columns[name] = with_declared_blanks(profiles.read(name, 0, profiles.rows), entry, missing)
+            values = profiles.read(name, 0, profiles.rows)
+            columns[name] = with_declared_blanks(values, entry, missing, levels.get(name, ()))
     return replace(profiles, columns=columns)
 
 

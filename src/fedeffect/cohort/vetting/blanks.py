@@ -3,6 +3,7 @@
 A left join gives no flag, date, code or time to the patients who had no event. The shares are judgements.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -10,19 +11,22 @@ import numpy as np
 
 from fedeffect.cohort.vetting.inquiry import Inquiry
 from fedeffect.cohort.vetting.unlike import NOTHING
+from fedeffect.dictionary.blanks import zero_among
 from fedeffect.dictionary.lines import add, line
+from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.cohort.description import FEW_VALUES
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.conditions import All, Condition, Mask, conjuncts
 from fedeffect.study.derived import behind, sources, written_out
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes, spelt
 from fedeffect.study.implication import cannot_fail
-from fedeffect.study.roles import Role, conditions, formulas, measures
+from fedeffect.study.roles import Role, condition_of, conditions, formulas, measures
 from fedeffect.study.table import Labels, Values, is_blank, read_columns
 
 LOST_SHARE = 0.02
 """The share of one answer's patients that may be unknown. An effect is wrong by that share of itself."""
 _OF_A_CATEGORY, _OF_ANY_OTHER = 1 / 2, 1 / 16  # of the cohort, who may be unknown for want of such a column
+_SURE = 4.0  # standard deviations, which blanks that fall at random next to never reach
 _EVENTS = ("outcome", "negative_control")
 
 
@@ -44,14 +48,20 @@ def check(inquiry: Inquiry) -> None:
 
 def doubt(inquiry: Inquiry, column: str, finding: str, if_unknown: str = "") -> NotEstimable:
     """With what to write for each meaning of a blank. `if_unknown` is for where a declaration is no cure."""
-    values = inquiry.leading(column)
     if_nothing = f"write that part as ({column} IS NOT NULL AND ...)"
-    if not isinstance(values, Labels) and np.isin(values[~np.isnan(values)], (0, 1)).all():
+    if _is_a_flag(inquiry.leading(column)):
         if_nothing = add(line(column, "blank", "zero"))
     if inquiry.entry(column).blank == "none":
         return NotEstimable(f"{finding} By the dictionary, nothing happened to them, so {if_nothing}.")
     if_unknown = if_unknown or add(line(column, "blank", "unknown"))
     return NotEstimable(f"{finding} If a blank means no, {if_nothing}. If it means unknown, {if_unknown}.")
+
+
+def _is_a_flag(values: Values) -> bool:
+    if isinstance(values, Labels):
+        zero = zero_among(values.levels)
+        return zero is not None and len({*values.levels, zero}) <= 2
+    return bool(np.isin(values[~np.isnan(values)], (0, 1)).all())
 
 
 def _check_filled(inquiry: Inquiry, columns: Sequence[str]) -> None:
@@ -65,8 +75,7 @@ def _allowed_share(inquiry: Inquiry, column: str) -> float:
     study can aim at a patient."""
     meaning = inquiry.entry(column).blank
     if meaning:  # where blanks are read as zero, those that remain were codes for unknown
-        is_unknown = meaning == "unknown" or (meaning == "zero" and inquiry.table.kinds[column] == "number")
-        return float(is_unknown)
+        return float(meaning == "unknown" or (meaning == "zero" and inquiry.has_a_zero(column)))
     values = inquiry.leading(column)
     if isinstance(values, Labels):
         if NOTHING.intersection(values.levels):  # it has a word of its own for no
@@ -130,6 +139,41 @@ def _check_unknown(inquiry: Inquiry, role: Role, condition: Condition) -> None:
                 "which may mean that it never happened, as after a left join."
             )
             raise doubt(inquiry, column, finding)
+        if role == "outcome" and not times and shares[column] < 1 and unknown[column]:
+            _check_arms(inquiry, condition, column, [name for name in read if shares[name] == 1])
+
+
+def _check_arms(inquiry: Inquiry, outcome: Condition, column: str, excusing: Sequence[str]) -> None:
+    """Even a few blanks decide the effect if they gather in one arm, as when treatment prevents a visit."""
+    question = inquiry.question
+    treatment = condition_of(question, question.treatment)
+    counts = np.zeros((3, 2))
+    for batch in inquiry.batches({column, *excusing, *outcome.columns(), *treatment.columns()}):
+        event, treated = outcome.evaluate(batch.columns), treatment.evaluate(batch.columns)
+        blank = ~event.known & is_blank(batch.columns[column])
+        for name in excusing:
+            blank &= ~is_blank(batch.columns[name])
+        arms = (~treated).holds, treated.holds
+        counts += [[batch.patients(each & arm) for arm in arms] for each in (blank, event.holds, event.known)]
+    excess, tolerated = _excess_blanks(*counts)
+    if inquiry.is_enough(round(excess), "one arm", column, spelt(outcome), spelt(treatment), least=tolerated):
+        finding = (
+            f"Column {column!r} is blank more often in one arm, so the effect depends on what that means."
+        )
+        raise doubt(inquiry, column, finding)
+
+
+def _excess_blanks(blanks: Floats, events: Floats, known: Floats) -> tuple[float, float]:
+    """The gap between the arms' shares of blanks, on a scale on which a patient counts for about 1.
+
+    With it comes the widest gap that chance explains, or that moves the effect by under its standard error.
+    """
+    patients = np.maximum(blanks + known, 1)
+    size = 1 / float(total(1 / patients))
+    control, treated = blanks / patients
+    share, risk = float(total(blanks) / total(patients)), float((total(events) + 1) / (total(known) + 2))
+    tolerated = math.sqrt(size * max(_SURE**2 * share * (1 - share), (1 - risk) / risk))
+    return size * abs(treated - control), tolerated
 
 
 def _check_parts(inquiry: Inquiry, role: Role, event: Formula) -> None:

@@ -4,13 +4,13 @@ import numpy as np
 
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
-from fedeffect.cohort.vetting.inquiry import Inquiry, as_numbers
+from fedeffect.cohort.vetting.inquiry import ADJUSTED, Inquiry, as_numbers
 from fedeffect.dictionary.model import Entry
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.codes import among, as_number
 from fedeffect.study.conditions import Mask, is_odd
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import feeds_a_formula, uses
 from fedeffect.study.table import Labels, Values, is_blank, to_precision
 
 MOST_STRAY = 0.01
@@ -60,6 +60,8 @@ def _check_column(inquiry: Inquiry, column: str, entry: Entry) -> None:
         if is_enough(inquiry.leading_patients(stray), inquiry.limits, what, column, entry, least=least):
             raise NotEstimable(f"Column {column!r} has values here that are {what}. {_REMEDY}")
 
+    if entry.blank == "zero" and not inquiry.has_a_zero(column):
+        _check_unfilled(inquiry, column)
     if entry.type == "flag" and numbers is not None:
         refuse_for(is_odd(numbers), "neither 0 nor 1, though the dictionary says that it is a flag")
     if entry.range and numbers is not None:
@@ -67,6 +69,19 @@ def _check_column(inquiry: Inquiry, column: str, entry: Entry) -> None:
         refuse_for((numbers < low) | (numbers > high), "outside the dictionary's `range`")
     if entry.levels:
         refuse_for(_is_unlisted(values, entry), "not among the dictionary's `levels`")
+
+
+def _check_unfilled(inquiry: Inquiry, column: str) -> None:
+    """Blanks that could not be made zero are one more value in a covariate, but unknown to a condition."""
+    question = inquiry.question
+    is_read = any(name == column and role not in ADJUSTED for role, name in uses(question))
+    blank = inquiry.leading_patients(is_blank(inquiry.leading(column)))
+    if (is_read or feeds_a_formula(question, column)) and is_enough(blank, inquiry.limits, "no zero", column):
+        raise NotEstimable(
+            f"The dictionary says that a blank in {column!r} is zero, but no one value stands for zero in it "
+            "here. Fill its blanks in the site's extract, or remove that line and say what a blank means in "
+            f"the study, with {column} IS NULL."
+        )
 
 
 def _is_unlisted(values: Values, entry: Entry) -> Mask:

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedeffect.cohort.flat.selection import truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
+from fedeffect.dictionary.blanks import zero_among
 from fedeffect.dictionary.lines import add, line, site_line
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.disclosure.decisions import is_enough, patients_among
@@ -68,6 +69,13 @@ class Inquiry:
     def leading(self, column: str) -> Values:
         """Its first rows, which are a uniform sample whatever the cohort."""
         return self.table.read(column, 0, CHECKED_PATIENTS)
+
+    def has_a_zero(self, column: str) -> bool:
+        """Whether a blank can be read as zero in it."""
+        values = self.stored.read(column, 0, 1)
+        if isinstance(values, Labels):
+            return zero_among(values.levels) is not None
+        return self.stored.kinds[column] in ("number", "blank")
 
     def leading_patients(self, marked: Mask) -> int:
         return patients_among(marked, self.table.keys(0, len(marked)))

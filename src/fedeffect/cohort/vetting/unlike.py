@@ -9,6 +9,7 @@ from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
 from fedeffect.cohort.profile.tallying import own_description
 from fedeffect.cohort.table.cache import CachedTable
 from fedeffect.cohort.vetting.inquiry import Inquiry, as_numbers, asking_site
+from fedeffect.dictionary.blanks import NOES
 from fedeffect.disclosure.decisions import lowered
 from fedeffect.messages.cohort.conventions import (
     LEAST_EXPECTED,
@@ -25,9 +26,7 @@ from fedeffect.study.derived import sources
 from fedeffect.study.roles import feeds_a_formula, formulas, uses
 from fedeffect.study.table import Labels, Values, is_blank, spans
 
-NOTHING = frozenset(
-    ("0", "n", "no", "false", "none", "absent", "negative", "u", "unk", "unknown", "missing", "not recorded")
-)
+NOTHING = NOES | {"0", "u", "unk", "unknown", "missing", "not recorded"}
 """The words that an extract writes for no, or where it has no data."""
 
 _ADAPTABLE = {"covariate", "modifier", "subgroup"}

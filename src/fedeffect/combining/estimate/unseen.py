@@ -113,17 +113,22 @@ def _about(value: float) -> str:
     return f"{value:.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.3g}"
 
 
+def study_levels(request: PooledScore) -> dict[str, tuple[str, ...]]:
+    """The named values of each category."""
+    columns = (
+        *(each.values for each in header_of(request.message).source_columns),
+        *request.encoding.columns,
+    )
+    return {column.name: column.levels for column in columns if isinstance(column, Category)}
+
+
 def _spellings(request: PooledScore, profiles: Table) -> Findings:
     """The profiles that spell yes or no unlike the study's tests, which would take it for the opposite."""
     tested: dict[str, set[object]] = {}
     for role, test in every_test(request.question):
         if role in ("modifier", "subgroup") and test.column in profiles.kinds and test.operator != "like":
             tested.setdefault(test.column, set()).update(test.constants)
-    columns = (
-        *(each.values for each in header_of(request.message).source_columns),
-        *request.encoding.columns,
-    )
-    seen = {column.name: column.levels for column in columns if isinstance(column, Category)}
+    seen = study_levels(request)
     for name, constants in tested.items():
         values = profiles.read(name, 0, profiles.rows)
         for words in _ALIKE:

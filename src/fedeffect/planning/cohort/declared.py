@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from fedeffect.dictionary.blanks import zero_among
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.dictionary.studies import entries_for
 from fedeffect.messages.cohort.conventions import site_mark
@@ -70,6 +71,6 @@ def _without(
 def _as_names(stored: Description, entry: Entry) -> Description:
     missing = entry.missing or ()
     levels = {level: count for level, count in stored.levels.items() if as_number(level) not in missing}
-    if entry.blank == "zero" and stored.blanks:
-        levels["0"] = levels.get("0", 0) + stored.blanks
+    if entry.blank == "zero" and stored.blanks and (zero := zero_among(levels)):
+        levels[zero] = levels.get(zero, 0) + stored.blanks
     return Description(Kind.TEXT, stored.patients, max(stored.blanks, 1), levels)
