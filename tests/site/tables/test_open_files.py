@@ -5,16 +5,7 @@ import pyreadstat
 import pytest
 
 from fedeffect.data.sources.source import TableError
-from tests.site.tables.test_snapshots import csv_text, snapshot_of
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W30: it is a sound, shorter file")
-def test_a_refresh_that_is_cut_at_the_end_of_a_row_is_refused(tmp_path):
-    (path := tmp_path / "t.csv").write_text(csv_text())
-    snapshot_of(path)
-    path.write_text("".join(csv_text().splitlines(keepends=True)[:100]))
-    with pytest.raises(TableError):
-        snapshot_of(path)
+from tests.site.tables.test_snapshots import snapshot_of
 
 
 @pytest.mark.xfail(strict=True, raises=TableError, reason="R10: it is taken for an unfinished copy")

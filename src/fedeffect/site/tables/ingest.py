@@ -21,6 +21,7 @@ from fedeffect.site.tables.manifest import NO_IDENTIFIER, SnapshotManifest
 from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
+from fedeffect.site.tables.truncation import beginnings
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
@@ -93,6 +94,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         mapping=json.encode(mapping).decode() if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
         origins=mapped.origins() or UNSET,
+        beginnings=beginnings(source),
     )
     return manifest, mapped.signature
 

@@ -22,6 +22,13 @@ _FORMAT = "encoding", "separator", "decimal", "date_order", "skip_lines"  # whic
 NO_IDENTIFIER = f"There is no {IDENTIFIER} column, so every row counts as a different patient."
 
 
+class Beginnings(Struct, frozen=True):
+    """A file's size, and hashes of ever more of its first bytes."""
+
+    size: int
+    hashes: tuple[str, ...]
+
+
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
     layout: Literal[1, 2, 3, 4, 5] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
@@ -41,6 +48,7 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     blanks: tuple[str, ...] = ()
     """The text that was read as a blank."""
     origins: dict[str, Origin] | UnsetType = UNSET
+    beginnings: Beginnings | UnsetType = UNSET
     seal: str = ""
     """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
 

@@ -26,6 +26,7 @@ from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
 from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
+from fedeffect.site.tables.truncation import check_uncut
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.dates import AS_OFFSETS
@@ -278,6 +279,7 @@ class Snapshots:
                 manifest, signed = ingest(self._source, scratch, pool)
                 before, state = state, self._state_of(signed) if signed else self._state()
                 if signed or state == before:
+                    check_uncut(self._source, dict(self._manifests()).values())
                     return state, self._keep(scratch, manifest, pool)
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
