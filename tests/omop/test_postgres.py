@@ -250,3 +250,13 @@ def test_a_table_that_lacks_its_later_years_or_every_row_waits_for_a_new_date(se
         cohorts.compiled(design, open_policy())
     source = replace(source, extract_date=cdm.date(9000))
     assert cohorts.compiled(design, open_policy()).rows == 600
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W34: it looks like a correction")
+def test_a_table_that_is_half_loaded_in_no_order_is_waited_for(server, tmp_path):
+    source = loaded(server, "thinned", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    cohorts.compiled(design, open_policy())
+    execute(server, "DELETE FROM thinned.condition_occurrence WHERE hashint8(person_id) > 0")
+    with pytest.raises(TableError, match="unfinished"):
+        cohorts.compiled(design, open_policy())
