@@ -232,6 +232,7 @@ class _Reading:
         )
         return (
             means
+            + self._told(f"sizes {name}", weight, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
         )

@@ -36,6 +36,7 @@ from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes, untimed
+from fedeffect.study.roles import unadjusted_subgroups
 
 _SURE = 3.0
 """A count that could as well be zero is taken as zero, unless it passes so many deviations of its noise."""
@@ -76,6 +77,9 @@ def score_plan(
     if not question.proxies:  # whose bridges are for all patients
         populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
+    for at in unadjusted_subgroups(question):
+        for place in (0, at - len(question.subgroups)):
+            populations[place] = replace(populations[place], is_normalised=True)
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]

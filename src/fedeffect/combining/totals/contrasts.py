@@ -12,6 +12,7 @@ from fedeffect.combining.estimate.types import Contrast, Interval
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.normalising import Normalising
 from fedeffect.combining.totals.outcomes import omitted, subgroup_measures
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import t_quantile, total
@@ -73,6 +74,7 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     if second is None:
         share = float(inside.arms.denominators[0] / other.arms.denominators[0])
         covariance = share * _sampling(inside)
+        other = _with_both_sides_normalised(reading, first, inside, other, share)
     else:
         covariance = _shared(reading, first, second) / (
             inside.arms.denominators[0] * other.arms.denominators[0]
@@ -86,6 +88,23 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     reach = with_bias(critical, error, max(inside.allowance, other.allowance))
     gap = (inside.estimate - other.estimate) / (1 - share)
     return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
+
+
+def _with_both_sides_normalised(
+    reading: Reading, subgroup: Measure, inside: stating.Contrast, everyone: stating.Contrast, share: float
+) -> stating.Contrast:
+    """Everyone's effect as the mean of the subgroup's and the rest's, each with its own weights."""
+    of_everyone, of_subgroup = map(reading.totals.sizes, (subgroup.plan.headline, subgroup))
+    if not (of_everyone and of_subgroup):
+        return everyone
+    own, rest = Normalising.of(*of_subgroup), Normalising.of_the_rest(of_everyone, of_subgroup)
+    its_part = share * share * inside.arms.sampling
+    arms = replace(
+        everyone.arms,
+        values=everyone.arms.values + share * own.moves + (1 - share) * rest.moves,
+        sampling=its_part + (everyone.arms.sampling - its_part / own.squares) * rest.squares,
+    )
+    return replace(everyone, arms=arms)
 
 
 def _sampling(effect: stating.Contrast) -> float:

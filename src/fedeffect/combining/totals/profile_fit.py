@@ -158,7 +158,9 @@ class ProfileFit:
         return self.function.cautious.variance(values) * ratios + self._too_fine() + self._probed()
 
     def beyond_usual_allowance(self) -> Floats:
-        return beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
+        barred = beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
+        given = (trait.source for trait in self.bins if trait.column is None)
+        return barred + max(map(self.sums.reading.totals.unnormalised_bias, given), default=0.0)
 
     def _too_fine(self) -> Floats:
         """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""

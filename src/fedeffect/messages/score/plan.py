@@ -71,6 +71,8 @@ class PopulationPlan(Struct, frozen=True):
     rows: tuple[float, float]  # control, treated
     estimand: Estimand
     subgroup: int | None = None
+    is_normalised: bool | UnsetType = UNSET
+    """Whether its weights are added up, for a subgroup that the covariates do not decide, or for the rest."""
 
 
 class OutcomePlan(Struct, frozen=True):

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded
+from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
 from fedeffect.messages.sums import COUNT_NOISE
@@ -39,7 +39,7 @@ class Modelled:
         return Modelled(means, self.residual[rows], self.recorded[rows])
 
 
-def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
+def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     members = rows.members
     weights = rows.weights * outcome.recorded
     if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
@@ -52,9 +52,12 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> W
     sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
     weights = rows.held(weights, sizes, measure.score_furthest)
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
-    return ratio_sums(
-        rows, (np.zeros(len(members)), weights * outcome.residual, described), (members, outcome.means)
-    )
+    own = np.zeros(len(members)), weights * outcome.residual, described
+    sums = {"means": ratio_sums(rows, own, (members, outcome.means))}
+    if measure.whom.is_normalised and not measure.outcome:
+        predicted = summed(rounded(members * (outcome.means - measure.what.mean)))
+        sums["sizes"] = np.append(masked_sums(rows.arms, described), predicted)
+    return sums
 
 
 def weighted_means(rows: WeightedRows, values: Floats) -> Whole:

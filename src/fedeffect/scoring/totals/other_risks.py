@@ -59,7 +59,7 @@ class OtherRisks:
             stood_for[other.missing] = other.chances is not None
             stood_for[other.excluded] = False
             sums = tilt_sums(measure, rows.only(timed.known), outcome)
-            yield measure, sums | {"means": modelled_means(measure, rows.only(stood_for), outcome)}
+            yield measure, sums | modelled_means(measure, rows.only(stood_for), outcome)
 
 
 def _timed(

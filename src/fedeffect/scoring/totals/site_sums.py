@@ -232,7 +232,7 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     plan = measure.plan
     rows = scored.rows
     places: Places | slice = slice(None)
-    sums = {}
+    sums: Named = {}
     if measure.is_restated:
         evidence = scored.fitted.evidence[: plan.evidence] * rows.retilting(measure.whom.estimand)
         sums["evidence"] = _evidence(measure, rows, evidence)
@@ -246,7 +246,7 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
         shares = np.ones(len(places)) * rows.share_within(plan.rows_hidden * FURTHEST)
         sums["tails"] = masked_sums(tails, shares).ravel()
 
-    sums["means"] = modelled_means(measure, rows, scored.outcome.take(places))
+    sums |= modelled_means(measure, rows, scored.outcome.take(places))
     if measure.is_restated:
         return sums
     known = block.known[places]
