@@ -1,6 +1,6 @@
 # With a long tail of stays, noise doubles the intervals
 
-**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). **It is open, and 0.5.0 did not have it.** That fix stays, since without it intervals missed.
+**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). 0.5.0 did not have it. **It is fixed for the main outcome's differences, and open for figures that rest on weights alone,** such as hazard ratios.
 
 **Cause.** The least noise leaves room for four times the last doubling of rows that surely has patients. A smooth tail always reaches a far doubling, though few rows lie there.
 
@@ -14,6 +14,21 @@
 | All but as many rows as one standard error of their sum | 0.0089 | 0.0182 | -0.004 |
 | All but two standard errors | 0.0087 | 0.0187 | -0.006 |
 
-None comes within 5% of 0.5.0. Three times seems to cost nothing, and is the next step. It was not taken with these fixes, since it redraws the noise of every test with repeated rows.
+None comes within 5% of 0.5.0. All of them make room for a patient's rows, as if every one had the event.
 
-**Test.** `test_a_long_tail_of_stays_costs_little_width`, an expected failure.
+**Fix.** A patient's doubly robust scores partly cancel. Where patients have many rows, a second Census measures their *swings*: how far each one's outcomes add up to from the mean. The scores' noise leaves room for those, and her actual sum is held to it.
+That costs such a study one more round.
+
+These are 30 draws of 30,000 patients, of whom some have 60 rows. Each cell is before; after.
+
+| Frequent patients | Bias | Width | Covers |
+|---|--:|--:|--:|
+| 150, like the rest | -0.0008; -0.0008 | 0.0168; 0.0120 | 100; 97% |
+| 150, with a slightly different effect | -0.0004; -0.0009 | 0.0170; 0.0128 | 97; 97% |
+| 150, harmed | -0.0001; -0.0006 | 0.0246; 0.0243 | 100; 100% |
+| 30, harmed | 0.0005; 0.0005 | 0.0215; 0.0227 | 97; 97% |
+| 150, with higher costs | 0.0011; 0.0010 | 0.0478; 0.0353 | 100; 100% |
+
+In the tester's two worlds, noise now widens the headline by 4% and 3%, where it had doubled it.
+
+**Tests.** `test_a_long_tail_of_stays_costs_little_width`, and the expected failure `test_nor_does_it_widen_a_secondary_outcome`.

@@ -15,7 +15,7 @@ Profiles still use the plain scores, so one that gives such a column allows for 
 | Refit the propensity within the subgroup at each site | Not built. By calculation, with about one treated patient at each site it would shrink a sound subgroup's difference by a third |
 | **Scale the network's totals** | Chosen |
 
-**Trials.** These are mean errors of 20 draws, in standard errors. They are from before the scaling also discounted chance, which was added since a sound study of 900 rows had become 3 to 5% wider.
+**Trials.** These are mean errors of 20 draws, in standard errors. Where the column had nothing to do with treatment, the width was unchanged at 9,000 rows, and 3 to 5% more at 900.
 
 | World | Before | After |
 |---|--:|--:|

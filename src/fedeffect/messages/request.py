@@ -44,6 +44,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Likewise: the domains in which sites find many records of each concept set's descendants."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
+    swings_from: float | None = None
+    """In a second Census, where some patients have many rows: the main outcome's mean."""
     totals: ScorePlan | None = None
     """In Score: what fixes the totals' layout and their noise."""
     method: int = 1
@@ -97,6 +99,7 @@ def core_of(request: Message) -> Message:
             header,
             question=question,
             groups=(),
+            swings_from=None,
             totals=None,
             conventions=(),
             usual_outcomes={},

@@ -21,7 +21,7 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
 from fedeffect.messages.methods import METHOD
-from fedeffect.messages.request import Header, header_of
+from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
@@ -102,6 +102,10 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
         return Step("census", replace(header, groups=()).request(), memo=step.memo)
+    if plan.has_frequent_patients and header.swings_from is None:
+        again = with_header(step.request, replace(header_of(step.request), swings_from=plan.outcomes[0].mean))
+        return Step("census", again, step.asked, step.memo)
+    header = replace(header, swings_from=None)
     plan = replace(plan, has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))

@@ -30,7 +30,7 @@ from fedeffect.messages.score.plan import (
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan, exposure_of, other_endings
-from fedeffect.planning.frequent_patients import row_counts
+from fedeffect.planning.frequent_patients import most_of, row_counts
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
@@ -61,6 +61,7 @@ def score_plan(
     rows_each, unevenness, most_rows = _tidy(
         row_counts(counted.surely("doublings"), float(total(patients)), counted_each)
     )
+    most_swing = UNSET if header.swings_from is None else most_of(counted.surely("swings"))
     rows = patients * counted_each
     everyone = float(total(rows))
     noise = float(counted.variances("beyond").max(initial=0.0))
@@ -95,7 +96,7 @@ def score_plan(
         tuple(populations),
         tuple(outcomes),
         rows_each=rows_each,
-        repeats=Repeats(unevenness, most_rows) if rows_each > 1 else UNSET,
+        repeats=Repeats(unevenness, most_rows, most_swing) if rows_each > 1 else UNSET,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
         unexplained=_unexplained(question, models, counted, spreads[0]),

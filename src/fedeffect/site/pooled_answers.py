@@ -37,7 +37,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import core_of, header_of, with_header
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
-from fedeffect.scoring.totals.census import census_sums, squared_residuals
+from fedeffect.scoring.totals.census import census_sums, squared_residuals, swing_sums
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording, linear_basis
@@ -98,6 +98,8 @@ def answer(
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
         kind = header.question.outcome_type
+        if header.swings_from is not None:
+            further["swings"] = swing_sums(cohort, kind, header.swings_from)
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums)
 

@@ -45,11 +45,22 @@ def admissions(random, stays, age):
     return {"patient_id": patient, "age": age, "male": male, "drug": drug, "y": bleed}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P39: skewed_row_counts_drown_in_noise")
 def test_a_long_tail_of_stays_costs_little_width():
     random = np.random.default_rng(0)
     sites = [admissions(random, random.zipf(2.5, 90_000).clip(max=150), random.normal(65, 12, 90_000))]
     assert width(estimated(sites).effect) < 1.25 * width(estimated(sites, Limits(mu=math.inf)).effect)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P39: weights need room for a patient's rows")
+def test_nor_does_it_widen_a_secondary_outcome():
+    random = np.random.default_rng(0)
+    site = admissions(random, random.zipf(2.5, 90_000).clip(max=150), random.normal(65, 12, 90_000))
+    sites = [site | {"fall": random.random(len(site["y"])) < 0.1}]
+    noisy, exact = (
+        estimated(sites, limits, secondary_outcomes=["fall"]).secondary_outcomes["fall"].effect
+        for limits in (None, Limits(mu=math.inf))
+    )
+    assert width(noisy) < 1.25 * width(exact)
 
 
 def test_age_is_no_code_in_a_narrow_table_of_admissions():

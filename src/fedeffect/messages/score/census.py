@@ -26,6 +26,8 @@ MOST_ROWS = 20
 """Of one patient's, that count."""
 ROW_DOUBLINGS = np.ldexp(1.0, np.arange(12))
 """The part "doublings" adds up what share of the way from each of these to its double a patient's rows go."""
+SWINGS = part("swings", np.full(len(ROW_DOUBLINGS), NOISE / 2))
+"""The same for her *swing*: how far her main outcomes add up to from their mean, in each arm, added."""
 TABLE_ROWS = 4096
 """The leading rows of each site, by which the terms of Table 1 are counted."""
 WELL_EXPLAINED = 0.6

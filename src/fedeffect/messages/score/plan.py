@@ -63,6 +63,8 @@ class Repeats(Struct, frozen=True):
     """If a few patients have many of the rows: the variance of that number, over its squared mean."""
     most_rows: Annotated[float, Meta(ge=1)] = 1.0
     """Next to no patient has more."""
+    most_swing: Annotated[float, Meta(ge=1)] | UnsetType = UNSET
+    """Nor a larger swing, as `census.SWINGS` has it."""
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -168,6 +170,10 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     def rows_hidden(self) -> float:
         """Those of the patient whom the least noise hides. Its limits then have room for `most_rows`."""
         return max(self.rows_each, self.most_rows / (FURTHEST * COUNT_NOISE))
+
+    @property
+    def has_frequent_patients(self) -> bool:
+        return self.rows_hidden > self.rows_each or self.unevenness > 1
 
     @property
     def is_survival(self) -> bool:
@@ -315,6 +321,28 @@ class Measure:
 
     @cached_property
     def score_noise(self) -> Floats:
+        """A patient's scores partly cancel, so the main outcome's need room for her swing, not her rows."""
+        repeats = self.plan.repeats or Repeats()
+        if self.outcome or not repeats.most_swing:
+            return self._noise_for_rows
+        usual = replace(self.plan, repeats=UNSET).measures()[self.population].score_noise
+        followed = min((arm[-1] for arm in self.plan.uncensored), default=1.0)
+        swing = repeats.most_swing * math.sqrt(self._alike) / max(followed, 1 / MOST_WEIGHT)
+        room = 2 * swing * self.usual_weight / self.plan.rows_each
+        return np.minimum(np.maximum(usual, room / FURTHEST), self._noise_for_rows)
+
+    @property
+    def most_predicted(self) -> float:
+        """The most that a patient's predictions may add up to from the mean, in the outcome's `reach`."""
+        return self.most_rows / 2 * float((self.score_noise / self._noise_for_rows).min())
+
+    @cached_property
+    def row_furthest(self) -> Floats:
+        """The most that a patient's scores could add if none cancelled."""
+        return FURTHEST * self._noise_for_rows
+
+    @cached_property
+    def _noise_for_rows(self) -> Floats:
         """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
         if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
             return self.noise

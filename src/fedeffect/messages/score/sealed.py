@@ -358,7 +358,7 @@ def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
         denominators = np.minimum(denominators, DETAIL * measure.rows_noise)
         denominators = np.maximum(denominators, measure.most_members / FURTHEST)
-        numerators = np.maximum(measure.score_noise, measure.most_rows / (2 * FURTHEST))
+        numerators = np.maximum(measure.score_noise, measure.most_predicted / FURTHEST)
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
     if has_model:  # a denominator then counts rows, with no weights

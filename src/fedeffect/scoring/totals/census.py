@@ -75,7 +75,7 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
     sums: dict[str, ArrayLike] = {
         "patients": [_count(arm & block.first) for arm in arms],
         "further rows": _count(counted & ~block.first),
-        "doublings": _doublings(block.first),
+        "doublings": _doublings(floats(np.diff(np.flatnonzero(block.first), append=len(block.first)))),
         "subgroups": [_count(inside & arm) for inside in block.subgroups for arm in arms],
         "outcomes": [main.tolist(), *(_of_other(other, counted, at_risk, in_all) for other in block.others)],
         "rows by cluster": np.bincount(np.zeros(0, int) if block.clusters is None else block.clusters),
@@ -85,9 +85,18 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
     return {name: np.array(each, np.int64).ravel() for name, each in sums.items()}
 
 
-def _doublings(first: Mask) -> Floats:
-    rows = np.diff(np.flatnonzero(first), append=len(first))
-    return total(rounded(np.clip(rows[rows > 1] / census.ROW_DOUBLINGS[:, None] - 1, 0.0, 1.0)))
+def swing_sums(cohort: Cohort, kind: OutcomeType, mean: float) -> Floats:
+    def of_block(start: int, stop: int) -> Floats:
+        block = cohort.block(start, stop, ())
+        values = block.ending == np.uint8(Ending.EVENT) if kind == "survival" else block.outcome
+        by_arm = rounded(np.where(block.known, values - mean, 0.0)) * [~block.treated, block.treated]
+        return _doublings(total(np.abs(np.add.reduceat(by_arm, np.flatnonzero(block.first), 1)), 0) / ONE)
+
+    return total(list(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace)), 0) / ONE
+
+
+def _doublings(sizes: Floats) -> Floats:
+    return total(rounded(np.clip(sizes[sizes > 1] / census.ROW_DOUBLINGS[:, None] - 1, 0.0, 1.0)))
 
 
 def _count(rows: Mask) -> float:

@@ -45,12 +45,16 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> N
     if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
         away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
         share = np.minimum(
-            rows.share_within(measure.most_members), rows.room(away, np.full(2, measure.most_rows / 2))
+            rows.share_within(measure.most_members), rows.room(away, np.full(2, measure.most_predicted))
         )
         members = members * share
         weights *= share
     sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
-    weights = rows.held(weights, sizes, measure.score_furthest)
+    weights = rows.held(weights, sizes, measure.row_furthest)
+    if (measure.score_furthest < measure.row_furthest).any():
+        by_row = rows.of_own_arm(measure.score_furthest) / np.maximum(np.abs(outcome.residual), 1.0)
+        weights = np.minimum(weights, by_row)
+        weights *= np.minimum(rows.room(weights * outcome.residual, measure.score_furthest), 1.0)
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
     sums = {"means": ratio_sums(rows, own, (members, outcome.means))}

@@ -152,7 +152,7 @@ class WeightedRows:
             sizes = np.bincount(self._patient_in_arm, sizes)[self._patient_in_arm].astype(
                 np.float64, copy=False
             )
-        return self.of_own_arm(furthest) / np.maximum(sizes, 1 / ONE)
+        return self.of_own_arm(furthest) / np.maximum(np.abs(sizes), 1 / ONE)
 
     def held(self, values: Floats, sizes: Floats, furthest: Floats) -> Floats:
         """The values, lowered in proportion where there is too little `room` for their sizes."""
