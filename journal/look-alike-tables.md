@@ -47,3 +47,8 @@ No test of them has more power. Its false alarms were set at 1 in 1,000, for a s
 
 So no change to the combiner finds the two tests' cases, which are 300 copied and half of 8,000. That takes more sums or less noise, which tell more of each patient, and was not tried.
 Copies of about 1,000 and overlaps of 80% could be found, at the price of more false alarms than now, each of which widens a sound interval. That was left too.
+
+## Copies that are found
+
+P11 is mostly noise. With none, two or three copies of a table raise the standard error by 2% to 4%. With the default noise, the ratio ran from 0.93 to 1.11 in 48 studies, and averaged 1.02.
+A study with no copies varies from 0.95 to 1.06 of its own mean between draws. Leaving copies out of the models would remove only the first part, so it was not tried.
