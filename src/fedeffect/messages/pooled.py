@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import numpy as np
+from msgspec import structs
 
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
@@ -72,7 +73,13 @@ class PooledScore:
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""
         control, treated = summary.arrays["arms"].tolist()
-        return self.plan.for_site((control, treated)) if control and treated else None
+        return self.plan_for_site((control, treated)) if control and treated else None
+
+    def plan_for_site(self, rows: tuple[float, float]) -> ScorePlan:
+        plan = self.plan.for_site(rows)
+        return (
+            structs.replace(plan, features=(self.features.own, *plan.features[1:])) if self.features else plan
+        )
 
     def own_total(self, site: str, summary: Message, plan: ScorePlan) -> Total:
         min_cell, noise_scale = summary.arrays["own_protection"].tolist()
@@ -125,7 +132,7 @@ def open_shapes(request: Message, site: str) -> layout.Shapes:
     return {
         "rows": ("int64", (1,)),
         "arms": ("int64", (2,)),
-        "own": ("int64", (score_layout(PooledScore.read(request).plan.for_site((1.0, 1.0))).size,)),
+        "own": ("int64", (score_layout(PooledScore.read(request).plan_for_site((1.0, 1.0))).size,)),
         "traits": ("int64", (traits_layout(1).size,)),
         "own_protection": ("float64", (2,)),
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it

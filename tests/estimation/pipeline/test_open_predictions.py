@@ -4,7 +4,7 @@ import numpy as np
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import covers, known, on_some_draws, run
+from tests.estimation.pipeline.wards import covers, on_some_draws, run
 
 
 def coverage(finished, profiles, effect, site=None):
@@ -15,7 +15,6 @@ def coverage(finished, profiles, effect, site=None):
     return float(np.mean([interval is None or covers(interval, truth) for interval, truth in found]))
 
 
-@known("W22: a site's own pattern is followed only along straight lines")
 def test_a_sites_profiles_follow_a_bend_that_is_its_own():
     def bend(columns):
         return 0.5 * (columns["age"] ** 2 - 1)

@@ -34,6 +34,7 @@ _PROBES_LENGTH = 0.05
 """Each kind's share of the vector's squared length. A larger share has less noise."""
 _MOST, _MOST_LEADING = 160, 48
 _LEAST_BENDS, _MOST_BENDS = 3, 32
+_HIGHEST_AT_SITE, _MOST_WITH_BENDS = 6, 24  # an order, and a count of features
 _LEAST_PRODUCTS = 12
 _HIGHEST_IN_PAIR, _HIGHEST_IN_TRIPLE = 14, 3  # orders
 _IN_TRIPLES = 6  # leading traits
@@ -72,12 +73,16 @@ class EffectFeatures:
         for trait in traits:
             plain += [Feature("plain", (trait,), (shape,)) for shape in (*trait.plain, trait.blank)]
         self.plain = min(len(plain), _MOST_LEADING)
-        """How many of the leading plain features have further sums, for variances and for single sites."""
+        """How many of the leading plain features have further sums, for variances."""
 
         room = min(12 + math.isqrt(int(rows)) // 2 + math.comb(len(traits), 2), _MOST - len(plain))
         numbers = [trait for trait in traits if isinstance(trait, NumberTrait)]
         each = min(max(room * 2 // 5 // max(len(numbers), 1), _LEAST_BENDS), _MOST_BENDS)
         bends = [Feature("bend", (trait,), (shape,)) for trait in numbers for shape in trait.bends(each)]
+        bends.sort(key=lambda bend: bend.order)
+        own = len(plain) + sum(bend.order <= _HIGHEST_AT_SITE for bend in bends)
+        self.own = min(own, max(self.plain, _MOST_WITH_BENDS))
+        """How many of the leading features have sums for single sites."""
         products = _products(traits, max(room - len(bends), _LEAST_PRODUCTS))
         if is_lean:
             products = (each for each in products if all(trait.column for trait in each.traits))

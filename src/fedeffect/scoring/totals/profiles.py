@@ -76,7 +76,7 @@ def profile_sums(
             scores = errors + its_members * effects[chunk]
             if each.is_own:
                 departures = scores - its_members * fitted.expected[chunk]
-                yield {"own pull": _times(plain, floats([departures / furthest]))}
+                yield {"own pull": _times(values[: features.own], floats([departures / furthest]))}
                 continue
             leverages = its_rows.by_patient(_scaled(plain, errors / _leverage_unit(plan)))
             yield {
