@@ -8,6 +8,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
+from tests.pooled.hospitals import Hospitals, width
 
 STUDY = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": ["age"]}
 
@@ -88,3 +89,25 @@ def test_an_arm_of_one_cluster_is_refused():
 def test_a_cluster_that_cannot_be_used_is_refused(changes, cause):
     with pytest.raises(StudyError, match=cause):
         parse_study(STUDY | changes)
+
+
+def homes_that_differ_in_mortality(seed, spread, deaths=0.4, by_home=True):
+    rng, rows = np.random.default_rng(seed), 12_000
+    home = np.arange(rows) % 100
+    fracture = rng.exponential(3000, rows)
+    death = rng.exponential(365 / deaths / rng.lognormal(0, spread, 100)[home])
+    treated = (rng.random(rows) < 0.5)[home if by_home else slice(None)]
+    columns = {"age": rng.normal(80, 6, rows), "home": home, "treated": treated, "died": death < fracture}
+    columns |= {"fracture": fracture < death, "days": np.minimum(fracture, death)}
+    study = {"treatment": "treated", "outcome": "fracture", "outcome_type": "survival", "covariates": ["age"]}
+    study |= {"cluster": "home", "follow_up": {"time": "days", "horizon": 365, "competing": "died"}}
+    days = np.minimum(columns["days"], 365)
+    control, on_drug = ((days - days[arm].mean()) * arm / arm.sum() for arm in (~treated, treated))
+    pooled = 3.92 * np.linalg.norm(np.bincount(home, on_drug - control))
+    return width(Hospitals({"only": columns}).run(study).estimate.survival.restricted_mean) / pooled
+
+
+@pytest.mark.parametrize("spread", [0.0, 0.5])
+def test_deaths_that_go_together_in_a_cluster_widen_the_restricted_mean(spread):
+    """The case clustered_deaths_count_as_independent. Widths are over those from the pooled rows."""
+    assert 0.85 < np.mean([homes_that_differ_in_mortality(seed, spread) for seed in range(4)]) < 1.5

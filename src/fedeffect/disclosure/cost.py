@@ -218,6 +218,7 @@ class _Reading:
         return (
             self._told(f"means {name}", weight * (1.0 if measure.outcome else self._step), sealed.NUMERATORS)
             + self._told(f"rates {name}", weight, sealed.NUMERATORS)
+            + self._told(f"leaving {name}", weight, sealed.NUMERATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EVENTS)
             + self._told(f"events {name}", self._plan.rows_each)
             + self._told(f"lateness {name}", self._plan.rows_each)
@@ -234,6 +235,7 @@ class _Reading:
             means
             + self._told(f"sizes {name}", weight, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
+            + self._told(f"leaving {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
         )
 

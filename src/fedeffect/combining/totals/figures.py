@@ -9,11 +9,11 @@ import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import with_borrowed_course
-from fedeffect.combining.totals.hazards import Course, with_counted_competing
+from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
 from fedeffect.combining.totals.normalising import Normalising
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
-from fedeffect.exact.maths import floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.messages.score.sealed import COMPETING, DENOMINATORS, EVENTS, NUMERATORS
@@ -120,8 +120,17 @@ class Pooled:
         if self.plan.has_competing and measure.is_headline and (competing := self.part("competing 0.0")):
             intervals = with_counted_competing(intervals, competing, np.diff(measure.edges))
         course = Course.of(floats(measure.edges), rates, intervals, measure.scale)
+        course = replace(course, shared_competing=self._shared_competing)
         late = self.part(f"late {measure.name}")
         return course.with_late_weights(parts[0], late, floats(self.plan.uncensored)) if late else course
+
+    @cached_property
+    def _shared_competing(self) -> Floats | float:
+        headline = self.plan.headline
+        known = replace(self._expectations(headline), centre=headline.usual_rate, is_rate=True)
+        parts = added(self.batches, "rates 0.0", "leaving 0.0")
+        events, either = (two_arms(each, known) for each in parts) if parts else (None, None)
+        return shared_competing(events, either) if events and either else 0.0
 
     def of_endings(self, part: Noisy) -> Noisy:
         """An interval or timing part. With no competing event in the study, that row holds only noise."""

@@ -50,6 +50,8 @@ class Course:
     exposed_noise: Floats
     heaviness: Floats | float = 1.0
     """What an event weighs in each interval, over what it does at the start."""
+    shared_competing: Floats | float = 0.0
+    """The covariance of the arms' log competing hazards, from rows that share a cluster or a patient."""
 
     @classmethod
     def of(cls, edges: Floats, rates: TwoArms, intervals: Noisy, scale: Floats) -> "Course":
@@ -324,6 +326,9 @@ class Course:
         # However sure a patient is to leave, it is chance that decides by which kind of event.
         apart = before * (of_event - of_competing) / self.exposed
         sampling += self._sampling(apart * np.sqrt(self.competing / self.exposed))
+        by_hazard = self.competing * (1 - self._leaving) * self.exposed / self.time_at_risk
+        moves = dot(before * (of_competing - forgone) / self.exposed, by_hazard)
+        sampling += moves[:, None] * moves * self.shared_competing
         noise = self._noise(slopes)
         noise = noise + dot(squares, np.square(self.competing / self.exposed) * self.exposed_noise)
         noise = noise + dot(squares, self.competing_noise)
@@ -378,6 +383,21 @@ def with_counted_competing(intervals: Noisy, counted: Noisy, lengths: Floats) ->
     values[sealed.COMPETING] = shared * is_shown
     variances[sealed.COMPETING] = doubt
     return replace(intervals, values=values, variances=variances)
+
+
+def shared_competing(events: TwoArms, either: TwoArms) -> Floats:
+    """`Course.shared_competing`, from the rates of the event and of either kind of event.
+
+    It is what the latter's covariance has beyond that of as many events of the first kind.
+    """
+    own, both = (np.maximum(each.values, np.sqrt(np.diag(each.covariance))) for each in (events, either))
+    excess = either.sampling - events.sampling - np.diag(np.diag(events.sampling) * (both / own - 1))
+    deviations = np.sqrt(np.maximum(np.diag(excess), 0.0))
+    most = deviations[:, None] * deviations
+    competing = np.maximum(both - own, np.sqrt(np.diag(either.covariance)))
+    by_chance = 2 / either.arm_degrees * np.square(np.diag(either.covariance))
+    scales = np.sqrt(np.maximum(1 - by_chance / (np.square(np.diag(most)) + 1e-300), 0.0)) / competing
+    return floats(np.clip(excess, -most, most) * scales[:, None] * scales)
 
 
 def _shares_by_edge(steps: Floats) -> Floats:

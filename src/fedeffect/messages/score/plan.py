@@ -263,6 +263,13 @@ class Measure:
         return self.has_hazards and self.population == 0 and not self.plan.is_own
 
     @property
+    def has_shared_endings(self) -> bool:
+        """Whether its sums show how far competing events go together, in a cluster or a patient's rows."""
+        plan = self.plan
+        is_grouped = plan.rows_in_cluster > 0 or plan.rows_each > 1
+        return is_grouped and plan.has_competing and self.is_headline and self.has_late_weights
+
+    @property
     def usual_rate(self) -> float:
         """That on which events are centred. A higher one would let a survivor move their sum too far."""
         return min(max(self.what.rate, 0.0), 1.0)

@@ -64,6 +64,7 @@ _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
 DETAIL = 1.5
 """A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
+_FOR_VARIANCE_ALONE = np.where(np.arange(RATIO_SIZE) < PRODUCTS.start, 3.0, 1.0)
 _COMMON = math.sqrt(0.5)
 """Of the least noise on a sum that a patient moves as she does many others, this much is one draw for all."""
 _STEPS_IN_NOISE, _FEWEST_STEPS_IN_NOISE = 10, 4  # bits
@@ -213,6 +214,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.whom.is_normalised and not measure.outcome:  # each arm's weights, and its centred predictions
         of_scores = _ratio_noise(measure, has_model=True)[NUMERATORS]
         yield part(f"sizes {measure.name}", 2 * floats([measure.rows_noise, of_scores]), needs)
+    if measure.has_shared_endings:  # the rate of either kind of event
+        yield part(f"leaving {measure.name}", _ratio_noise(measure) * _FOR_VARIANCE_ALONE, needs)
     if measure.is_restated:
         yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.noise.max() / 2))
         return

@@ -113,6 +113,9 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
         "endings": np.array(by_cell, np.int64).ravel(),
         "events": crude_sum(measure.plan, rows, follow_up.ending == np.uint8(Ending.EVENT)),
     }
+    if measure.has_shared_endings:
+        events[ended] = final
+        sums["leaving"] = ratio_sums(rows, (time_at_risk, events, rows.weights))
     if measure.has_late_weights:
         further = retention.table[_EDGES.searchsorted(LATE) - 1].take(retention.columns)
         weights = rows.weights * np.minimum(further, retention.most)

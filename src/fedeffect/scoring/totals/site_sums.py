@@ -276,7 +276,8 @@ def _parts(
 ) -> dict[str, Floats]:
     parts = shared_parts(plan, sums["shared"]) if "shared" in sums else {}
     for measure in plan.measures():
-        for kind, centre in (("means", measure.what.mean), ("effects", 0.0), ("rates", measure.usual_rate)):
+        rate = measure.usual_rate
+        for kind, centre in (("means", measure.what.mean), ("rates", rate), ("leaving", rate)):
             name = f"{kind} {measure.name}"
             if name in sums:
                 parts[name] = ratio_part(sums[name], centre, measure, limits)
