@@ -102,11 +102,14 @@ def with_a_replaced_site(others, scale, seed):
 def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
     draws = [with_a_replaced_site(others, scale, seed) for seed in range(4)]
     assert np.sum([covered for _, _, covered in draws], axis=0).min() >= 3
-    found, truth, _ = draws[0]
     if scale != "difference" or others == VARIED:  # sites of one risk cannot show the scale
-        assert found.effect.estimate == pytest.approx(truth, abs=0.003)
-        assert found.subgroups["men"].estimate == pytest.approx(truth, abs=0.005)
-        assert found.modifiers["male"][1].effect.estimate == pytest.approx(truth, abs=0.005)
+        are_near = [
+            found.effect.estimate == pytest.approx(truth, abs=0.003)
+            and found.subgroups["men"].estimate == pytest.approx(truth, abs=0.005)
+            and found.modifiers["male"][1].effect.estimate == pytest.approx(truth, abs=0.005)
+            for found, truth, _ in draws
+        ]
+        assert sum(are_near) >= 3
 
 
 def test_a_replaced_site_keeps_a_risk_that_is_seven_times_the_others():
