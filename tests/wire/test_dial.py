@@ -296,6 +296,15 @@ async def test_a_site_that_leaves_takes_its_waiting_calls_along(dial):
     assert await asyncio.wait_for(waiting, 30) == b"whole"
 
 
+async def test_a_caller_that_leaves_a_slow_disk_passes_over_a_link_that_it_is_told_is_narrow(dial):
+    async def warns(request):
+        return web.Response(headers={api.SLOW_HEADER: "disk", api.NARROW_HEADER: "c1"})
+
+    dialler = await dial(warns, says_it_is_narrow, sound)
+    await dialler.fetch(routes.BUNDLE, study="s")
+    assert dialler._preferred == 2
+
+
 async def test_a_narrow_link_is_tried_last_and_a_slow_disk_before_it(dial):
     dialler = await dial(sound, says_it_is_narrow, says_it_is_slow, sound)
     for endpoint in dialler._endpoints:

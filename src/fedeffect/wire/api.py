@@ -41,6 +41,8 @@ BEAT_S = (0.15, 11.0)
 """The bounds of that header: how many seconds a site should let a call take before it checks with a ping."""
 SLOW_HEADER = "Fedeffect-Slow"
 """Present if this coordinator is much slower than another. A caller should try the next one first."""
+NARROW_HEADER = "Fedeffect-Narrow"
+"""The names of the coordinators whose links are narrow, if any is. A caller should try those last."""
 REVISION_HEADER = "Fedeffect-Revision"
 """Present once the coordinators have changed. A caller that is behind should ask for the network."""
 MARK_HEADER = "Fedeffect-Mark"

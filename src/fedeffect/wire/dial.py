@@ -99,7 +99,7 @@ class Dialler:
         self._mark, self._marked_at = KeptMark(home), -math.inf
         self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s
-        self._preferred, self._left_at = 0, -math.inf
+        self._preferred, self._left_at = 0, dict[Endpoint, float]()
         self._usual_s = SECOND_OPINION_S[1]
         self._homing: asyncio.Task[None] | None = None
         self._lingering: set[_Race[Any]] = set()
@@ -286,6 +286,9 @@ class Dialler:
                 race.linger(self._lingering)
             else:
                 await race.stop()
+        for replica in self._network.coordinators:
+            if (other := self._opened[replica.url]) is not winner:
+                other.is_narrow = replica.name in winner.names_narrow
         if endpoints is self._endpoints:
             self._prefer(endpoints.index(winner), first)
         for endpoint in self._endpoints:
@@ -308,8 +311,9 @@ class Dialler:
         if winner != first:
             self._preferred = winner
         preferred, *others = self._in_order()
-        if winner == self._preferred and preferred.is_slow and others and now > self._left_at + BEAR_WITH_S:
-            self._preferred, self._left_at = self._endpoints.index(others[0]), now
+        may_leave = now > self._left_at.get(preferred, -math.inf) + BEAR_WITH_S
+        if winner == self._preferred and preferred.is_slow and others and may_leave:
+            self._preferred, self._left_at[preferred] = self._endpoints.index(others[0]), now
             preferred.forsake()
         if self._is_site and self._preferred and (self._homing is None or self._homing.done()):
             self._homing = asyncio.create_task(self._go_home())

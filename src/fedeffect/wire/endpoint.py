@@ -22,7 +22,7 @@ import msgspec
 from aiohttp.abc import AbstractStreamWriter
 
 from fedeffect.support.http import Redirected
-from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
+from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, NARROW_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
 from fedeffect.wire.routes import PING
 
 T = TypeVar("T")
@@ -86,6 +86,7 @@ class Endpoint:
         """The options that choose a request's connection: its TLS context, and any proxy."""
         self.answered_at = -math.inf
         self.is_slow = self.is_narrow = False
+        self.names_narrow: list[str] = []
         self.revision = 0
         self.cuts = 0
         """Pings that were never answered at all."""
@@ -113,6 +114,7 @@ class Endpoint:
                 self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
                 self.is_slow = SLOW_HEADER in response.headers
                 self.is_narrow = response.headers.get(SLOW_HEADER) == "link"
+                self.names_narrow = response.headers.get(NARROW_HEADER, "").split(",")
                 self.revision = int(response.headers.get(REVISION_HEADER, 0))
                 if mark := response.headers.get(MARK_HEADER):
                     self._session.headers[MARK_HEADER] = mark

@@ -146,6 +146,8 @@ class Authoriser:
         if self._gossip.name in self._gossip.lagging():
             is_narrow = self._gossip.name in self._gossip.health_monitor.narrow
             response.headers[api.SLOW_HEADER] = "link" if is_narrow else "disk"
+        if narrow := self._gossip.health_monitor.narrow:
+            response.headers[api.NARROW_HEADER] = ",".join(sorted(narrow))
         if revision := self._book.network.revision:
             response.headers[api.REVISION_HEADER] = str(revision)
         return response
