@@ -214,3 +214,18 @@ def test_a_slow_site_that_needs_a_new_plan_does_not_hold_a_study_past_wait_s(sim
         study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 100})
         await asyncio.sleep(110)
         assert (await net.analyst.status(study)).state == "published"
+
+
+def test_an_outage_of_every_site_does_not_skip_a_round_that_asks_only_some(simulated):
+    @simulated
+    async def _(net):
+        await net.start({f"s{n}": {"rows": 100 + n, "took_s": 1} for n in range(6)})
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.5, "wait_s": 0})
+        while (await net.analyst.status(study)).progress.step != "map":
+            await asyncio.sleep(0.05)
+        for site in net.sites.values():
+            site.stop()
+        await asyncio.sleep(20)
+        for site in net.sites.values():
+            site.start()
+        assert (await net.analyst.until(study)).missed_planning == ()

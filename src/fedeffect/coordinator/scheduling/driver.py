@@ -305,7 +305,7 @@ class Driver:
         if active.held_on and self._components.stages.opener.outdated_stopgaps(active):
             active.held_on = None
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
-        if verdict.action == "wait":
+        if verdict.action == "wait" or self._is_deserted(active, time):
             return partial(self._components.stages.end, active) if _is_stranded(active) else None
         stage, answers, presence = active.stage, active.answers_on(basis), self._components.presence
         may_replan = stage.round is not None and stage.round.final and not stage.replanned
@@ -325,6 +325,14 @@ class Driver:
         advance = self._advance(active, verdict.reason)
         is_last = verdict.reason or active.submitted.dry_run or (stage.round and stage.round.final)
         return advance if is_last else _given_a_place(active, advance)
+
+    def _is_deserted(self, active: ActiveStudy, time: float) -> bool:
+        """Whether a round that asks only some sites has no answer, and too few others are online."""
+        round, presence = active.stage.round, self._components.presence
+        if active.answers or not (round and round.asked and active.silent - self._withdrawn(active)):
+            return False
+        away = {site for site in active.participants if not presence.is_online(site, time)}
+        return not rounds.can_spare(active.rule, active.participants, {}, away | active.silent)
 
     def _advance(self, active: ActiveStudy, failure: str | None = None) -> Action:
         """The answers are fixed here, so they are exactly those that the rule was checked against."""
