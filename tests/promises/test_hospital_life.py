@@ -176,6 +176,10 @@ async def test_a_lost_machine_is_replaced_by_one_command_on_each_side_though_the
             await until(dialler, routes.COORDINATORS, lambda health: not (health.sick or health.warnings))
             network = await until(dialler, routes.NETWORK, lambda network: network.revision)
         await asyncio.sleep(5)
+        members = await command(
+            "network", "members", "--authority", fleet.path / "authority", "--home", operator.path
+        )
+        assert members.count(" removed ") == 1
         async with aiohttp.ClientSession() as session:
             url = network.coordinator(second.name).url + routes.PING.path
             assert (await session.get(url, ssl=old.client_context())).status == 403

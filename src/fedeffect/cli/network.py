@@ -123,10 +123,11 @@ def _record(authority: Authority, marks: set[str]) -> None:
 def members(authority: Path, home: Path | None, as_json: bool) -> None:
     """List every certificate issued, with its expiry and whether it has been revoked."""
     issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
+    listed = None
     if home is not None:
         with Client(home) as client:
             refused = _network_revocations(Authority(authority), home, client)
-            renewed = client.call(routes.RENEWED).expires
+            renewed, listed = client.call(routes.RENEWED).expires, client.call(routes.NETWORK)
         issued = [
             structs.replace(each, expires=max(each.expires, renewed.get(each.serial, 0))) for each in issued
         ]
@@ -140,6 +141,9 @@ def members(authority: Path, home: Path | None, as_json: bool) -> None:
     def standing(held: Credential) -> str:
         if is_revoked(held, revoked):
             return "revoked"
+        is_current = not listed or (held.identity.name in listed.by_name and listed.is_current(held))
+        if held.identity.role == "coordinator" and not is_current:
+            return "removed"
         if held.expires > time.time():
             return "valid"
         return "expired" if home or held.is_final else "unknown without --home"

@@ -12,7 +12,7 @@ from typing import Any
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, HeldStudy
 from fedeffect.site.access.coordinators import Coordinators
-from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.check import check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -196,6 +196,8 @@ def withdraw(home: Path) -> bool:
 def rejoin(home: Path) -> bool:
     """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told."""
     site = _site(home)
+    with suppress(PolicyError):  # an edit that no node has seen must bind whichever machine answers
+        BookStore(site).enter_policy()
     return _decide_in_step(site, BookStore(site).rejoin)
 
 

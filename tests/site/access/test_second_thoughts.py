@@ -171,3 +171,10 @@ async def test_a_standby_does_not_report_a_rejection_as_whole(tmp_path):
         result = await rejected(site, "s")
         assert result.exit_code == 1 and "cannot tell" in result.output
         assert site.script.log.rejected == {"s"}
+
+
+async def test_rejoining_on_a_stopped_machine_gives_the_network_its_edited_policy(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]\n')
+        assert await asyncio.to_thread(operator.rejoin, site.home.path)
+        assert site.script.log.standing("policy")
