@@ -37,7 +37,7 @@ def _in_fixed_orders(seats: Seats, size: int) -> dict[int, Seats]:
     """
     withheld = {}
     for seed in range(SEEDS):
-        order = ((seed + (1 + seed // _USUAL) * at) % _USUAL for at in range(_USUAL))
+        order = ((seed + (1, 3)[seed // _USUAL] * at) % _USUAL for at in range(_USUAL))
         withheld[seed] = tuple(seat for seat in order if seat in seats)[:size]
     return withheld
 
