@@ -332,11 +332,11 @@ def test_a_stated_zone_moves_no_column_of_midnights(tmp_path, folder, database, 
 def test_a_column_of_few_dates_goes_by_the_other_tables(tmp_path, folder, database):
     rows = with_midnights_in_utc(database.table(CONDITIONS), "Europe/Berlin")
     pq.write_table(rows, folder / f"{CONDITIONS}.parquet")
-    drugs = with_midnights_in_utc(database.table("drug_exposure")[:1], "Europe/Berlin")
+    drugs = with_midnights_in_utc(database.table("drug_exposure")[:4], "Europe/Berlin")
     versions = set()
-    for saved in (drugs, database.table("drug_exposure")[:1]):
+    for saved in (drugs, database.table("drug_exposure")[:4]):
         pq.write_table(saved, folder / "drug_exposure.parquet")
-        versions.add(cdm.compiled(folder, tmp_path, hospitals.STUDY).version)
+        versions.add(cdm.compiled(folder, tmp_path, cdm.study(follow_up={"horizon": 3000})).version)
     assert len(versions) == 1
 
 
