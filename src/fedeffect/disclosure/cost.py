@@ -21,6 +21,7 @@ from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import history_balance, sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.traits import cost_of_traits, traits_layout
+from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes
@@ -109,8 +110,15 @@ def charged(question: Question, cost: Cost) -> Cost:
     return raised if question.follow_up else replace(raised, outcome=cost.outcome, subgroup=cost.subgroup)
 
 
-def within_mu(cost: Cost) -> tuple[float, Cost]:
-    """The multiple of a summary's noise at which no fact costs more than mu squared, and its cost then."""
+def noise_and_cost(request: Message, summary: Message, *, seals: bool) -> tuple[float, Cost]:
+    """The multiple of the usual noise that a Score summary has, and its cost then. Both are public.
+
+    A policy from before sealing allowed mu for the whole summary, so without it no fact may cost more.
+    """
+    asked = PooledScore.read(request)
+    if seals:
+        return 1.0, cost_of(asked, summary, asked.layout)
+    cost = cost_of(asked, summary, unsealed_layout(request, summary))
     dearest = max(cost.outcome + cost.subgroup, cost.member)
     excess = max((dearest - PLANNING.outcome) / (1 - PLANNING.outcome), 1.0)
     return math.sqrt(excess), cost * (1 / excess) + PLANNING * (1 - 1 / excess)

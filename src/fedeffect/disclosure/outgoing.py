@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from fedeffect.disclosure.cost import DRY_RUN, cost_of, within_mu
+from fedeffect.disclosure.cost import DRY_RUN, noise_and_cost
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.protect import Protected, protect
@@ -13,7 +13,6 @@ from fedeffect.disclosure.sums import protected, protection_of
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages import sealed, summaries
 from fedeffect.messages.layout import require
-from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import encoded, essence, header_of
 
@@ -25,12 +24,11 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
     if layout is None:
         return protect(request, site, draft.summary, limits)
     cost = DRY_RUN if header.dry_run else None
-    if header.step == "score" and limits.seals:
-        cost = cost_of(PooledScore.read(request), draft.summary, layout)
-    elif header.step == "score":  # a policy from before sealing allowed mu for the whole summary
-        layout = summaries.unsealed_layout(request, draft.summary)
-        further, cost = within_mu(cost_of(PooledScore.read(request), draft.summary, layout))
-        limits = structs.replace(limits, further_noise=further)
+    if header.step == "score":
+        further, cost = noise_and_cost(request, draft.summary, seals=limits.seals)
+        if not limits.seals:
+            layout = summaries.unsealed_layout(request, draft.summary)
+            limits = structs.replace(limits, further_noise=further)
     sent = replace(protect(request, site, draft.summary, limits), cost=cost)
     exact = draft.sums
     require(exact is not None and exact.shape == (layout.size,), "it lacks the sums that the round asks for")

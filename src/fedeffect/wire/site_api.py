@@ -187,14 +187,18 @@ def unzipped(carried: bytes | None) -> bytes | None:
     return request if stream.eof else None
 
 
+COSTS_AT_ONCE = 8  # a judgement: a coordinator reads each one's request and summary
+
+
 class Enquiry(Wire, frozen=True):
     """Asks for the site's own answers to the study `since` and all later ones, or to every study.
 
-    `policy` is as in a registration.
+    `policy` is as in a registration. With `costs_of`, it asks for those studies alone, each with its `cost`.
     """
 
     since: Name | None = None
     policy: SealedPolicy | msgspec.UnsetType | None = msgspec.UNSET
+    costs_of: Annotated[tuple[Name, ...], Meta(max_length=COSTS_AT_ONCE)] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ReceivedAnswer(Wire, frozen=True):
@@ -208,13 +212,17 @@ class ReceivedAnswer(Wire, frozen=True):
 
 
 class AnsweredStudy(Wire, frozen=True):
-    """A study that the site's patients decided an answer to, with all that its privacy budget counts."""
+    """A study that the site's patients decided an answer to, with all that its privacy budget counts.
+
+    `cost` is what each kind of fact cost in an estimate, if that was asked for and can be worked out.
+    """
 
     study: str
     analyst: str
     definition: dict[str, Any]
     submitted: float
     answer: Literal["estimate", "dry_run", "refusal"]
+    cost: dict[str, Annotated[float, Meta(ge=0)]] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Received(Wire, frozen=True):

@@ -4,16 +4,25 @@ A list of every round's answers is kept for good.
 """
 
 import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
 from itertools import pairwise
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from fedeffect.coordinator.scheduling.rounds import standing_answers
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
-from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
+from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache, Turn
+from fedeffect.coordinator.state.packs import read_packed
 from fedeffect.coordinator.state.records import Answer, Round
-from fedeffect.ledger import View
+from fedeffect.disclosure.cost import noise_and_cost
+from fedeffect.exact.message import Message
+from fedeffect.ledger import Ledger, MissingFile, View
+from fedeffect.messages.methods import METHOD
+from fedeffect.messages.request import header_of
+from fedeffect.messages.sealed import is_sealed
 from fedeffect.wire import site_api
 
 PAGE = 200  # studies in one reply, by judgement
@@ -33,14 +42,46 @@ async def received_from(ledger_cache: LedgerCache, site: str, since: str | None)
     view = await ledger_cache.sync()
     first = FIRST
     if since and (value := view.get(records.STUDIES + since)):
-        first = records.decode_submitted(value).place, since[:-1]  # just before it
+        first = _just_before(since, value)
     lines = ledger_cache.beyond(first, PAGE + 1)
-    found = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
+    sent = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
+    found = [[answer for _, answer in each] for each in sent]
     answers = tuple(answer for each in found for answer in each)
     studies = tuple(filter(None, (_answered(view, each) for each in found)))
     return site_api.Received(
         answers=answers, studies=studies, next=lines[PAGE].id if len(lines) > PAGE else None
     )
+
+
+async def with_costs(
+    ledger: Ledger, ledger_cache: LedgerCache, site: str, studies: Iterable[str]
+) -> site_api.Received:
+    """These studies, each with what the site's last Score summary cost its privacy budget."""
+    view, found = await ledger_cache.sync(), []
+    for study in studies:
+        if (value := view.get(records.STUDIES + study)) is None:
+            continue
+        (line,) = ledger_cache.beyond(_just_before(study, value), 1)
+        sent = await _in_study(ledger_cache, view, site, line)
+        scores = [(round, each.summary) for round, each in sent if each.summary and round.step == "score"]
+        if scores and (answered := _answered(view, [each for _, each in sent])):
+            round, summary = scores[-1]
+            packs = {pack for stage in records.stages_of(view, study) for pack in stage.packs}
+            with suppress(MissingFile, ValueError, LookupError):  # as for a request of an earlier protocol
+                files = await ledger.read_file(round.request), await read_packed(ledger, packs, summary)
+                found.append(replace(answered, cost=await asyncio.to_thread(_cost, *files)))
+    return site_api.Received(studies=tuple(found))
+
+
+def _cost(request: bytes, summary: bytes) -> dict[str, float]:
+    asked, sent = Message.decode(request), Message.decode(summary)
+    if header_of(asked).method != METHOD:
+        raise ValueError("its sums had another layout")
+    return asdict(noise_and_cost(asked, sent, seals=is_sealed(sent))[1])
+
+
+def _just_before(study: str, submitted: bytes) -> Turn:
+    return records.decode_submitted(submitted).place, study[:-1]
 
 
 def _answered(view: View, answers: list[site_api.ReceivedAnswer]) -> site_api.AnsweredStudy | None:
@@ -64,7 +105,7 @@ def _answered(view: View, answers: list[site_api.ReceivedAnswer]) -> site_api.An
 
 async def _in_study(
     ledger_cache: LedgerCache, view: View, site: str, line: ArchiveEntry
-) -> list[site_api.ReceivedAnswer]:
+) -> list[tuple[Round, site_api.ReceivedAnswer]]:
     found: list[tuple[Round, Answer | None]] = []
     stages = [stage.working for stage in records.stages_of(view, line.id)]
     carried: set[tuple[int, str | None]] = set()  # rounds, and the earlier answers that they opened with
@@ -79,16 +120,19 @@ async def _in_study(
             found.append((opening.round, participant.answer if participant else None))
     if (active := await ledger_cache.current(line.id)) and active.stage.round:
         found.append((active.stage.round, active.answers.get(site)))
-    sent: dict[tuple[int, str | None], site_api.ReceivedAnswer] = {}
+    sent: dict[tuple[int, str | None], tuple[Round, site_api.ReceivedAnswer]] = {}
     for round, answer in found:
         if answer is None or (round.number, answer.summary) in carried:
             continue
         if answer.summary or answer.pin:  # any other may be the coordinators' own stand-in
-            sent[round.number, answer.summary] = site_api.ReceivedAnswer(
-                study=line.id,
-                round=round.number,
-                analyst=line.owner,
-                summary=answer.summary,
-                note=answer.refusal.reason if answer.refusal else round.step,
+            sent[round.number, answer.summary] = (
+                round,
+                site_api.ReceivedAnswer(
+                    study=line.id,
+                    round=round.number,
+                    analyst=line.owner,
+                    summary=answer.summary,
+                    note=answer.refusal.reason if answer.refusal else round.step,
+                ),
             )
     return list(sent.values())

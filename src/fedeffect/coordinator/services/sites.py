@@ -153,6 +153,8 @@ class SiteService:
         with self._components.presence.attending(site, now()):
             if enquiry.policy:
                 await self.decisions.keep_policy(site, enquiry.policy)
+            if studies := enquiry.costs_of:
+                return await receipts.with_costs(self._components.ledger, self._ledger_cache, site, studies)
             return await receipts.received_from(self._ledger_cache, site, enquiry.since)
 
     async def request(self, site: str, round: RoundKey) -> str:

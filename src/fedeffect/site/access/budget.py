@@ -140,11 +140,13 @@ class Budget:
             self._database.change("UPDATE accounted_until SET at = ?", last_sent)
 
     def recover(self, studies: Iterable[site_api.AnsweredStudy], policy: Policy) -> None:
-        """Charges each recent study that this record has not seen, at the most that it could have cost."""
+        """Charges each recent study that this record has not seen: at the most, unless its cost is told."""
         for each in self.uncharged(studies):
             question = msgspec.convert(each.definition, Study).question()
             asked: Asked = _expected(question, policy, each.answer == "dry_run")
-            if each.answer == "refusal":
+            if each.cost:
+                asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
+            elif each.answer == "refusal":
                 asked = _of_a_refusal(question, policy)
             key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
             self._enter(key, each.analyst, asked, each.submitted)

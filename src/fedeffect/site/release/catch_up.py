@@ -8,6 +8,8 @@ before which nothing is missing. The note names the log's last line then, so it 
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate
@@ -41,13 +43,22 @@ class LogCatchUp:
         breaks, missing = self._breaks, 0
         since = await asyncio.to_thread(self._whole_before)
         while True:
-            received = await ask(site_api.Enquiry(since=since))
+            received = await self._with_costs(await ask(site_api.Enquiry(since=since)), ask)
             missing += await asyncio.to_thread(self._gate.account_for, received, policy)
             if (since := received.next) is None:
                 break
         if breaks == self._breaks:
             self.done.set()
         return missing
+
+    async def _with_costs(self, received: site_api.Received, ask: Ask) -> site_api.Received:
+        """Costs take a coordinator some work, so it is asked only for those that the budget lacks."""
+        lacking = await asyncio.to_thread(self._gate.uncharged_estimates, received)
+        studies = {each.study: each for each in received.studies}
+        for at in range(0, len(lacking), site_api.COSTS_AT_ONCE):
+            told = await ask(site_api.Enquiry(costs_of=tuple(lacking[at : at + site_api.COSTS_AT_ONCE])))
+            studies |= {each.study: each for each in told.studies}
+        return replace(received, studies=tuple(studies.values()))
 
     def note_progress(self) -> None:
         if (horizon := self._horizon) not in (None, self._noted):

@@ -156,6 +156,9 @@ class Gate:
             return False
         return envelope.policy in (None, policy)
 
+    def uncharged_estimates(self, received: site_api.Received) -> list[str]:
+        return [each.study for each in self._budget.uncharged(received.studies) if each.answer == "estimate"]
+
     def account_for(self, received: site_api.Received, policy: Policy) -> int:
         """Charge and log those of the site's earlier answers that its record has lost, and count them."""
         self._budget.recover(received.studies, policy)
