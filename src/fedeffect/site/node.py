@@ -219,6 +219,7 @@ class SiteNode:
             self._catch_up.heard(work.horizon)
         self._take(work, asked_at)
         await self._look_for_decisions()
+        self._worker.waiting_to_seal.intersection_update(self._open_studies)
         await self._worker.note_waits_to_seal()
         self._worker.stirred.set()
 

@@ -132,6 +132,18 @@ async def test_a_study_that_waits_until_the_site_may_seal_is_named(tmp_path):
         assert "small" in said and "seal" in said
 
 
+async def test_it_is_named_between_two_rounds_too_and_no_longer_once_it_has_ended(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start(WAITS_TO_SEAL)
+        site.script.post("small", first_step(question()))
+        await until(lambda: operator.waiting_to_seal(site.home.path))
+        site.script.tasks, polls = [], len(site.script.sent("poll"))
+        await until(lambda: len(site.script.sent("poll")) > polls + 2)
+        assert operator.waiting_to_seal(site.home.path) == ["small"]
+        site.script.finished.add("small")
+        await until(lambda: not operator.waiting_to_seal(site.home.path))
+
+
 async def test_an_acceptance_on_a_stopped_standby_ends_the_one_that_it_had_not_seen(tmp_path, monkeypatch):
     monkeypatch.setattr(operator.Coordinators, "_fault", lambda *_: None)
     async with Hospital(tmp_path) as site:

@@ -77,7 +77,9 @@ class Worker:
         self._kills = Kills(self.home.in_hand_file)
         self._coordinators = Coordinators(self.home)
         self._objection: str | None = None
-        self._waits_to_seal: str | None = None
+        self.waiting_to_seal: set[str] = set()
+        """Studies, and not tasks: the fitting rounds go on without the site, which has no task between two."""
+        self._noted: str | None = None
         self._noting = asyncio.Lock()
 
     async def run(self) -> None:
@@ -105,11 +107,11 @@ class Worker:
     async def note_waits_to_seal(self) -> None:
         """For `site held`, which is another process."""
         async with self._noting:
-            studies = "\n".join(job.task.study for job in self.scheduler.in_state("waits_to_seal"))
-            if studies != self._waits_to_seal:
+            studies = "\n".join(sorted(self.waiting_to_seal))
+            if studies != self._noted:
                 with suppress(OSError):
                     await asyncio.to_thread(write_file, self.home.waits_to_seal_file, studies.encode())
-                    self._waits_to_seal = studies
+                    self._noted = studies
 
     async def _next_job(self) -> Job:
         while not (await self.may_answer.wait() and self.scheduler.jobs and (job := self._take())):
@@ -135,6 +137,7 @@ class Worker:
             if envelope:
                 self.scheduler.got_through(job)
                 job.state = "sending"
+                self.waiting_to_seal.discard(job.task.study)
                 await self._deliver(job, envelope)
         finally:
             self._unsent.release()
@@ -151,10 +154,12 @@ class Worker:
         except Held:
             self.scheduler.got_through(job)
             job.state = "held"
+            self.waiting_to_seal.discard(job.task.study)
             self.events.log("held", **names, analyst=job.task.owner)
         except _WaitsToSeal:
             self.scheduler.got_through(job)
             job.state = "waits_to_seal"
+            self.waiting_to_seal.add(job.task.study)
             await self.note_waits_to_seal()
             self.events.log("waits_to_seal", **names, cause=self._objection)
         except PinLost:
