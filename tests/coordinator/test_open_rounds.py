@@ -22,7 +22,6 @@ def test_a_site_with_bad_envelopes_is_not_said_to_have_declined(simulated):
         assert statuses(await net.analyst.result(study))["s3"] != "declined"
 
 
-@known("K18: a holder checks neither that the study is open nor that no member has withdrawn")
 def test_no_share_is_given_of_a_closed_studys_batch_once_a_member_has_gone(simulated, monkeypatch):
     asked, given, give = [], [], Opener._give
 

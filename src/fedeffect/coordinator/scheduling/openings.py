@@ -264,12 +264,22 @@ class Opener:
         scope, key_pair = ask.wanted.scope, self._seats.key_pair
         if key_pair is None or scope.era != self._ledger.era:
             raise Unavailable("it has no key for these envelopes")
-        fixed, _ = await self._fixed(scope)
+        (fixed, _), _ = await asyncio.gather(self._fixed(scope), self._check_consent(ask.wanted))
         try:
             return await self._compute.shares(ask.wanted, fixed, key_pair.private)
         except (Refused, MissingFile) as error:
             log.warning("shares refused", extra={"study": scope.study, "cause": str(error)})
             raise Unavailable(str(error)) from error
+
+    async def _check_consent(self, wanted: Wanted) -> None:
+        """A holder does not take the asker's word that the study is open, and its sites are still in it."""
+        study = wanted.scope.study
+        latest = records.last_stage(await self._ledger.view_of(f"{records.STAGES}{study}/"), study)
+        if latest and latest[1].closed:
+            raise Unavailable("the study has closed")
+        gone = self._roster.withdrawn.union(self._roster.rejecting(study))
+        if not gone.isdisjoint(member.label.site for member in wanted.members):
+            raise Unavailable("one of these sites has left the study")
 
     async def _fixed(self, scope: Scope) -> tuple[list[Batch], int]:
         """The scope's batches, and the number of the record that would add to them.
