@@ -11,7 +11,6 @@ from tests.sparse import network
 from tests.sparse.test_stage import make
 
 
-@known("K25: each tenth of the noise is rounded to whole patients by itself")
 def test_the_sparse_stages_counts_have_their_noise_under_a_lax_policy(tmp_path):
     limits = Limits(secret="s", mu=30)
     sources = network.sources_of(make(0, sizes=(500,))[0], tmp_path)

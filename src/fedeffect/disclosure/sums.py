@@ -4,9 +4,15 @@ import numpy as np
 
 from fedeffect.disclosure.decisions import drawn_margins
 from fedeffect.disclosure.noise import Noise
+from fedeffect.exact.maths import Floats
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sealed import Protection
 from fedeffect.messages.sums import ARMS, COUNT_UNIT, Layout, Vector
+
+
+def roundable(deviations: Floats) -> Floats:
+    """Any noise has at least half a step, since rounding would leave next to nothing of less."""
+    return np.where(deviations > 0, np.maximum(deviations, 0.5), 0.0)
 
 
 def protection_of(limits: Limits) -> Protection:
@@ -23,7 +29,7 @@ def protected(
     `context` names the request and the site. The same arguments give the same bytes.
     """
     protection = protection_of(limits)
-    deviations = layout.noise_steps * protection.noise_scale
+    deviations = roundable(layout.noise_steps * protection.noise_scale)
     noise = Noise(limits, context, deviations.tobytes(), exact.tobytes())
     noisy = exact + np.rint(layout.draws(noise.normal, layout.size) * deviations).astype(np.int64)
     margins = drawn_margins(noise, layout.counts, limits)

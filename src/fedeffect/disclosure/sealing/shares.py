@@ -11,6 +11,7 @@ from fedeffect.disclosure.sealing.batches import Batch, protection_for, repeats
 from fedeffect.disclosure.sealing.envelopes import Addressee, BadEnvelope, Scope
 from fedeffect.disclosure.sealing.masks import count_masks, masks, normal_draws
 from fedeffect.disclosure.sealing.probes import share_of_probe
+from fedeffect.disclosure.sums import roundable
 from fedeffect.exact.maths import Floats
 from fedeffect.messages import sealed
 from fedeffect.messages.sealed import SEEDS, Label
@@ -121,7 +122,7 @@ class _Holding:
     def _noise(self, hand: Hand, steps: Floats) -> Vector:
         """Each seed's is rounded by itself, so that the sum is the same however the seeds are grouped."""
         scale = self._protection.noise_scale
-        deviations = steps * (scale / math.sqrt(SEEDS))
+        deviations = roundable(steps * (scale / math.sqrt(SEEDS)))
         noise = np.zeros(len(steps))
         for number in hand:
             normal = normal_draws(self._keys((number,)), self._layout.noise_digest + struct.pack("<d", scale))
