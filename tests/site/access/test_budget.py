@@ -510,11 +510,11 @@ def test_a_stricter_mu_does_not_turn_the_budget_off():
     assert entered == Sums(question(), Cost(outcome=0.09))
 
 
-def test_a_large_cohort_is_charged_only_for_sums_that_could_be_aimed():
+def test_a_cheap_answer_is_charged_whether_or_not_it_could_be_aimed():
     ledger = Budget(database := Database(":memory:"))
     for key, changes in (("plain", {}), ("aimed", FOR_ONE)):
-        ledger.charge(key, "ann", question(**changes), Cost(outcome=0.2), Policy(), rows=10**6)
-    assert database.rows("SELECT key FROM spending") == [("aimed",)]
+        ledger.charge(key, "ann", question(**changes), Cost(outcome=0.2), Policy())
+    assert database.rows("SELECT key FROM spending ORDER BY key") == [("aimed",), ("plain",)]
 
 
 def repeats_answered(ledger, asked, times):

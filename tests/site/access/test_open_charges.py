@@ -42,7 +42,6 @@ async def test_fitting_rounds_that_are_aimed_at_one_patient_are_held(tmp_path):
         assert operator.held_studies(site.home.path)
 
 
-@known("K20: the plain sums of a cohort of 250,000 rows are not recorded")
 def test_large_cohorts_with_and_without_one_patient_are_held():
     rows, random = 260_000, np.random.default_rng(0)
     columns = {"patient_id": np.arange(rows), "n": np.arange(rows), "age": random.integers(18, 95, rows)}
@@ -52,7 +51,7 @@ def test_large_cohorts_with_and_without_one_patient_are_held():
     def is_held(seed):
         asked = question(cohort="n <> 17" if seed % 2 else None, seed=seed)
         held = ledger.would_overspend(str(seed), "ann", asked, table, policy, lambda: None)
-        ledger.charge(str(seed), "ann", asked, Cost(outcome=0.4), policy, rows)
+        ledger.charge(str(seed), "ann", asked, Cost(outcome=0.4), policy)
         return held
 
     assert any(map(is_held, range(40)))

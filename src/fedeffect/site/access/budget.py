@@ -13,7 +13,6 @@ from functools import lru_cache
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
-from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, Cost, charged, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST
@@ -32,10 +31,6 @@ from fedeffect.wire import site_api
 Aside = Callable[[], AbstractContextManager[None]]
 
 WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
-
-_LARGE_COHORT = 250_000
-"""Rows. Such a table takes long to read, so if the study's sampling noise also halves its cost, only its sums
-that could be aimed at a patient are recorded."""
 
 _POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
 """Judgements: the budgets that all analysts have together, the other analysts' latest entries that count,
@@ -88,15 +83,9 @@ class Budget:
         finally:
             self._reserved.remove(entry)
 
-    def charge(
-        self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy, rows: int = 0
-    ) -> None:
-        """Records an answer about a cohort of so many rows, once for each `key`. Dry runs are quick to
-        repeat, so they always count in full."""
-        is_large = (
-            rows >= _LARGE_COHORT and DRY_RUN.outcome < cost.outcome < expected_cost(question).outcome / 2
-        )
-        self._enter(key, analyst, replace(_sums(question, cost, policy), only_aimed=is_large))
+    def charge(self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy) -> None:
+        """Records an answer, once for each `key`."""
+        self._enter(key, analyst, _sums(question, cost, policy))
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
         """Charges what an answer cost before, if it has been given, once more for each `occasion`.

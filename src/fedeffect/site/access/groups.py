@@ -101,8 +101,6 @@ class Sums(Asked, frozen=True):
     """A summary's sums."""
 
     cost: Cost
-    only_aimed: bool = False
-    """Whether to leave out the sums of a stored column, which tell of a patient only by subtraction."""
     wider: str | None = None
     """`modelled_cohort`, where the question no longer shows it."""
     may_have_decoys: bool = False
@@ -120,12 +118,6 @@ class Sums(Asked, frozen=True):
         return self.wider or for_every_outcome(self.question).cohort
 
     def _sums(self) -> Iterator[_Sum]:
-        derived = formulas(self.question)
-        for each in self._all_sums():
-            if not (self.only_aimed and _is_plain(each.reader, derived)):
-                yield each
-
-    def _all_sums(self) -> Iterator[_Sum]:
         question, cost, cohort = self.question, self.cost, self._cohort
         parsed = partial(condition_of, question)
         treated = parsed(question.treatment)

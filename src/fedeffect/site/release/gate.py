@@ -28,7 +28,7 @@ from fedeffect.messages.cohort import concept_counts
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import question_of
 from fedeffect.messages.sealed import Label
-from fedeffect.messages.summaries import check_summary, cohort_rows, sealed_layout, summary_bytes
+from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
 from fedeffect.messages.sums import Layout
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget, is_charged, occasion_of, opened_in
@@ -180,9 +180,7 @@ class Gate:
         question = question_of(answer.request)
         self._charged_again(answer)
         if sent.cost and not Noise(answer.limits).is_off:
-            self._budget.charge(
-                answer.key, answer.task.owner, question, sent.cost, policy, cohort_rows(sent.summary)
-            )
+            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:
