@@ -13,13 +13,12 @@ from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import known, on_some_draws
+from tests.estimation.pipeline.wards import on_some_draws
 from tests.omop import hospitals
 from tests.omop import records as cdm
 from tests.omop.test_budget import DRUGS, hospital
 
 
-@known("K6: a set that is named only in `during` links main outcomes alone")
 def test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies(tmp_path):
     tables = hospitals.hospital(0, 100)[0].write(tmp_path / "cdm")
 

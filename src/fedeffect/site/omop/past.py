@@ -43,6 +43,11 @@ class _Past(NamedTuple):
     asked: Asked  # with its decoys
     names: dict[str, str]  # in this table
     marked: dict[Hashable, list[str]]
+    qualified: dict[
+        Hashable, list[str]
+    ]  # the outcomes' columns, by the marks of the set `during` which they count
+    most_events: int
+    """The most of those outcomes that any one patient has. That set moves no more of them for her."""
     readers: dict[str, list[Other]]  # the other outcomes that read each
     others: set[str]
     alike: dict[Hashable, Asked]  # the study with one other outcome, which stands for each in turn
@@ -83,7 +88,7 @@ class WithPastCohorts:
         self._shared = lru_cache(_SPANS_KEPT)(
             lambda past, *span: _shared_rows(self.keys(*span), self._keys(past))
         )
-        self._marks = _marks_of(cohort)
+        self._marks, self._settings = _marks_of(cohort), _settings_of(cohort)
         self._found: dict[bytes, StoredCohort | None] = {}
         self._times = {*map(columns.days_to, cohort.manifest.design.outcomes[1:])}
         self._outsiders: _Outsiders | None = None
@@ -100,7 +105,8 @@ class WithPastCohorts:
         if past is None:
             return
         akin = {name for mark in self._marks(column) for name in past.marked.get(mark, ())}
-        for name in sorted(akin & asked.columns.keys()):
+        set_alike = {name for mark in self._settings(column) for name in past.qualified.get(mark, ())} - akin
+        for name in sorted(akin.union(sorted(set_alike)[: past.most_events]) & asked.columns.keys()):
             if not past.readers[name]:
                 yield _renamed(past.asked, ChainMap({name: column}, past.names), past.others, [])
                 continue
@@ -158,15 +164,19 @@ class WithPastCohorts:
             {},
             defaultdict(list),
             defaultdict(list),
+            _most_events(cohort),
+            defaultdict(list),
             {other.text for other in others},
             {},
         )
-        marks = _marks_of(cohort)
+        marks, settings = _marks_of(cohort), _settings_of(cohort)
         flags = prior_flags(question).values()
         for name in dict.fromkeys([_PRESENT, *(name for _, name in uses(question)), *flags]):
             past.names[name] = f"past_{cohort.version[:16]}_{name}"
             for mark in marks(name):
                 past.marked[mark].append(name)
+            for mark in settings(name):
+                past.qualified[mark].append(name)
             if name in cohort.kinds or name == _PRESENT:
                 self.kinds[past.names[name]] = cohort.kinds.get(name, "number")
                 self._borrowed[past.names[name]] = cohort, name
@@ -281,6 +291,26 @@ def _marks_of(cohort: StoredCohort) -> Callable[[str], list[Hashable]]:
         return [(says, concept) for concept in concepts]
 
     return marks
+
+
+def _settings_of(cohort: StoredCohort) -> Callable[[str], list[Hashable]]:
+    """The same for the set `during` which an outcome counts."""
+    design = cohort.manifest.design
+    meanings, members = _meanings(design), cache(lambda name: cohort.members(name).tolist())
+
+    def marks(column: str) -> list[Hashable]:
+        says, name = meanings.get(column, ("", ""))
+        setting = design.concepts[name].during if says in ("event", "time") else None
+        return [(says, concept) for concept in members(setting)] if setting else []
+
+    return marks
+
+
+def _most_events(cohort: StoredCohort) -> int:
+    design = cohort.manifest.design
+    events = (cohort.events(name, 0, cohort.rows) for name in design.outcomes if design.concepts[name].during)
+    rows = np.concatenate([np.zeros(0, np.intp), *(each.rows for each in events if each)])
+    return int(np.bincount(rows).max(initial=1))
 
 
 def _meanings(design: Design) -> dict[str, tuple[str, str]]:
