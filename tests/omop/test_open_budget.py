@@ -13,7 +13,6 @@ from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import on_some_draws
 from tests.omop import hospitals
 from tests.omop import records as cdm
 from tests.omop.test_budget import DRUGS, hospital
@@ -33,7 +32,6 @@ def test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies(
     assert len([*linked]) > 0
 
 
-@on_some_draws("K5: saying whether a concept set has enough patients is not charged")
 def test_many_overlapping_sets_cannot_count_a_rare_concept_free_of_the_budget(tmp_path):
     """Each set has a threshold of its own, so the share of them that pass gives the count."""
     sets = {f"rare_{at}": [cdm.AIDS] for at in range(100)}

@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 import msgspec
 
 from fedeffect.disclosure.cost import DRY_RUN, Cost, charged, expected_cost
-from fedeffect.disclosure.decisions import DECISION_COST
+from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
@@ -60,6 +60,8 @@ class _Aligning(Protocol):
     def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
 
     def own(self, asked: Asked) -> Asked: ...
+
+    def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]: ...
 
     def outsiders(self) -> Table: ...
 
@@ -226,6 +228,8 @@ def _is_exposing(
     budget = policy.approval.budget
     known: dict[Hashable, float] = {}
     if isinstance(table, _Aligning):
+        if _counts_a_concept(new, recent, table, policy):
+            return True
         new = new._replace(asked=table.own(new.asked))
 
     def exposed(column: str, studies: list[Asked], own: bool = False) -> float:
@@ -251,6 +255,29 @@ def _is_exposing(
             # A study that adds nothing is not held for others', or they could stop its analyst.
             if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):
                 return True
+    return False
+
+
+def _counts_a_concept(new: _Entry, recent: list[_Entry], table: _Aligning, policy: Policy) -> bool:
+    """Whether too many overlapping concept sets would have been said to have enough patients, or not.
+
+    Each has a threshold of its own, so the share that pass gives their count. Studies that each name the
+    same set once are ordinary work, and have no other count to subtract.
+    """
+    release = policy.release
+    counts = range(release.min_cell - 1, always_enough(Limits(min_cell=release.min_cell, mu=release.mu)) + 1)
+    if not (sets := table.close_calls(new.asked.question, counts)):
+        return False
+    told = [(each.analyst, table.close_calls(each.asked.question, counts)) for each in recent]
+    told.append((new.analyst, sets))
+    most = policy.approval.budget / (DECISION_COST * release.mu**2)
+    for concepts in {*sets}:
+        akin = [(whose, [each for each in its if not each.isdisjoint(concepts)]) for whose, its in told]
+        if all(its in ([], [concepts]) for _, its in akin):
+            continue
+        own = sum(len(its) for whose, its in akin if whose == new.analyst)
+        if own > most or sum(len(its) for _, its in akin) > _POOLED * most:
+            return True
     return False
 
 

@@ -25,6 +25,7 @@ from fedeffect.study.formulas import ColumnReference
 from fedeffect.study.grammar import parse_condition, renamed
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.other_outcomes import Other, columns_of, other_outcomes
 from fedeffect.study.roles import measures, uses
@@ -124,6 +125,19 @@ class WithPastCohorts:
     def own(self, asked: Asked) -> Asked:
         """The study that this table was compiled for."""
         return _with_decoys(asked, self._cohort)
+
+    def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]:
+        """The concepts of each of a study's sets whose patients number one of these counts.
+
+        A summary says of each such set whether it has enough.
+        """
+        design = design_of(question)
+        cohort = self._cohort if design == self._cohort.manifest.design else self._past(design)
+        if cohort is None:
+            return []
+        close = {name for name, patients in cohort.provenance.set_patients.items() if patients in counts}
+        told = close.difference(design.outcomes, unused_sets(question))
+        return [frozenset(cohort.members(name).tolist()) for name in told]
 
     def keys(self, start: int, stop: int) -> Keys:
         return self._cohort.keys(start, stop)
