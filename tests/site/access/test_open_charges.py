@@ -12,11 +12,9 @@ from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import known
 from tests.site.harness import SITE, Hospital, question, until
 
 
-@known("K1: a site neither counts nor charges the fitting rounds")
 async def test_fitting_rounds_that_are_aimed_at_one_patient_are_held(tmp_path):
     """With their Score rounds, the second of these studies is held."""
 

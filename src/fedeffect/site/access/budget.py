@@ -14,9 +14,10 @@ from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 
-from fedeffect.disclosure.cost import DRY_RUN, Cost, charged, expected_cost
+from fedeffect.disclosure.cost import DRY_RUN, PLANNING, Cost, charged, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.site.access import spending
@@ -37,6 +38,10 @@ _POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
 which bounds the time, and the share of a budget by which a study may raise an exposure that is past that."""
 
 _TABLES_KEPT = 32  # whose looks are remembered; a judgement, for the studies in progress
+
+_MOST_ROUNDS = (
+    200  # that fit a question's models before it is scored; twice what a coordinator allows a study
+)
 
 _REFUSED = " refused"
 _AGAIN = " again "  # between an answer's key and a further occasion for opening it
@@ -86,8 +91,35 @@ class Budget:
             self._reserved.remove(entry)
 
     def charge(self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy) -> None:
-        """Records an answer, once for each `key`."""
+        """Records an answer, once for each `key`. An estimate's cost includes that of its fitting."""
         self._enter(key, analyst, _sums(question, cost, policy))
+        if cost != DRY_RUN:
+            fitting = _fitting_key(question)
+            with self._database.transaction(durable=False) as connection:
+                connection.execute("DELETE FROM spending WHERE key = ?", [fitting])
+                connection.execute("DELETE FROM accounted WHERE study GLOB ?", [fitting + "*"])
+
+    def charge_fitting(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
+        """Records a round that fits the models, since a coordinator may never ask for the estimate."""
+        fitting = _fitting_key(question)
+        self._enter(fitting, analyst, _sums(question, PLANNING, policy))
+        self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", fitting + key, durable=False)
+
+    def fitting_would_overspend(
+        self,
+        analyst: str,
+        question: Question,
+        table: Table,
+        policy: Policy,
+        checkpoint: Callable[[], None],
+        aside: Aside = nullcontext,
+    ) -> bool:
+        """The first round is judged as the whole study would be, and later ones by their number."""
+        fitting = _fitting_key(question)
+        rounds = self._database.value("SELECT count(*) FROM accounted WHERE study GLOB ?", fitting + "*")
+        if rounds:
+            return rounds >= _MOST_ROUNDS and analyst not in policy.approval.trusted
+        return self.would_overspend(fitting, analyst, question, table, policy, checkpoint, aside=aside)
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
         """Charges what an answer cost before, if it has been given, once more for each `occasion`.
@@ -202,6 +234,8 @@ class Budget:
         rows = self._database.rows(query + "ORDER BY rowid", time.time() - WINDOW_S, *pattern)
         reserved = [each for each in self._reserved if each.key != new.key and each.analyst not in trusted]
         with aside():
+            fitting = _fitting_key(new.asked.question)
+            rows = [row for row in rows if row[0] != fitting]
             others = [row for row in rows if row[1] not in (new.analyst, *trusted)]
             rows = [row for row in rows if row[1] == new.analyst] + others[-_MOST_POOLED:]
             recent = [_Entry(key, whose, spending.read(text, spent)) for key, whose, text, spent in rows]
@@ -308,9 +342,13 @@ def is_charged(request: Message) -> bool:
     return header.step == "score" or header.dry_run
 
 
+def _fitting_key(question: Question) -> str:
+    return "fitting " + sha256(canonical_json(without_measurements(question)))
+
+
 def _sums(question: Question, cost: Cost, policy: Policy) -> Sums:
     spent = charged(question, cost) * (policy.release.mu**2 / question.noise_factor)
-    return Sums(question, spent, may_have_decoys=question.is_omop and cost != DRY_RUN)
+    return Sums(question, spent, may_have_decoys=question.is_omop and cost not in (DRY_RUN, PLANNING))
 
 
 def _expected(question: Question, policy: Policy, dry_run: bool) -> Sums:

@@ -26,7 +26,7 @@ from fedeffect.disclosure.sealing.envelopes import Scope, address
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.cohort import concept_counts
 from fedeffect.messages.protocol import BadSummary, Limits
-from fedeffect.messages.request import question_of
+from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label
 from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
 from fedeffect.messages.sums import Layout
@@ -181,6 +181,8 @@ class Gate:
         self._charged_again(answer)
         if sent.cost and not Noise(answer.limits).is_off:
             self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
+        elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:
+            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:

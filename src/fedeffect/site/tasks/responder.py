@@ -441,6 +441,10 @@ class Responder:
                 self._await_approval(task, study)
             if is_kept:
                 return kept
+            if header.step not in ("profile", "score") and self._budget.fitting_would_overspend(
+                task.owner, study, self._for_budget(snapshot, policy), policy, workspace.checkpoint, aside
+            ):
+                self._await_approval(task, study)
             stack.enter_context(aside())
             draft = self.cores.answer(
                 request,
