@@ -13,8 +13,8 @@ from msgspec.structs import asdict, replace
 
 from fedeffect.coordinator.scheduling.rounds import standing_answers
 from fedeffect.coordinator.state import records
-from fedeffect.coordinator.state.archive import ArchiveEntry
-from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache, Turn
+from fedeffect.coordinator.state.archive import ArchiveEntry, Turn
+from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
 from fedeffect.coordinator.state.packs import read_packed
 from fedeffect.coordinator.state.records import Answer, Round
 from fedeffect.disclosure.cost import noise_and_cost

@@ -78,7 +78,7 @@ class Worker:
         self._coordinators = Coordinators(self.home)
         self._objection: str | None = None
         self.waiting_to_seal: set[str] = set()
-        """Studies, and not tasks: the fitting rounds go on without the site, which has no task between two."""
+        """Studies, since the fitting rounds go on without the site, and it has no task between two."""
         self._noted: str | None = None
         self._noting = asyncio.Lock()
 

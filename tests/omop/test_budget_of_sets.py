@@ -1,4 +1,6 @@
-"""What the privacy budget still misses in OMOP studies."""
+"""The privacy budget over concept sets that overlap, or qualify each other."""
+
+from itertools import combinations, product
 
 import numpy as np
 
@@ -15,7 +17,7 @@ from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.study.parse import parse_study
 from tests.omop import hospitals
 from tests.omop import records as cdm
-from tests.omop.test_budget import DRUGS, hospital
+from tests.omop.test_budget import DRUGS, answered, hospital, pair
 
 
 def test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies(tmp_path):
@@ -51,3 +53,25 @@ def test_many_overlapping_sets_cannot_count_a_rare_concept_free_of_the_budget(tm
 
     without, found = passed(15), passed(16)
     assert np.mean(found) - np.mean(without) <= 2 * np.std(without)
+
+
+def test_a_rare_covariate_may_be_in_any_number_of_studies(tmp_path):
+    database = hospital(100, DRUGS[:2])
+    database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(15)]
+    studies = [cdm.study(concepts={"rare": [cdm.AIDS]}, covariates=["rare"], seed=seed) for seed in range(40)]
+    assert answered(database, studies, tmp_path) == 40
+
+
+def test_a_screen_whose_outcomes_all_count_during_a_stay_is_not_held(tmp_path):
+    database, random, concepts = hospital(300), np.random.default_rng(0), range(1000, 1012)
+    database.rows["concept"] += [(each, f"Concept {each}", "Condition", "S") for each in concepts]
+    database.rows["concept_ancestor"] += [(each, each) for each in concepts]
+    for person, concept in product(range(1, 300), concepts):
+        if random.random() < 0.03:
+            database.rows["condition_occurrence"].append((person, concept, 100))
+            database.rows["visit_occurrence"].append((person, cdm.ADMISSION, 99, 101))
+    sets = {f"y{each}": {"include": [each], "during": "stay"} for each in concepts}
+    screen = [pair(*each, secondary_outcomes=[*sets]) for each in combinations(DRUGS, 2)]
+    for study in screen:
+        study["concepts"] |= sets | {"stay": [cdm.ADMISSION]}
+    assert answered(database, screen, tmp_path) == 15

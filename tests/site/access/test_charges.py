@@ -1,9 +1,10 @@
-"""What a site still sends without charging the privacy budget."""
+"""The privacy budget charges fitting rounds, and cohorts of any size."""
 
 import asyncio
 
 import numpy as np
 
+from fedeffect.coordinator.scheduling.stages import MAX_ROUNDS
 from fedeffect.disclosure.cost import Cost
 from fedeffect.exact.message import Message
 from fedeffect.planning.planner import first_step, next_step
@@ -12,6 +13,7 @@ from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
+from tests.site.access.test_budget import hospital
 from tests.site.harness import SITE, Hospital, question, until
 
 
@@ -53,3 +55,18 @@ def test_large_cohorts_with_and_without_one_patient_are_held():
         return held
 
     assert any(map(is_held, range(40)))
+
+
+def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
+    ledger, table, asked = Budget(database := Database(":memory:")), hospital(), question()
+
+    def rounds_answered():
+        for number in range(1000):
+            if ledger.fitting_would_overspend("ann", asked, table, Policy(), lambda: None):
+                return number
+            ledger.charge_fitting(str(number), "ann", asked, Policy())
+
+    assert rounds_answered() == 2 * MAX_ROUNDS
+    ledger.charge("estimate", "ann", asked, Cost(outcome=0.4), Policy())
+    assert database.rows("SELECT key FROM spending") == [("estimate",)]
+    assert rounds_answered() == 2 * MAX_ROUNDS

@@ -1,9 +1,8 @@
-"""Where a site's budget and its standby's still differ."""
+"""A site's budget and its standby's agree."""
 
 import time
 
 import msgspec
-import pytest
 
 from fedeffect.disclosure.cost import Cost
 from fedeffect.site.access.budget import Budget
@@ -13,13 +12,13 @@ from fedeffect.wire import site_api
 from tests.site.access.test_budget import answered
 from tests.site.harness import question
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+COST = {"outcome": 0.1, "member": 0.1}
 
 
 def estimate(study, asked):
     definition = msgspec.to_builtins(asked)
     return site_api.AnsweredStudy(
-        study=study, analyst="ann", definition=definition, submitted=time.time(), answer="estimate"
+        study=study, analyst="ann", definition=definition, submitted=time.time(), answer="estimate", cost=COST
     )
 
 
@@ -28,7 +27,7 @@ def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_
     main, standby = Budget(Database(":memory:")), Budget(Database(":memory:"))
     for seed in range(24):
         asked = question(seed=seed, cohort="n <> 17" if seed % 2 else "n >= 0")
-        main.charge(str(seed), "ann", asked, Cost(outcome=0.1, member=0.1), Policy())
+        main.charge(str(seed), "ann", asked, Cost(**COST), Policy())
         standby.recover([estimate(str(seed), asked)], Policy())
     following = [{"cohort": "n <> 17", "seed": 24}]
     assert answered(following, ledger=standby) == answered(following, ledger=main)
