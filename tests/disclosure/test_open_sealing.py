@@ -6,7 +6,7 @@ from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.protocol import BadSummary, Limits
 from tests.disclosure.test_sealing_limits import total_of
-from tests.estimation.pipeline.wards import known, run, wards
+from tests.estimation.pipeline.wards import run, wards
 from tests.sparse import network
 from tests.sparse.test_stage import make
 

@@ -65,6 +65,7 @@ def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
             if ledger.fitting_would_overspend("ann", asked, table, Policy(), lambda: None):
                 return number
             ledger.charge_fitting(str(number), "ann", asked, Policy())
+        return 1000
 
     assert rounds_answered() == 2 * MAX_ROUNDS
     ledger.charge("estimate", "ann", asked, Cost(outcome=0.4), Policy())
