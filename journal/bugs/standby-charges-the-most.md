@@ -1,8 +1,15 @@
-# A standby holds studies that the other machine would answer: still open
+# A standby charged every earlier study at the most that it could have cost
 
-A lead from a model tester of the operator's tools, which we confirmed on real processes.
+**Found by** the list of known bugs: R7. After a takeover, the budget held a study that the first machine would have answered.
 
-- **How it showed.** At 30,000 rows, one analyst ran 24 studies of two cohorts that differ in one patient. The standby then took over and held the next two. With no change of machine, all 30 published. Four other workloads, of 18 to 42 studies at 1,000 to 30,000 rows, were not held.
-- **Cause.** A study that another machine answered is charged at the most that it could have cost. Such studies cost 0.1 to 0.3 of that.
-- **Why it stays.** Only the machine that answered knows the cost. It would have to seal that into each answer, since a coordinator's word must not relax a budget. No fix was tried. The error is a wait for approval, and never a release.
-- **Test.** `test_a_standby_holds_no_study_that_the_other_machine_would_answer`, expected to fail.
+**Cause.** The network's list of answered studies had their questions, and not their costs.
+
+**Fix.** A cost is a function of the Score request and the summary's open part, which the ledger keeps for good. So a coordinator works it out, with the site's own code, when a site asks for
+the studies that its record lacks. Sending each cost with its summary would have added to every stored list of answers, and missed studies from before the change.
+
+**Cost.** A takeover makes one more call for each eight such studies before it answers. A study of an earlier method is still charged at the most.
+
+**What is left.** A small hospital that begins to seal is charged more for each study, because a sealed study does tell more (K11). We did not reproduce a hold from that.
+
+**Tests.** `test_a_rebuilt_budget_charges_what_each_study_cost_whether_or_not_it_was_sealed`, on real nodes. The expected failure
+`test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_answered` now passes, with the cost in the list that it gives the standby.

@@ -5,15 +5,16 @@ import pytest
 
 from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
-from tests.site.access.test_budget import answered, in_turn, with_pregnancy
+from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a registration's noise is drawn afresh for each extract, and not charged"
+    strict=True, reason="K12: a registration's noise is drawn afresh for each extract, and not charged"
 )
 def test_many_extracts_do_not_average_a_registrations_noise_away(tmp_path):
     def mean_count(secret):
@@ -42,7 +43,7 @@ def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():
     assert not chances[0].any() and chances[-1].min() > 0.95 and np.diff(chances, axis=0).max() < 0.3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise is scaled to hide one patient")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: the noise is scaled to hide one patient")
 def test_a_studys_own_bounds_cannot_make_ten_patients_stand_out():
     def found(secret):
         columns = wards.ward(500, 0) | {"n": np.arange(500.0)}
@@ -55,6 +56,47 @@ def test_a_studys_own_bounds_cannot_make_ten_patients_stand_out():
     assert abs(np.mean(found(1)) - np.mean(without)) <= 2 * np.std(without)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an outcome of several kinds")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: it looks like an outcome of several kinds")
 def test_a_patient_is_not_hidden_by_a_sum_that_known_patients_pad():
     assert answered(in_turn({"outcome": "(pregnant AND n >= 499) OR n < 40"})[:20], with_pregnancy()) <= 8
+
+
+@wards.known("K22: the budget reads the patients' values, and its verdict has no noise")
+def test_whether_a_study_is_held_does_not_give_a_patients_value():
+    def held_after(value):
+        table = with_columns(
+            pregnant=lambda own: np.where(own["n"] == 499, value, own["hiv"] * (own["n"] < 500))
+        )
+        return answered(in_turn({"outcome": "(pregnant AND n >= 499) OR n < 40"})[:8], table)
+
+    assert held_after(0) == held_after(1)
+
+
+@wards.known("K20: a sealed sum with under 11 of the site's patients is not charged")
+def test_studies_with_one_patient_alone_in_an_arm_are_held():
+    assert answered(in_turn({"treatment": "n = 17"})[:20]) <= 8
+
+
+@wards.known("K21: the counts of attrition take all of a patient's rows")
+def test_a_patient_with_many_rows_does_not_show_in_the_attrition():
+    def lost(her_rows):
+        columns = wards.ward(1000, 0) | {"patient_id": np.arange(1000), "n": np.arange(1000.0)}
+        table = wards.rows_of(columns, np.r_[np.zeros(her_rows, int), 1:1000])
+        return wards.run({"s": table}, cohort="n >= 100").estimate.attrition[0].lost
+
+    assert abs(lost(60) - lost(0)) < 30
+
+
+@wards.known("profile_sums_cover_small_complement: they have noise, but no floor for each level")
+def test_a_subgroup_is_no_trait_where_it_leaves_out_fewer_than_min_cell():
+    columns = wards.ward(2000, 0) | {"n": np.arange(2000.0)}
+    options = {"limits": Limits(seals=False, min_cell=100)}
+    finished = wards.run({"s": columns}, options, subgroups={"most": "n >= 90"})
+    assert "pull" not in totals_of(finished.request, finished.summaries, finished.opening)[0].sums
+
+
+@wards.known("R8: in a small arm of a flat table, ordinary cohorts differ by one patient")
+def test_ordinary_studies_are_not_held_where_few_are_treated():
+    table = with_columns(drug=lambda own: own["n"] % 40 == 0)
+    studies = in_turn(*({"cohort": cohort} for cohort in (None, "age >= 21", "age < 90", "age < 85")))
+    assert answered(studies[:60], table) == 60

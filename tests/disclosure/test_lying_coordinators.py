@@ -1,0 +1,94 @@
+"""What one coordinator can still do or learn. docs/threat-model.md describes each."""
+
+import os
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.sealing.totals import packed, unpacked
+from fedeffect.local import inprocess
+from fedeffect.messages.pooled import learner_request
+from fedeffect.messages.protocol import BadSummary, Limits
+from fedeffect.messages.request import header_of
+from fedeffect.messages.score.sealed import NUMERATORS
+from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.sums import Layout, Part
+from fedeffect.site import answers
+from fedeffect.study.memory import MemoryTable
+from tests.disclosure.test_sealing_limits import total_of
+from tests.estimation.pipeline.wards import BINARY, known, run, ward, wards
+from tests.site.access.test_coordinators import Deployment
+
+
+def with_her(secret):
+    columns = ward(3000, 0) | {"n": np.arange(3000.0)}
+    return columns | {"hiv": np.where(columns["n"] == 17, secret, columns["n"] % 2)}
+
+
+@pytest.fixture(scope="module")
+def fitting():
+    """The last request of each stage, in a study whose outcome reads one patient's flag."""
+    requests, opened = {}, inprocess._opened
+
+    def noting(request, *rest):
+        if header_of(request).step == "learn":
+            requests[learner_request(request).stage] = request
+        return opened(request, *rest)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(inprocess, "_opened", noting)
+        run({"site": with_her(0)}, **BINARY | {"outcome": "(died AND n <> 17) OR (hiv AND n = 17)"})
+    return requests
+
+
+@known("K15: each entry of a survey hides a patient, but all of them together do not")
+def test_a_survey_hides_the_patient_for_whom_the_outcome_was_written(fitting, tmp_path):
+    request = fitting["survey"]
+    without, found = (
+        answers.answer(
+            request, "site", MemoryTable.of(with_her(each)), Limits(), Workspace(tmp_path / str(each))
+        )
+        for each in (0, 1)
+    )
+    assert np.linalg.norm((found.sums - without.sums) / learner_request(request).layout.noise_steps) < 2
+
+
+@known("K1: the noise on the balancing products does not follow the directions that the request gives")
+def test_longer_directions_get_more_noise(fitting):
+    asked = learner_request(fitting["imbalance"])
+    directions = np.ones((1, len(asked.models.terms) + asked.models.features))
+    usual, longer = (
+        replace(asked, stage="multiply", directions=size * directions).layout.parts[0] for size in (1, 1000)
+    )
+    assert (longer.noise > usual.noise).all()
+
+
+@known("K2: an opening carries no proof")
+def test_an_opening_with_a_false_share_gives_no_estimate():
+    finished = run(wards(500, 500), **BINARY)
+    (batch,) = unpacked(finished.opening)
+    share = batch.share.copy()
+    share[sealed_layout(finished.request).places["means 0.0"]][NUMERATORS.start] += 10_000
+    false = packed([replace(batch, share=share)])
+    try:
+        estimate = replace(finished, opening=false).estimate
+    except BadSummary:
+        return
+    assert estimate.effect == finished.estimate.effect
+
+
+@known("K16: no site signs its summary, so a holder cannot tell an invented one")
+def test_an_invented_site_does_not_lift_a_small_one_over_the_floor():
+    layout = Layout((Part("events", (1,), 2.0**-8, 3.0),))
+    vectors = {"small": layout.pack([2, 2], {"events": 1}), "invented": layout.pack([50, 50], {"events": 0})}
+    assert not total_of(layout, vectors, Limits(secret="s")).sums
+
+
+@known("K17: a coordinator keeps its envelope key until it is deleted")
+def test_an_old_envelope_key_is_replaced(tmp_path):
+    deployed = Deployment(tmp_path / "network")
+    before = deployed.key("a").key
+    os.utime(deployed.folder / "a/keys/envelope-key", (0, 0))
+    assert deployed.key("a").key != before
