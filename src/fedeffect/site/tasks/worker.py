@@ -107,6 +107,7 @@ class Worker:
     async def note_waits_to_seal(self) -> None:
         """For `site held`, which is another process."""
         async with self._noting:
+            self.waiting_to_seal.update(job.task.study for job in self.scheduler.in_state("waits_to_seal"))
             studies = "\n".join(sorted(self.waiting_to_seal))
             if studies != self._noted:
                 with suppress(OSError):
@@ -159,7 +160,6 @@ class Worker:
         except _WaitsToSeal:
             self.scheduler.got_through(job)
             job.state = "waits_to_seal"
-            self.waiting_to_seal.add(job.task.study)
             await self.note_waits_to_seal()
             self.events.log("waits_to_seal", **names, cause=self._objection)
         except PinLost:
