@@ -97,6 +97,8 @@ def test_a_subgroup_is_no_trait_where_it_leaves_out_fewer_than_min_cell():
 
 @wards.known("R8: in a small arm of a flat table, ordinary cohorts differ by one patient")
 def test_ordinary_studies_are_not_held_where_few_are_treated():
-    table = with_columns(drug=lambda own: own["n"] % 40 == 0)
+    table = with_columns(
+        drug=lambda own: own["n"] < 25, age=lambda own: np.where(own["n"] < 25, 18 + 3 * own["n"], own["age"])
+    )
     studies = in_turn(*({"cohort": cohort} for cohort in (None, "age >= 21", "age < 90", "age < 85")))
     assert answered(studies[:60], table) == 60
