@@ -7,10 +7,14 @@ import pytest
 
 from fedeffect.combining.totals.mirrors import Mirrors
 from fedeffect.learner.planning.sparse.vetting import contrary
+from fedeffect.local.inprocess import run_study
 from fedeffect.messages.score.traits import DIRECTIONS, traits_layout
 from fedeffect.messages.sums import Total
 from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline.test_site_apart import apart
+from tests.estimation.pipeline.wards import known
 from tests.omop import records as cdm
+from tests.sparse.test_studies import STUDY, hospital
 
 SIZES = {"large": 2000, "second": 800, "third": 650, "fourth": 400}
 CORRELATIONS = np.array([0.15, 0.12, 0.12, 0.1, 0.08, 0.08])
@@ -68,3 +72,24 @@ def test_a_site_is_turned_round_on_faint_codes_only_if_they_and_its_leanings_are
         groups = [first_step("odd", on_codes, on_age), first_step("b", 1, 1), first_step("c", 1, 1)]
         right += contrary(groups, np.ones(1000)) == ("odd",) * turned
     assert right >= (95 if on_codes == on_age else 80)
+
+
+def named_in_a_whole_study(folder, seed, confounding):
+    """The drug does nothing, so the largest site's opposite choices are just its arms swapped."""
+    tables = {}
+    for at, (site, rows) in enumerate(SIZES.items()):
+        database, _ = hospital(4 * seed + at, rows, -confounding if site == "large" else confounding)
+        (own := folder / f"{seed} {site}").mkdir()
+        tables[site] = cdm.compiled(database, own, STUDY)
+    return apart(run_study(parse_study(STUDY).question(), tables).estimate)
+
+
+@pytest.mark.parametrize(
+    "confounding",
+    [1.0, pytest.param(0.3, marks=known("T18: where codes sway treatment faintly, the site is not turned"))],
+)
+def test_that_site_is_named_in_nine_of_ten_whole_studies(tmp_path, confounding):
+    missed = 0
+    for seed in range(10):
+        missed += named_in_a_whole_study(tmp_path, seed, confounding) != ["large"]
+        assert missed <= 1

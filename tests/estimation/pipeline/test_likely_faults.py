@@ -8,7 +8,8 @@ import pytest
 from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.combining.transfer.swaps import allowances_for_swaps
 from tests.estimation.pipeline.test_baseline_risks import swapped
-from tests.estimation.pipeline.test_site_apart import apart
+from tests.estimation.pipeline.test_coding import refused
+from tests.estimation.pipeline.test_site_apart import apart, treating
 from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
 
 
@@ -49,3 +50,10 @@ def test_two_faulty_sites_of_ten_lie_apart_though_they_hold_most_of_the_patients
     found = run(sites).estimate
     assert apart(found) == ["site_0", "site_1"] and covers(found.effect, true_effect(sites))
     assert {site.status for site in found.sites} == {"included"}
+
+
+@pytest.mark.parametrize("column", ["died", "treated"])
+def test_a_faulty_site_needs_no_second_plan_to_be_refused(column):
+    sites, _ = treating([0.8] * 4)
+    sites["site_0"][column] = 1 - sites["site_0"][column]
+    assert list(refused(run(sites, {"late": ["site_2", "site_3"]}, **BINARY).estimate)) == ["site_0"]

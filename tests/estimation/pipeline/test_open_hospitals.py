@@ -53,7 +53,7 @@ def test_a_slight_fault_at_the_largest_site_is_allowed_for():
     assert covered >= 9
 
 
-@known("W38: sites that hold half of the patients are never replaced")
+@known("W38: the interval spans both readings, but sites with half of the patients are never replaced")
 def test_a_swapped_site_with_most_of_the_patients_is_discordant():
     sites = hospitals((0.2,) * 6, "odds ratio")
     sites = {name: {column: values[:5000] for column, values in site.items()} for name, site in sites.items()}
@@ -72,3 +72,19 @@ def test_none_of_three_sound_sites_that_differ_is_set_apart():
     for own, effect in zip(sites.values(), (-0.3, -0.3, -1.0), strict=True):
         own["died"] = 1.0 * (random.random(6000) < expit(own["risk"] - 1 + effect * own["treated"]))
     assert not apart(run(sites, **BINARY).estimate)
+
+
+@known("P27: one wide family is found first, and no single split improves on it")
+def test_three_evenly_spaced_families_are_reported_as_three():
+    sites = wards(*[8000] * 12)
+    for at, own in enumerate(sites.values()):
+        own["days"] += 0.5 * (at // 4) * own["treated"]
+    assert len({site.family for site in run(sites, modifiers=["age"]).estimate.sites}) == 3
+
+
+@on_some_draws("P27: slopes that vary evenly fit two or three families better than one normal spread")
+def test_slopes_that_vary_smoothly_are_one_family():
+    sites = wards(*[8000] * 12)
+    for slope, own in zip(np.linspace(-0.04, 0.04, 12), sites.values(), strict=True):
+        own["days"] += slope * (own["age"] - 65) * own["treated"]
+    assert {site.family for site in run(sites, modifiers=["age"]).estimate.sites} == {1}
