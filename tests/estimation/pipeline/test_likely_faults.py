@@ -1,4 +1,4 @@
-"""Intervals span the faults that remain likely, though no site can be replaced for them."""
+"""Intervals span the readings of a site that remain likely, though it cannot be replaced."""
 
 from dataclasses import replace
 
@@ -10,7 +10,7 @@ from fedeffect.combining.transfer.swaps import allowances_for_swaps
 from tests.estimation.pipeline.test_baseline_risks import swapped
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_site_apart import apart, treating
-from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
+from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, ward, wards
 
 
 @pytest.mark.parametrize(
@@ -57,3 +57,9 @@ def test_a_faulty_site_needs_no_second_plan_to_be_refused(column):
     sites, _ = treating([0.8] * 4)
     sites["site_0"][column] = 1 - sites["site_0"][column]
     assert list(refused(run(sites, {"late": ["site_2", "site_3"]}, **BINARY).estimate)) == ["site_0"]
+
+
+def test_the_whole_networks_range_covers_an_absent_site_with_far_older_patients():
+    sites = {f"site_{at}": ward(5000, at) for at in range(6)}
+    found = run(sites, {"absent": {"geriatric": 7000}}, modifiers=["age"]).estimate.whole_network
+    assert covers(found, true_effect(sites | {"geriatric": ward(7000, 9, 83.0)}))

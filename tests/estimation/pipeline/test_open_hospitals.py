@@ -74,7 +74,7 @@ def test_none_of_three_sound_sites_that_differ_is_set_apart():
     assert not apart(run(sites, **BINARY).estimate)
 
 
-@known("P27: one wide family is found first, and no single split improves on it")
+@known("P27: the three are found, but among twelve sites they add 5 to the evidence, and need 12")
 def test_three_evenly_spaced_families_are_reported_as_three():
     sites = wards(*[8000] * 12)
     for at, own in enumerate(sites.values()):

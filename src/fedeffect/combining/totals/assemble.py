@@ -1,6 +1,7 @@
 """Putting an estimate together from totals. Everything here is a pure function of its arguments."""
 
 from collections.abc import Mapping, Sequence
+from itertools import chain
 
 from msgspec import UNSET, structs
 
@@ -70,8 +71,9 @@ def combine(
         calibrated_risk_ratio=controls.calibrated_ratio(risk_ratio, of_hazards=False),
         calibrated_hazard_ratio=controls.calibrated_ratio(estimands.hazard_ratio or None, of_hazards=True),
     )
-    whole_network, assumption = sites.whole_network(network, headline, entries)
     profiles = Profiles.of(network)
+    curves = {name: profiles.curve(name) for name in question.modifiers} if profiles else {}
+    whole_network, assumption = sites.whole_network(network, headline, entries, chain(*curves.values()))
     omissions = (*_omissions(network), *(profiles.omissions() if profiles else ()))
     scale = asked.encoding.outcome.scale
     borrowing = network.agreement.borrowing
@@ -110,7 +112,7 @@ def combine(
         table_one=table_one,
         subgroups=outcomes.subgroups(network),
         contrasts=contrasts(network),
-        modifiers={name: profiles.curve(name) for name in question.modifiers} if profiles else {},
+        modifiers=curves,
         negative_controls=controls.effects(),
         calibration=controls.calibration() if question.negative_controls else UNSET,
         secondary_outcomes={name: controls.with_calibrated(each) for name, each in secondary.items()}

@@ -2,7 +2,7 @@
 missing."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import reduce
 
@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import UNSET, structs
 
 from fedeffect.combining.estimate.intervals import around, spanning, with_bias
-from fedeffect.combining.estimate.types import Interval, Range, Site, Transfer
+from fedeffect.combining.estimate.types import Interval, ModifierPoint, Range, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
 from fedeffect.combining.totals.agreement import is_impossible, own_reading
 from fedeffect.combining.totals.attrition import attrition, unassigned
@@ -203,8 +203,13 @@ def equal_hospitals(network: Network, entries: Sequence[Site]) -> Interval | Non
     return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("apart"))))
 
 
-def whole_network(network: Network, headline: Interval, entries: Sequence[Site]) -> tuple[Range, str]:
-    """The range, and a sentence on what it assumes. No data can check that assumption."""
+def whole_network(
+    network: Network, headline: Interval, entries: Sequence[Site], points: Iterable[ModifierPoint]
+) -> tuple[Range, str]:
+    """The range, and a sentence on what it assumes. No data can check that assumption.
+
+    The missing patients may be of any kind that the modifiers' `points` describe.
+    """
     missing = sum(entry.expected_rows or 0 for entry in entries)
     if missing == 0 and unassigned(network.everyone):
         return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
@@ -215,6 +220,8 @@ def whole_network(network: Network, headline: Interval, entries: Sequence[Site])
     for entry in entries:
         if entry.status == "included" and entry.borrowed:
             like = spanning(like, around(entry.borrowed.estimate, 0.0))
+    for point in points:
+        like = spanning(like, around(point.effect.estimate, 0.0))
     like = _at_their_baselines(network, like, entries)
     found = mixed(headline, like, share)
     return Range(found.low, found.high), (
