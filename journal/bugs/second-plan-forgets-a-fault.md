@@ -10,4 +10,7 @@
 
 **Test.** `test_replanning.py::test_a_fault_that_a_second_plan_finds_midway_is_not_forgotten_when_it_is_given_up`.
 
-**Limit.** The verdict is the site's, since it alone knows whether its patients lie apart. One that leaves before it has given any still has its first summary published.
+**Limit.** The verdict is the site's, since it alone knows whether its patients lie apart. One that leaves before it has given any used to have its first summary published (W56).
+
+**W56 no longer reproduces.** No round of fitting now asks a site for such a verdict. The combiner gives it, from the first plan's Score summaries. With a faulty site and one other planning, and two late, a reversed outcome and swapped arms were each refused in 20 of 20 draws, and a wrong join in 19.
+Those ran in one process, with no second plan. `test_a_faulty_site_needs_no_second_plan_to_be_refused` holds this.

@@ -12,7 +12,7 @@ from fedeffect.exact.maths import Floats, floats, log
 _PRIOR_ODDS, _LARGE_SHARE = 0.08, 1 / 3
 """Those of a swap at a site with this share of the rows, or more. They stand for the harm of missing one too,
 so they are high, and fall with the square of a smaller share."""
-_BY_POLICY = -4.0, 2.0  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
+_BY_POLICY = -4.0, 1.5  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
 _UNLIKELY, _LIKELY = 0.1, 0.2
 """An interval allows in full for a swap with the second probability, and in part down to the first."""
 
