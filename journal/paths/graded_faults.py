@@ -1,15 +1,32 @@
 """Allows for a swap and for any shift, each by its probability. journal/likely-swaps.md has the results.
 
-It reads a list of draws for each world. A draw has the truth, the headline (`eff`), face value and its standard
-error, the outcome's deviation, and each site's level (`L`), expected effect, rows, standing and policy's odds.
+It reads a list of draws for each world. A draw has the truth, the headline (`eff`), face value, its
+error, the deviation, and each site's level (`L`), expected effect, rows, standing and policy's odds.
 """
 
-import pickle, numpy as np, itertools
+import itertools
+import pickle
+from pathlib import Path
+
+import numpy as np
 from scipy.special import logsumexp
 from fedeffect.combining.estimate.intervals import with_bias
 
-W = "w2 w2-sound w2-trial w37 w37-sound varied-3 varied-4 sound-3 varied sound riskier-no-effect varied-swapped".split()
-D = {n: [d for d in pickle.load(open(f"{n}.pickle", "rb")) if d] for n in W}
+W = [
+    "w2",
+    "w2-sound",
+    "w2-trial",
+    "w37",
+    "w37-sound",
+    "varied-3",
+    "varied-4",
+    "sound-3",
+    "varied",
+    "sound",
+    "riskier-no-effect",
+    "varied-swapped",
+]
+D = {n: [d for d in pickle.loads(Path(f"{n}.pickle").read_bytes()) if d] for n in W}
 
 
 def post(d, keep, ps, pa, tp, slip=3):
@@ -29,7 +46,10 @@ def post(d, keep, ps, pa, tp, slip=3):
     mo = ((w * y).sum(1, keepdims=True) - w * y) / Wo
     V = 1 / w + 1 / Wo
     g = y - mo
-    N = lambda g, V: -0.5 * (g * g / V + np.log(V))
+
+    def N(g, V):
+        return -0.5 * (g * g / V + np.log(V))
+
     lm = l0 - N(g, V) + N(y + mo + 2 * x, V) + np.log(ps / n) + np.clip(d["llr"][keep], -4, 4)
     S = np.square(slip * 0.05 * d["sd"]) + eff**2
     la = l0 - N(g, V) + N(g, V + S) + np.log(pa * sh / sh.sum())
@@ -53,10 +73,13 @@ def run(ps, pa, tp, p0, p1, name=0):
                     keep = st != ""
                     ap = False
             if keep.sum() > 2:
-                pm, pp, m, sh, ef, Wo, v = post(d, keep, ps, pa, tp)
+                pm, pp, m, sh, _ef, _Wo, _v = post(d, keep, ps, pa, tp)
                 c = np.clip((pm + pp - p0) / (p1 - p0), 0, 1)
                 fur = 1.96 * d["se"] * (1 / np.sqrt(1 - sh) - 1) * pp / (pm + pp)
-                ex = lambda a: with_bias(1.96, d["se"], max(a.max(), 0)) - 1.96 * d["se"]
+
+                def ex(a, d=d):
+                    return with_bias(1.96, d["se"], max(a.max(), 0)) - 1.96 * d["se"]
+
                 e[1] -= ex(c * (fur - m))
                 e[2] += ex(c * (fur + m))
             r.append(
