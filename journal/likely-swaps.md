@@ -16,7 +16,7 @@ All are on 200 draws of those three sites, of which 68% covered. Widths are over
 | A swap alone, turning the site's own effect round, from prior odds of 1 to 6 | 91 | A trial of no effect at two or three sites is 8% wider |
 | **The same, from 1 to 12.5** | about 87 | Up to 5% |
 
-Two mistakes showed only in further worlds. With no spread between sites, a true family with the opposite effect looked swapped, and `family` was 24% wider. And odds that fell only in step with a site's share gave ten small sites an allowance of over a standard error in 2 of 9 null trials.
+Three mistakes showed only in further worlds. With no spread between sites, a true family with the opposite effect looked swapped, and `family` was 24% wider. And odds that fell only in step with a site's share gave ten small sites an allowance of over a standard error in 2 of 9 null trials. A site of twelve patients could also put one of 1,500 in doubt, until the odds fell with the other sites' share too.
 
 ## The result
 

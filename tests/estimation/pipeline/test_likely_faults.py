@@ -31,6 +31,11 @@ def test_a_swap_is_allowed_for_only_where_it_is_likely(effects, by_policy, expec
     assert found == pytest.approx(expected)
 
 
+def test_a_few_patients_elsewhere_put_no_site_in_doubt():
+    effects, variances, shares = np.array([[1, -2], [0.01, 1], [0.99, 0.01]])
+    assert not allowances_for_swaps(effects, effects, variances, np.zeros(2), shares).any()
+
+
 def test_that_allowance_covers_studies_in_which_a_small_sites_swap_is_not_sure(monkeypatch):
     networks = [wards(150, 150, 150, seed=seed) for seed in range(50)]
     runs = [run(sites | {"site_1": swapped(sites["site_1"])}, **BINARY) for sites in networks]

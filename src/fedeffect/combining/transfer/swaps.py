@@ -11,7 +11,7 @@ from fedeffect.exact.maths import Floats, floats, log
 
 _PRIOR_ODDS, _LARGE_SHARE = 0.08, 1 / 3
 """Those of a swap at a site with this share of the rows, or more. They stand for the harm of missing one too,
-so they are high, and fall with the square of a smaller share."""
+so they are high, and fall with the square of a smaller share, be it the site's or its witnesses'."""
 _BY_POLICY = -4.0, 1.5  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
 _UNLIKELY, _LIKELY = 0.1, 0.2
 """An interval allows in full for a swap with the second probability, and in part down to the first."""
@@ -32,7 +32,7 @@ def allowances_for_swaps(
     chance = variance + 1 / others
     for site in np.flatnonzero(effect * implied < 0):
         chance[site] += between_sites(np.delete(level, site), np.delete(precision, site))
-    prior = _PRIOR_ODDS * np.square(np.clip(share / _LARGE_SHARE, 1e-100, 1.0))
+    prior = _PRIOR_ODDS * np.square(np.clip(np.minimum(share, 1 - share) / _LARGE_SHARE, 1e-100, 1.0))
     log_odds = log(prior) - 2 * effect * implied / chance + by_policy.clip(*_BY_POLICY)
     probabilities = shares(np.append(0.0, log_odds))[1:]
     moves = -2 * share * effect * np.clip((probabilities - _UNLIKELY) / (_LIKELY - _UNLIKELY), 0.0, 1.0)
