@@ -3,9 +3,10 @@
 import numpy as np
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import entry, known
+from tests.estimation.pipeline import test_follow_up_shapes as shapes
+from tests.estimation.pipeline.wards import entry, known, on_some_draws
 from tests.pooled import test_on_treatment as on_treatment
-from tests.pooled.hospitals import BINARY, Hospitals, errors, hospitals
+from tests.pooled.hospitals import BINARY, HORIZON, SURVIVAL, Hospitals, errors, hospitals, width
 
 
 def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
@@ -33,3 +34,54 @@ def test_a_miscoded_secondary_outcome_leaves_its_site_in_the_main_outcome():
     estimate = sites.run(BINARY | {"secondary_outcomes": ["sprain_in_a_year"]}).estimate
     site = entry(estimate, "site_00")
     assert site.status == "included", site.reason
+
+
+@on_some_draws("W40: terms are sought for the treatment and the main outcome alone")
+def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_ones_is():
+    def further_error(seed, rows=4000):
+        rng = np.random.default_rng(seed)
+        signs = rng.normal(size=(10, rows))
+        by_rule = 2.0 * (signs[1:4] > 0).all(axis=0)
+        columns = {f"sign_{at}": each for at, each in enumerate(signs)}
+        study = BINARY | {"covariates": list(columns)}
+        for name, odds in (
+            ("treated", 0.5 * signs[0] + 0.2 * by_rule),
+            ("ill", signs[0] - 1),
+            ("rash", by_rule - 1),
+        ):
+            columns[name] = rng.random(rows) < expit(odds)
+        sites = Hospitals({"only": columns})
+        second = (
+            sites.run(study | {"secondary_outcomes": ["rash"]}).estimate.secondary_outcomes["rash"].effect
+        )
+        main = sites.run(study | {"outcome": "rash"}).estimate
+        return (second.estimate - main.effect.estimate) / main.standard_error
+
+    assert np.mean([further_error(seed) for seed in range(8)]) < 0.25
+
+
+@on_some_draws("P20: noise hides the last few who are still at risk")
+def test_no_draw_triples_the_interval_where_nearly_all_have_the_event_early():
+    def fatal(severity, _, __, draw):
+        return 25 * np.exp(0.1 * severity), 1.0, draw / 6
+
+    widths = [width(shapes.study({"only": shapes.hospital(4000, seed, fatal)}).effect) for seed in range(45)]
+    assert max(widths) < 2.5 * np.median(widths)
+
+
+@on_some_draws("P25: noise hides whether an arm has any event")
+def test_a_hazard_ratio_is_given_wherever_each_arm_has_an_event():
+    given = []
+    for seed in range(12):
+        sites = hospitals(seed, [2000], risk=0.002)
+        struck = sites.pooled("stroke") & (sites.pooled("days_to_stroke") <= HORIZON)
+        if len(set(sites.pooled("treated")[struck])) == 2:
+            given.append(sites.run(SURVIVAL).estimate.estimands.hazard_ratio is not None)
+    assert given and all(given)
+
+
+@known("P6: each sum has its own noise, and they are not reconciled")
+def test_two_subgroups_of_the_same_patients_have_one_effect():
+    subgroups = {"old": "age > 70", "over_seventy": "age >= 71"}
+    found = hospitals(0, [4000]).run(BINARY | {"subgroups": subgroups}).estimate.subgroups
+    assert found["old"].estimate == found["over_seventy"].estimate
