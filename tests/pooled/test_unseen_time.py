@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.combining.totals.batches import Noisy
+from fedeffect.combining.totals.borrowed_course import with_borrowed_course
+from fedeffect.combining.totals.ratios import TwoArms
 from tests.estimation.pipeline.declaring import declaring
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.pooled.test_unequal_follow_up import STUDY
@@ -108,3 +111,12 @@ def test_a_common_competing_event_leaves_a_secondary_risk_its_binomial_error():
     _, bleed = outcomes(Hospitals({"only": columns}), study)
     for risk in risks(bleed):
         assert 0.85 < width(risk) / (3.92 * np.sqrt(columns["bleed"].var() / (rows / 2))) < 1.6
+
+
+def test_noise_that_looks_like_unseen_time_moves_no_risk_that_is_nearly_certain():
+    both = np.ones(2)
+    risks = TwoArms(0.9997 * both, 20_000 * both, np.diag(1e-7 * both), 5e-8 * both, 100.0, 100 * both)
+    unseen = Noisy(np.array([-2.0, 15.0]), 40 * both, [])
+    lateness = Noisy(np.array([[1.0, 560.0], [11.0, 100.0]]), np.full((2, 2), 36.0), [])
+    moved = with_borrowed_course(risks, risks, unseen, lateness)
+    assert np.ptp(moved.values) < 3 * moved.standard_error()

@@ -12,7 +12,7 @@ import numpy as np
 from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.exact.linalg import inverse, matvec
-from fedeffect.exact.maths import exp, floats
+from fedeffect.exact.maths import exp, floats, log
 from fedeffect.messages.score.sealed import SLOPE_UNIT
 
 _PRIOR_PRECISION = inverse(floats([[0.5, 0.35], [0.35, 0.5]]))
@@ -29,11 +29,15 @@ def with_borrowed_course(risks: TwoArms, everyone: TwoArms, unseen: Noisy, laten
     variance = inverse(_PRIOR_PRECISION + np.diag(worth * information))
     step = matvec(variance, worth * score)
     sure = np.sqrt(np.maximum(np.square(unseen.values.clip(0.0)) - unseen.variances, 0.0))
-    relative = SLOPE_UNIT * sure / np.maximum(everyone.values * everyone.denominators, sure / _MOST_SLOPE + 1)
+    whole = np.clip(everyone.values, 1e-9, 1 - 1e-9)
+    if_all_unseen = -(1 - whole) * log(1 - whole)  # the slope of a risk on its log hazard
+    relative = SLOPE_UNIT * np.minimum(sure / everyone.denominators, _MOST_SLOPE * if_all_unseen) / whole
     # Borrowed events scale with the seen ones, and so does the error that they bring.
     scaling = exp(np.clip(step * relative, -1.0, 1.0))
     slopes = relative * scaling * risks.values
     sampling = (
         risks.sampling * scaling[:, None] * scaling + slopes[:, None] * slopes * variance * _EVERY_SHAPE
     )
-    return replace(risks, values=risks.values * scaling, sampling=sampling)
+    doubt = unseen.variances / (sure * sure + unseen.variances + 1e-300)  # of the slope, over its square
+    noise = risks.noise + doubt * np.square(risks.values * (scaling - 1))
+    return replace(risks, values=risks.values * scaling, sampling=sampling, noise=noise)
