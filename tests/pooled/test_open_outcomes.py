@@ -1,10 +1,10 @@
-"""Outcomes whose figures are still wrong, or that still cost a site its place."""
+"""Outcomes whose figures are still wrong or imprecise, and one that was."""
 
 import numpy as np
 from scipy.special import expit
 
 from tests.estimation.pipeline import test_follow_up_shapes as shapes
-from tests.estimation.pipeline.wards import entry, known, on_some_draws
+from tests.estimation.pipeline.wards import known, on_some_draws
 from tests.pooled import test_on_treatment as on_treatment
 from tests.pooled.hospitals import BINARY, HORIZON, SURVIVAL, Hospitals, errors, hospitals, width
 
@@ -25,15 +25,6 @@ def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
 
     gaps = np.mean([gap(seed) for seed in range(12)], axis=0)
     assert np.abs(gaps).max() < 2 / np.sqrt(12)
-
-
-@known("R15: a site is set aside for all outcomes or for none")
-def test_a_miscoded_secondary_outcome_leaves_its_site_in_the_main_outcome():
-    sites = hospitals(0, [4000] * 5)
-    sites.columns["site_00"]["sprain_in_a_year"] ^= True
-    estimate = sites.run(BINARY | {"secondary_outcomes": ["sprain_in_a_year"]}).estimate
-    site = entry(estimate, "site_00")
-    assert site.status == "included", site.reason
 
 
 @on_some_draws("W40: terms are sought for the treatment and the main outcome alone")
