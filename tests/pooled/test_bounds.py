@@ -56,3 +56,16 @@ def test_the_interval_allows_for_what_default_bounds_cut_at_a_late_site(name):
     effect = found.effect if name == "days" else found.secondary_outcomes[name].effect
     assert effect.high > 80e6 / found.arms.treated.rows
     assert any(repr(name) in warning and "allow for that" in warning for warning in found.warnings)
+
+
+def test_bounds_that_the_census_widens_put_no_more_noise_on_the_count_of_rows():
+    """Each site has two patients whose cost is 400 times the usual, which none can show by itself."""
+    relative = []
+    for seed in range(3):
+        sites, random = with_costs(*[200] * 20), np.random.default_rng(seed)
+        for columns in sites.values():
+            columns["treated"] = np.arange(200) % 2
+            columns["cost"][[1, 3]] = random.uniform(3e5, 5e5, 2)
+        pooled = joined(sites)["cost"][1::2].std() / np.sqrt(2000)
+        relative.append(run(sites, outcome="cost").estimate.standard_error / pooled)
+    assert 0.8 < np.mean(relative) < 1.4

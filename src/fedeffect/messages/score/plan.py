@@ -318,7 +318,7 @@ class Measure:
     @cached_property
     def rows_noise(self) -> Floats:
         """That on a sum of rows, which far bounds give no reason to raise."""
-        return self._noise_for(1.0, 1.0)
+        return self._noise_for(1.0, 1 / max(self.what.spread, 1.0))
 
     @cached_property
     def uncensored(self) -> Floats:
@@ -389,7 +389,9 @@ class Measure:
     @cached_property
     def most_rows(self) -> float:
         """The rows of usual weight for which a patient has room in a sum of outcomes."""
-        noise = self._noise_for(min(self.what.reach, _USUAL_REACH), self.unexplained)
+        noise = self._noise_for(
+            min(self.what.reach, _USUAL_REACH), self.unexplained / max(self.what.spread, 1.0)
+        )
         return float((FURTHEST * noise / self.usual_weight).min()) * self.plan.rows_each
 
     @property
