@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from fedeffect.data.sources.postgres import _with_timeouts
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.planning.planner import first_step
 from fedeffect.site.tables import snapshots as building
+from fedeffect.site.tables import watch
 from fedeffect.site.tables.snapshots import Snapshots
 from tests.site.harness import Hospital, question, until
 
@@ -297,7 +299,6 @@ def test_the_timeouts_go_after_a_password_with_a_question_mark(own):
     assert address.endswith(own[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R9: journal/bugs/postgres-new-code-refused.md")
 def test_the_codes_that_a_site_registers_follow_a_reload(server, tmp_path):
     execute(server, "CREATE TABLE reloaded AS SELECT 'male' AS sex")
     snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM reloaded"))
@@ -407,3 +408,13 @@ def test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost(
 
     monkeypatch.setattr(postgres, "_columns", meanwhile)
     assert Snapshots(tmp_path, Source(postgres=server, query=f"TABLE {name}")).current().rows == 100
+
+
+@pytest.mark.parametrize(("is_written", "queries"), [(False, range(1, 2)), (True, range(24, 36))])
+def test_watching_adds_few_queries_in_a_day(monkeypatch, is_written, queries):
+    watcher, run_at = watch.Watch(), []
+    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(postgres, "writes", lambda _: now * is_written)
+    for now in range(86_400):
+        watcher.look(None, lambda now=now: run_at.append(now) or is_written, 3600)
+    assert len(run_at) in queries

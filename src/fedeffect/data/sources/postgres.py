@@ -100,6 +100,13 @@ def checksum(source: Source) -> object:
         return [names, types, rows, int(total or 0) % 2**64]
 
 
+def writes(source: Source) -> object:
+    """A value that nearly always changes when anything on the server is written. It reads no table."""
+    with read_only(source) as cursor:
+        cursor.execute("SELECT txid_current_snapshot()::text")
+        return cursor.fetchall()
+
+
 def cancel() -> None:
     """Ends the queries that other threads are running."""
     for cursor in [*_running]:

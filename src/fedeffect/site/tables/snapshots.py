@@ -28,6 +28,7 @@ from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, 
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.truncation import check_uncut
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
+from fedeffect.site.tables.watch import Watch
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.spelling import unknown
@@ -156,6 +157,7 @@ class Snapshots:
         self._latest: tuple[str, str] | None = None
         self._faults = TableFaults()
         self._checked_at = 0.0
+        self._watch = Watch()
         self._looking_since = math.inf
         self._building = threading.Lock()
         self._is_stopping = False
@@ -204,11 +206,14 @@ class Snapshots:
         return (is_same_query and self._latest and self.open(self._latest[1])) or self.current()
 
     def check_if_due(self, aside: Callable[[], AbstractContextManager[None]]) -> None:
-        """Checks a database every `QUERY_EVERY_S`, or with new settings. Housekeeping calls it often."""
+        """Checks a database every `QUERY_EVERY_S`, after writes, or with new settings. It is called often."""
         stated = self._stated()
         is_new = stated != self._source or self._latest is None
         if stated.postgres and (is_new or time.monotonic() >= self._checked_at + QUERY_EVERY_S):
             self.current(aside)
+        elif stated.postgres and (latest := self._latest):
+            with aside(), suppress(TableError):  # a reload may hold locks, and the rows in hand still serve
+                self._watch.look(stated, lambda: self._current().version != latest[1], QUERY_EVERY_S)
 
     def open(self, version: str) -> Snapshot | None:
         """The snapshot of that version, or None if it is gone or damaged."""
