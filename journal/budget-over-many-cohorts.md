@@ -65,6 +65,8 @@ The regression takes them as an error that those sums share. It gives them no cr
 | 8,000 people | 101 of 252 | 0 |
 | 20,000 people | Not run | 0 of 241 |
 
+The replayed studies have four outcomes each. A screen of 15 pairs and 80 outcomes, with its count, was not held at 600 people or at 8,000.
+
 Of the pooled limit of 8, the commonest cohorts ended at up to 6.4 in two weeks at 8,000 people, and at 8.2 in one at 4,000.
 
 The five campaigns are held after as many studies as before. A washout campaign with several outcomes is held after 13 to 15 studies, where 0.5.0 held it after 3.

@@ -5,9 +5,11 @@ from itertools import combinations, product
 import numpy as np
 import pytest
 
-from fedeffect.disclosure.cost import expected_cost
+from fedeffect.disclosure.cost import Cost, expected_cost
 from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
@@ -79,6 +81,21 @@ def test_a_week_of_studies_of_one_cohort_is_not_held_for_the_one_who_has_had_an_
     detailed = {"modifiers": ["age", "sex"], "subgroups": {"adult": "age >= 18", "women": "sex = 'female'"}}
     week = [with_main(each, seed=seed, **detailed) for seed in range(12) for each in ("ulcer", "nail")]
     assert answered(database, week, tmp_path, analysts=5) == len(week)
+
+
+def test_one_who_has_had_an_outcome_is_in_none_of_its_sums_whether_it_is_the_main_one_or_not(tmp_path):
+    tables, documents = hospital(150, DRUGS[:2]).write(tmp_path / "cdm"), [*map(with_main, ("ulcer", "nail"))]
+    studies = [
+        (
+            Sums(parse_study(each).question(), Cost(outcome=50, other_outcome=50)),
+            cdm.compiled(tables, tmp_path, each),
+        )
+        for each in documents
+    ]
+    for (new, cohort), (past, earlier) in (studies, studies[::-1]):
+        table = WithPastCohorts(cohort, lambda _, earlier=earlier: earlier)
+        both = [*table.aligned(past, "nail"), new]
+        assert len(both) == 2 and exposure("nail", both, table, 11, lambda: None) < 1
 
 
 WITHOUT_HER = {"cohort": "age < 100"}

@@ -217,6 +217,7 @@ class _Reading:
         name, weight = measure.name, measure.usual_weight
         return (
             self._told(f"competing {name}", weight)
+            + self._told(f"leaving {name}", weight, sealed.NUMERATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.COMPETING)
             + self._told(f"rates {name}", _HALF * weight, sealed.DENOMINATORS)
         )

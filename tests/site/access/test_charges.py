@@ -3,17 +3,20 @@
 import asyncio
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.coordinator.scheduling.stages import MAX_ROUNDS
 from fedeffect.disclosure.cost import Cost
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, canonical_json
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import operator
+from fedeffect.site.access import spending
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
-from tests.site.access.test_budget import hospital
+from fedeffect.study.model import FollowUp
+from tests.site.access.test_budget import answered, hospital, in_turn
 from tests.site.harness import SITE, Hospital, question, until
 
 
@@ -71,3 +74,18 @@ def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
     ledger.charge("estimate", "ann", asked, Cost(outcome=0.4), Policy())
     assert database.rows("SELECT key FROM spending") == [("estimate",)]
     assert rounds_answered() == 2 * MAX_ROUNDS
+
+
+AIMED_DEATH = {
+    "outcome_type": "survival",
+    "follow_up": FollowUp(time="age", horizon=50, competing="hiv AND n = 17"),
+}
+
+
+def test_a_competing_event_that_is_written_for_one_patient_is_held():
+    assert answered(in_turn(AIMED_DEATH)[:10]) == 3
+
+
+def test_a_competing_event_in_an_entry_of_release_0_5_0_costs_what_the_outcome_did():
+    entry = {"question": replace(question(), **AIMED_DEATH), "cost": {"outcome": 2.5}, "only_aimed": True}
+    assert spending.read(canonical_json(entry).decode(), 2.5).columns["hiv"] == 2.5

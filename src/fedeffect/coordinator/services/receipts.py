@@ -19,7 +19,7 @@ from fedeffect.coordinator.state.packs import read_packed
 from fedeffect.coordinator.state.records import Answer, Round
 from fedeffect.disclosure.cost import noise_and_cost
 from fedeffect.exact.message import Message
-from fedeffect.ledger import Ledger, MissingFile, View
+from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import header_of
 from fedeffect.messages.sealed import is_sealed
@@ -67,7 +67,7 @@ async def with_costs(
         if scores and (answered := _answered(view, [each for _, each in sent])):
             round, summary = scores[-1]
             packs = {pack for stage in records.stages_of(view, study) for pack in stage.packs}
-            with suppress(MissingFile, ValueError, LookupError):  # as for a request of an earlier protocol
+            with suppress(MissingFile, Unavailable, ValueError, LookupError):  # it is then charged the most
                 files = await ledger.read_file(round.request), await read_packed(ledger, packs, summary)
                 found.append(replace(answered, cost=await asyncio.to_thread(_cost, *files)))
     return site_api.Received(studies=tuple(found))

@@ -102,7 +102,8 @@ class Budget:
     def charge_fitting(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
         """Records a round that fits the models, since a coordinator may never ask for the estimate."""
         fitting = _fitting_key(question)
-        self._enter(fitting, analyst, _sums(question, PLANNING, policy))
+        if not self._database.value("SELECT 1 FROM spending WHERE key = ?", fitting):
+            self._enter(fitting, analyst, _sums(question, PLANNING, policy))
         self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", fitting + key, durable=False)
 
     def fitting_would_overspend(
