@@ -33,6 +33,9 @@ from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.support.caching import cached_property
 
+MISCODED = 3
+"""In the array "lacks", in place of 1: the site has the column, but it is unlike the other sites'."""
+
 
 @dataclass(frozen=True, eq=False)
 class PooledScore:
@@ -149,5 +152,5 @@ def check_open(request: Message, summary: Message) -> None:
     layout.check_range(summary, "own_protection", (1, 0), (layout.MOST_ROWS, MOST_NOISE))
     for name in ("own", "traits"):
         layout.require((np.abs(summary.arrays[name] / LARGEST) < 2).all(), "its own sums are out of range")
-    for name in ("odd", "lacks"):
-        layout.check_range(summary, name, 0, 1)
+    layout.check_range(summary, "odd", 0, 1)
+    layout.check_range(summary, "lacks", 0, MISCODED)

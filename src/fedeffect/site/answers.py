@@ -11,18 +11,19 @@ from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.vetting import unrecorded_outcomes
 from fedeffect.cohort.vetting.columns import vet
+from fedeffect.cohort.vetting.inquiry import UnlikeOthers
 from fedeffect.cohort.vetting.missing_codes import with_stray_codes
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import with_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import SHARED_STEPS, core_of, header_of, with_header
+from fedeffect.messages.request import SHARED_STEPS, Header, core_of, header_of, with_header
 from fedeffect.site import pooled_answers
 from fedeffect.site.decoyed_sums import with_decoys
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
-from fedeffect.study.other_outcomes import as_recorded, for_every_outcome
+from fedeffect.study.other_outcomes import as_recorded, for_every_outcome, only_for_secondary_events
 from fedeffect.study.table import Table
 
 
@@ -32,18 +33,28 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
     if header.question.is_omop:
         recorded = unrecorded_outcomes.as_recorded(header, cast(CohortTable, table), limits)
         return WithBlanks(recorded, header.question)
-    stored = table
-    table = StudyTable(stored, header, site, workspace)
+    return _vetted_flat(header, site, table, limits, workspace, frozenset())
+
+
+def _vetted_flat(
+    header: Header, site: str, stored: Table, limits: Limits, workspace: Workspace, miscoded: frozenset[str]
+) -> StudyTable:
+    """A miscoded column that only secondary events read costs the site its place in those alone."""
+    table = StudyTable(stored, header, site, workspace, miscoded)
     try:
         vet(
             replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
         )
+    except UnlikeOthers as unlike:
+        if unlike.column not in only_for_secondary_events(header.question) - miscoded:
+            raise
+        return _vetted_flat(header, site, stored, limits, workspace, miscoded | {unlike.column})
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
     dictionary = with_stray_codes(header.dictionary, header.question, table, workspace.memo)
     if dictionary == header.dictionary:
         return table
-    return StudyTable(stored, replace(header, dictionary=dictionary), site, workspace)
+    return StudyTable(stored, replace(header, dictionary=dictionary), site, workspace, miscoded)
 
 
 def answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:

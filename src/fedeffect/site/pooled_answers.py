@@ -13,6 +13,7 @@ from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
+from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
@@ -198,20 +199,22 @@ def _unknown_traits(asked: pooled.PooledScore, cohort: _Rows) -> list[Trait]:
 
     def is_unknown(trait: Trait) -> bool:
         if trait.column is None:
-            return lacks[trait.source]
+            return bool(lacks[trait.source])
         is_misread = trait.source in encoded.odd_columns and is_misread_if_odd(trait.column)
         return is_misread or encoded.filled[trait.name] <= FEW
 
     return list(filter(is_unknown, asked.features.traits)) if asked.features else []
 
 
-def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[bool]:
+def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[int]:
     """For each subgroup, and then each other outcome: whether the site has no sound column for it."""
     encoded = cohort.encoded
-    lacks = []
+    miscoded = cohort.table.miscoded if isinstance(cohort.table, WithBlanks) else set()
+    lacks: list[int] = []
     for _, condition in sorted(question.subgroups.items()):
         columns = parse_condition(condition).columns()
         lacks.append(any(encoded.filled[name] <= FEW or name in encoded.miscoded for name in columns))
     for other in other_outcomes(question):
-        lacks.append(any(cohort.table.kinds[name] == "blank" for name in columns_of(other)))
+        is_blank = any(cohort.table.kinds[name] == "blank" for name in columns_of(other))
+        lacks.append(pooled.MISCODED if miscoded.intersection(columns_of(other)) else is_blank)
     return lacks

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.omop.columns import NO_PRIOR_OUTCOME
-from fedeffect.study.roles import without_unused
+from fedeffect.study.roles import uses, without_unused
 from fedeffect.study.table import Kind
 
 
@@ -66,6 +66,14 @@ def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
         follow_up=follow_up,
     )
     return without_unused(recorded)
+
+
+def only_for_secondary_events(question: Question) -> set[str]:
+    """The table's columns that nothing else reads. Amounts are left out, since Profile describes them."""
+    if question.outcome_type == "continuous":
+        return set()
+    rest = without_unused(replace(question, secondary_outcomes=UNSET))
+    return {column for _, column in uses(question)} - {column for _, column in uses(rest)}
 
 
 def for_every_outcome(question: Question) -> Question:

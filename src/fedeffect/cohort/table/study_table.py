@@ -12,9 +12,16 @@ from fedeffect.study.table import Table
 class StudyTable(WithBlanks):
     """The dictionary's entries are applied first, and the study's formulas to what they give."""
 
-    def __init__(self, stored: Table, header: Header, site: str, workspace: Workspace) -> None:
+    def __init__(
+        self,
+        stored: Table,
+        header: Header,
+        site: str,
+        workspace: Workspace,
+        miscoded: frozenset[str] = frozenset(),
+    ) -> None:
         cache = TableCache.of(stored, workspace)
         declared = AsDeclared(stored, header.dictionary.columns, site_mark(site), cache)
-        super().__init__(declared, header.question, declared.table_cache)
+        super().__init__(declared, header.question, declared.table_cache, miscoded)
         self.stored = stored
         self.site = site

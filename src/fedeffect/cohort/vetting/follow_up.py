@@ -9,7 +9,7 @@ from msgspec import UNSET, structs
 from fedeffect.cohort.flat.selection import numbers, truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting import blanks
-from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, asking, asking_site
+from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, UnlikeOthers, asking
 from fedeffect.dictionary.lines import add, top_line
 from fedeffect.disclosure.decisions import lowered, margins
 from fedeffect.exact.maths import Floats
@@ -83,7 +83,7 @@ def _check_stops(inquiry: Inquiry, column: str) -> None:
     for source in sorted(sources([column], formulas(inquiry.question))):
         is_unrecorded = inquiry.table.kinds[source] == "blank" and not inquiry.is_checked_here(source)
         if is_unrecorded and inquiry.is_enough(patients, "could stop", column, least=_SOME_WOULD_STOP):
-            raise asking_site(
+            raise UnlikeOthers(
                 source, "is blank throughout here, as if nobody's treatment ever ended", inquiry.site
             )
     early = sum(batch.patients(np.asarray(batch.columns[column]) < 0) for batch in inquiry.batches({column}))

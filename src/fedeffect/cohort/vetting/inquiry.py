@@ -106,12 +106,15 @@ def asking(column: str, finding: str, remedy: str, key: str, value: object) -> N
     )
 
 
-def asking_site(column: str, finding: str, site: str) -> NotEstimable:
+class UnlikeOthers(NotEstimable):
     """The same, where one site is unlike the others."""
-    return NotEstimable(
-        f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients truly differ, "
-        f"{add(site_line(column, site))}."
-    )
+
+    def __init__(self, column: str, finding: str, site: str) -> None:
+        super().__init__(
+            f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients truly "
+            f"differ, {add(site_line(column, site))}."
+        )
+        self.column = column
 
 
 def as_numbers(values: Values) -> Floats | None:

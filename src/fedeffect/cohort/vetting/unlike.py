@@ -8,7 +8,7 @@ from fedeffect.cohort.flat.selection import truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
 from fedeffect.cohort.profile.tallying import own_description
 from fedeffect.cohort.table.cache import CachedTable
-from fedeffect.cohort.vetting.inquiry import Inquiry, as_numbers, asking_site
+from fedeffect.cohort.vetting.inquiry import Inquiry, UnlikeOthers, as_numbers
 from fedeffect.dictionary.blanks import NOES
 from fedeffect.disclosure.decisions import lowered
 from fedeffect.messages.cohort.conventions import (
@@ -50,7 +50,7 @@ def miscoded(inquiry: Inquiry, conventions: Sequence[Convention]) -> frozenset[s
             continue
         roles = {role for role, name in uses(inquiry.question) if name == column}
         if feeds_a_formula(inquiry.question, column) or "covariate" not in roles or roles - _ADAPTABLE:
-            raise asking_site(column, doubt, inquiry.site)
+            raise UnlikeOthers(column, doubt, inquiry.site)
         found.add(column)
     return frozenset(found)
 
@@ -124,7 +124,7 @@ def _check_needed(inquiry: Inquiry, recorded: Recorded) -> None:
         return
     if inquiry.is_enough(sum(batch.patients() for batch in inquiry.batches((), CHECKED_PATIENTS)), "any"):
         finding += ", though not at other sites, so it seems not to be recorded"
-        raise asking_site(column, finding, inquiry.site)
+        raise UnlikeOthers(column, finding, inquiry.site)
 
 
 def _only_value(inquiry: Inquiry, column: str) -> str | None:

@@ -9,7 +9,7 @@ from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import Estimate, Heterogeneity, Omission
 from fedeffect.combining.totals import diagnostics, history, outcomes, sites, survival, table
 from fedeffect.combining.totals.attrition import attrition, exclusions
-from fedeffect.combining.totals.coding import coding_check, odd_covariates
+from fedeffect.combining.totals.coding import coding_check, miscoded_outcomes, odd_covariates
 from fedeffect.combining.totals.contrasts import contrasts
 from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.network import Network
@@ -98,6 +98,7 @@ def combine(
         arms=arms,
         warnings=(
             *warnings(network, entries, checks, omissions, spanned),
+            *miscoded_outcomes(network),
             *controls.warnings(),
             *timing_warnings(network),
             *(each.sentence for each in trimmed),

@@ -1,9 +1,15 @@
-"""The covariates that sites have in other units or codes than the network's."""
+"""The columns that sites have in other units or codes than the network's."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import compress
 
 from fedeffect.combining.estimate.types import Diagnostic
 from fedeffect.combining.totals.network import Network
+from fedeffect.dictionary.lines import add, site_line
+from fedeffect.messages.pooled import MISCODED
+from fedeffect.study.derived import sources
+from fedeffect.study.other_outcomes import columns_of, only_for_secondary_events, other_outcomes
+from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 5
@@ -28,3 +34,17 @@ def coding_check(network: Network, sites: Iterable[str]) -> Diagnostic:
     where = some_of(places, _MOST_NAMED)
     sentence = f"There are other units or codes than the network's in {where}. Check the mapping."
     return Diagnostic("coding", float(len(places)), "fail", sentence)
+
+
+def miscoded_outcomes(network: Network) -> Iterator[str]:
+    """A warning for each secondary outcome that leaves sites out for their coding of it."""
+    question = network.request.question
+    for place, other in enumerate(other_outcomes(question), len(question.subgroups)):
+        if sites := [*compress(network.sites, network.lacks[:, place] == MISCODED)]:
+            columns = sources(columns_of(other), formulas(question)) & only_for_secondary_events(question)
+            lines = [site_line(column, site) for site in sites for column in sorted(columns)]
+            yield (
+                f"The outcome {other.text!r} leaves out {some_of(map(repr, sites), _MOST_NAMED)}, where it "
+                "seems to be coded unlike the other sites'. Check the extract and mapping. If the patients "
+                f"truly differ, {add(*lines[:_MOST_NAMED])}."
+            )
