@@ -7,7 +7,7 @@ Where sites' effects vary, those that never order a lab often differ from the re
 ## The options
 
 The first three worlds are those of `benchmarks.accuracy.hospitals`. In the fourth, seven of eight sites lack a confounder and have its proxy, as in `test_lacking.py`. Errors and widths are over an oracle's.
-The options share their summaries. 0.5.0 was run whole, on the same tables, but on only 100 and 60 draws of the last two worlds. No draws were held out.
+The options share their summaries. 0.5.0 was run whole, on the same tables, but on only 100 and 60 draws of the last two worlds.
 
 | | `varied-never-ordered`, 300 draws: % with a sound site out, error, width | `riskier-never-ordered`, 40: the same | `varied-left-out`, 160: % covered, error, width | Seven of eight, 160: % covered, error, % set aside |
 |---|---|---|---|---|
@@ -19,6 +19,8 @@ The options share their summaries. 0.5.0 was run whole, on the same tables, but 
 **A wrong guess.** I blamed the spread's estimate, which is often zero by luck. Integrating over it, with a half-Cauchy prior, took the first world from 9% to 8% of 160 draws by itself, and adds nothing to the chosen row. It is in `paths/integrated_spread.patch`.
 
 The smaller correction, with that integration, took the error in those draws from 1.47 to 1.21. Keeping more sites then raised it again. A study that sets them aside is scored only on the patients that remain, so it gets no error from the very draws in which they differ most.
+
+On 100 new draws of the first world, a sound site was out in 7%, as with 0.5.0, and the error was 1.21 against 0.94. A correction that starts at a probability of 75% took that only to 1.14, and raised `varied-left-out`'s from 2.68 to 0.5.0's 3.08. That world covered 94%.
 
 ## What it costs
 

@@ -5,7 +5,7 @@ import pytest
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
 from tests.estimation.pipeline.declaring import declaring, lines_in
-from tests.estimation.pipeline.wards import BINARY, entry, run, study, tables, wards
+from tests.estimation.pipeline.wards import BINARY, entry, known, run, study, tables, wards
 from tests.pooled import hospitals
 
 FAULTS = {"reversed": lambda values: 1 - values, "filled with 0": lambda values: 0 * values}
@@ -68,3 +68,11 @@ def test_a_miscoded_secondary_outcome_leaves_its_site_in_the_main_outcome():
     estimate = sites.run(hospitals.BINARY | {"secondary_outcomes": ["sprain_in_a_year"]}).estimate
     site = entry(estimate, "site_00")
     assert site.status == "included", site.reason
+
+
+@known("R15: Profile describes a secondary amount, so its site is set aside for all outcomes")
+def test_a_secondary_amount_in_other_units_leaves_its_site_in_the_main_outcome():
+    sites = wards(*[3000] * 4)
+    for at, own in enumerate(sites.values()):
+        own["cost"] = (20 + own["risk"] + own["sprain"]) * (1 if at else 1000)
+    assert entry(run(sites, secondary_outcomes=["cost"]).estimate, "site_0").status == "included"

@@ -88,3 +88,16 @@ def test_slopes_that_vary_smoothly_are_one_family():
     for slope, own in zip(np.linspace(-0.04, 0.04, 12), sites.values(), strict=True):
         own["days"] += slope * (own["age"] - 65) * own["treated"]
     assert {site.family for site in run(sites, modifiers=["age"]).estimate.sites} == {1}
+
+
+@known("W38: faulty sites that are over a fifth of all pass for a family, whose rows are the same")
+def test_three_faulty_sites_of_nine_are_allowed_for():
+    sites = wards(*[2000] * 9)
+    for name in ("site_0", "site_1", "site_2"):
+        sites[name]["days"] -= sites[name]["treated"]
+    assert covers(run(sites).estimate.effect, true_effect(sites))
+
+
+@on_some_draws("W8: in a quarter of studies the gap is too faint to tell from a lab that is never ordered")
+def test_seven_sites_of_eight_that_have_only_a_confounders_proxy_are_always_set_aside():
+    assert all(set_aside(study(network([["creatinine"]] * 7, seed=seed)).estimate) for seed in range(10))
