@@ -20,7 +20,7 @@ One of six hospitals of 6,000 has the effect shown, and the others have none. Ea
 
 With three, five, seven and eight bends, the sine was covered in 25, 89, 94 and 94%, and the step in 77, 74, 87 and 85%.
 
-**What it costs.** A summary with one such modifier grows by 450 bytes. A product of two modifiers is still followed only as far as the network has it.
+**What it costs.** A summary with one such modifier grows by 450 bytes, and one with four by 2,000. With two or four such modifiers, a hospital with a straight slope of its own had 91 and 92% of its profiles covered over 15 draws, against 94 and 95%. A product of two modifiers is still followed only as far as the network has it.
 
 Sites' own noise is redrawn. `test_a_site_in_other_units_does_not_move_the_others_under_default_bounds` compares two draws of it. It failed on 3 of 18 redraws with no bends, and on 2 of 18 with five, its own draw among them.
 
