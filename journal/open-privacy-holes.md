@@ -31,12 +31,10 @@ T12's second test needs counts whose noise grows with the study, which was not m
 | K16 | Analysts would have to sign studies, and sites their summaries |
 | K17 | A new key leaves a published study unable to make its next version, so rotation must keep old keys for open studies |
 | K22 | The budget's verdict itself reads values. With K8's padded sum, it held the fifth study if the patient had the value, and none of 20 if she did not |
+| K23 | Terms and weights are no sums, so noise cannot be calibrated to them. [Shared models](shared-models-privacy.md) measures what thinning hides |
+| K24 | Only the machine that sent it has any record of an answer that no round counted |
 
-No test can show these:
-
-- K23 is the lack of a calibration. [Shared models](shared-models-privacy.md) measures what thinning hides.
-- K24 is an answer that left one machine, and that no round counted. Only that machine has any record of it.
-- K13 is the lack of a review. K14 needs another operating system, and K26 is a stated design.
+No test can show K13, which is the lack of a review. K14 needs another operating system, and K26 is a stated design.
 
 ## Leads
 

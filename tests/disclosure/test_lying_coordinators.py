@@ -8,6 +8,7 @@ import pytest
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.sealing.totals import packed, unpacked
+from fedeffect.learner.site.open_parts import open_part
 from fedeffect.local import inprocess
 from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import BadSummary, Limits
@@ -15,7 +16,7 @@ from fedeffect.messages.request import header_of
 from fedeffect.messages.score.sealed import NUMERATORS
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.messages.sums import Layout, Part
-from fedeffect.site import answers
+from fedeffect.site import answers, pooled_answers
 from fedeffect.study.memory import MemoryTable
 from tests.disclosure.test_sealing_limits import total_of
 from tests.estimation.pipeline.wards import BINARY, known, run, ward, wards
@@ -92,3 +93,20 @@ def test_an_old_envelope_key_is_replaced(tmp_path):
     before = deployed.key("a").key
     os.utime(deployed.folder / "a/keys/envelope-key", (0, 0))
     assert deployed.key("a").key != before
+
+
+@known("K23: proposed terms are thinned by 5%, and have no noise that follows the policy")
+def test_a_stricter_mu_changes_what_a_site_proposes(fitting, tmp_path, monkeypatch):
+    asked = replace(learner_request(fitting["survey"]), stage="propose", speakers=("site",))
+    columns, proposed = with_her(0), []
+    columns["died"] = 1.0 * ((columns["age"] > 70) & (columns["lab"] < 140) | (columns["sprain"] > 0))
+
+    def proposing(_, *rest):
+        proposed.append(open_part(asked, *rest).summary)
+
+    monkeypatch.setattr(pooled_answers, "open_part", proposing)
+    for mu in (1, 0.1):
+        table, workspace = MemoryTable.of(columns), Workspace(tmp_path / str(mu))
+        answers.answer(fitting["survey"], "site", table, Limits(mu=mu), workspace)
+    usual, strict = proposed
+    assert not usual.arrays["worth"].any() or usual.encode() != strict.encode()

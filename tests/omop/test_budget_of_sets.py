@@ -62,6 +62,15 @@ def test_a_rare_covariate_may_be_in_any_number_of_studies(tmp_path):
     assert answered(database, studies, tmp_path) == 40
 
 
+def test_so_may_two_of_which_one_includes_the_other(tmp_path):
+    database, sets = hospital(100, DRUGS[:2]), {"narrow": [cdm.AIDS], "broad": [cdm.AIDS, cdm.DIABETES]}
+    database.rows["condition_occurrence"] += [
+        (n, cdm.AIDS if n <= 14 else cdm.DIABETES, -20) for n in range(1, 18)
+    ]
+    studies = [cdm.study(concepts=sets, covariates=[*sets], seed=seed) for seed in range(20)]
+    assert answered(database, studies, tmp_path) == 20
+
+
 def test_a_screen_whose_outcomes_all_count_during_a_stay_is_not_held(tmp_path):
     database, random, concepts = hospital(300), np.random.default_rng(0), range(1000, 1012)
     database.rows["concept"] += [(each, f"Concept {each}", "Condition", "S") for each in concepts]

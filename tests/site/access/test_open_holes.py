@@ -1,5 +1,7 @@
 """Ways to learn of one patient that are still open. docs/threat-model.md describes each."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -7,10 +9,13 @@ from fedeffect.cohort.profile.tallying import descriptions, standing_profile
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
+from fedeffect.planning.planner import first_step
+from fedeffect.site import operator
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
+from tests.site.harness import Hospital, question
 
 
 @pytest.mark.xfail(
@@ -102,3 +107,15 @@ def test_ordinary_studies_are_not_held_where_few_are_treated():
     )
     studies = in_turn(*({"cohort": cohort} for cohort in (None, "age >= 21", "age < 90", "age < 85")))
     assert answered(studies[:60], table) == 60
+
+
+@wards.known("K24: a standby learns only of the answers that a round has counted")
+async def test_a_standbys_log_has_an_answer_that_left_and_was_never_counted(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start()
+        await site.script.ask("uncounted", first_step(question()))
+        site.kill()
+        shutil.rmtree(site.home.record_folder)
+        site.start()
+        await site.script.ask("next", first_step(question(seed=1)))
+        assert "uncounted" in {entry.study for entry in operator.release_log(site.home.path)}

@@ -7,6 +7,7 @@ the network's list of the studies that it answered.
 """
 
 import time
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
@@ -296,24 +297,24 @@ def _is_exposing(
 def _counts_a_concept(new: _Entry, recent: list[_Entry], table: _Aligning, policy: Policy) -> bool:
     """Whether too many overlapping concept sets would have been said to have enough patients, or not.
 
-    Each has a threshold of its own, so the share that pass gives their count. Studies that each name the
-    same set once are ordinary work, and have no other count to subtract.
+    Each has a threshold of its own, so the share that pass gives their count. A set that a further study
+    names again is ordinary work, and tells less than that study's Table 1.
     """
     release = policy.release
     counts = range(release.min_cell - 1, always_enough(Limits(min_cell=release.min_cell, mu=release.mu)) + 1)
-    if not (sets := table.close_calls(new.asked.question, counts)):
+    if not (sets := Counter(table.close_calls(new.asked.question, counts))):
         return False
-    told = [(each.analyst, table.close_calls(each.asked.question, counts)) for each in recent]
-    told.append((new.analyst, sets))
-    most = policy.approval.budget / (DECISION_COST * release.mu**2)
-    for concepts in {*sets}:
-        akin = [(whose, [each for each in its if not each.isdisjoint(concepts)]) for whose, its in told]
-        if all(its in ([], [concepts]) for _, its in akin):
-            continue
-        own = sum(len(its) for whose, its in akin if whose == new.analyst)
-        if own > most or sum(len(its) for _, its in akin) > _POOLED * most:
-            return True
-    return False
+    own, pooled = sets.copy(), sets.copy()
+    for each in recent:
+        pooled |= (its := Counter(table.close_calls(each.asked.question, counts)))
+        if each.analyst == new.analyst:
+            own |= its
+    most = max(policy.approval.budget / (DECISION_COST * release.mu**2), 1)
+    return any(
+        sum(copies for each, copies in told.items() if not each.isdisjoint(concepts)) > limit
+        for concepts in sets
+        for told, limit in ((own, most), (pooled, _POOLED * most))
+    )
 
 
 def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
