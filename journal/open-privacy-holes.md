@@ -15,6 +15,9 @@ Each was a small change to `site/access/exposure.py`, and `paths/stricter_budget
 K8's padded sum and those composites have one form. They differ only in whether the reader knows the other column, which a site cannot tell.
 K20's small sums are read only by subtracting totals with and without the site. A site would need to know which totals were opened, and it is not told.
 
+For K1, we measured whether a site could cap what a request's directions give one row. Honest directions gave a row up to 9 and 20 times the usual, in two studies with a rare flag.
+So a cap that spared them would hide nobody.
+
 T12 and K11 need 9.5% more noise, for membership to cost 1.4. On 30 draws of a binary study, that took the mean width from 0.2153 to 0.2175 at one site of 300 rows,
 and from 0.0485 to 0.0480, within chance, at five of 1,000. So it is affordable. It was not made, since it redraws the noise of every study and test, and needs a full run to itself.
 T12's second test needs counts whose noise grows with the study, which was not measured.
