@@ -14,7 +14,7 @@ To see what the main outcome's estimator would give, I drew both outcomes from o
 | The main outcome's score for every outcome, always | Not built. Where weights suffice, it would cost time and gain little |
 | **That score, where the Census shows that weights cannot do** | Chosen. The patch is deleted |
 
-Each site fits a Poisson model of each outcome on the covariates. A small site learns next to nothing, which is enough: each patient's events less those expected carry the model's error through the unseen time,
+Each site fits a Poisson model of each outcome on the covariates. A small site learns next to nothing, which is mostly enough: each patient's events less those expected carry the model's error through the unseen time,
 and that correction adds up over sites.
 
 ## What each change gained
@@ -41,6 +41,9 @@ The last column adds a course for each arm, and takes a censored patient's risk 
 - **That the Census could give a rare outcome's course.** Its noise is 8 events in each interval, and there were 2. A falling hazard came out 70% too high. Score now measures one tilt of the course with far less noise.
 - **A free course for each arm.** Its noise lay in shapes that the tilt does not measure, and coverage fell to 70 to 90%. An arm is now drawn firmly towards the course of both. The tilt's variance is still multiplied by 1.5 for the other shapes, which was set on these worlds.
 - **Weighting the correction's fit by the weights for treatment.** One heavy patient then moved other patients' terms by up to 30 times the noise.
+- **That a tiny site needs no model.** At 100 sites of 40 patients, where the sick are nearly all lost, a secondary outcome's risks stayed 0.019 and 0.024 low. Their intervals were now narrower, so they covered 71 and 67% of 24 draws.
+  A site's prior is now half of the main outcome's log hazard. They are then 0.013 and 0.017 low, and cover 96 and 88%. An unrelated outcome's are 0.002 and 0.007 high, and cover 88 and 96%.
+  So about a standard error of bias is left there. A slope that the network shares should remove it, and was not built.
 - **An unlimited tilt.** Where nobody in an arm is seen past half of the horizon, the estimate spread by 0.11. It is 0.06 with a limit, and was 0.03 when both arms shared a course. Its interval is a bound in each case.
 
 ## What it costs

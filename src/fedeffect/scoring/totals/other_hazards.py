@@ -21,7 +21,9 @@ from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
 _SLOPE_PRECISION = 10.0  # or the number of columns, so that many cannot together fit chance
-_FEWEST_EVENTS = 5  # with fewer, the prior would leave the slopes next to nothing
+_LIKE_THE_MAIN = 0.5
+"""The prior slope on the main outcome's log hazard: midway between an unrelated outcome and a like one."""
+_FEWEST_EVENTS = 5  # with fewer, the slopes would hardly leave their prior
 _SITE_PRIOR, _ARM_PRIOR = 1.0, 5.0
 """The events that a site's level is drawn towards the network's by, and an arm's towards its site's."""
 _MOST_LOG_RATIO = 5.0
@@ -44,21 +46,21 @@ class Predictors:
     def fit(self, had_event: Mask, exposure: Floats) -> Floats:
         """The slopes of a log hazard, within the arms."""
         events = int(np.count_nonzero(had_event))
+        prior = np.append(np.zeros(len(self.basis)), _LIKE_THE_MAIN)
         if events < _FEWEST_EVENTS:
-            return np.zeros(0)
+            return prior
         plain = self._columns
         arm = (self._sample.signs * FULL_SCALE).astype(np.int8)
         columns = OwnColumns(np.vstack([plain.features, arm]), np.append(plain.scales, 1.0))
         precisions = np.full(len(columns.scales), max(_SLOPE_PRECISION, len(columns.scales)))
         precisions[0] = _SITE_PRIOR
         regression = Regression(floats(had_event), np.ones(len(exposure)), "log", floats(precisions))
-        offset = np.full(len(exposure), log(events / (total(exposure) + 1e-9)))
-        return newton(replace(self._sample, exposure=exposure), regression, columns, offset).effects[:-1]
+        offset = plain.predict(prior[None])[0] + log(events / (dot(exposure, self.ratios(prior)) + 1e-9))
+        fit = newton(replace(self._sample, exposure=exposure), regression, columns, offset)
+        return prior + fit.effects[:-1]
 
     def ratios(self, slopes: Floats) -> Floats:
         """Each row's hazard, over a usual one."""
-        if not len(slopes):
-            return np.ones(len(self.rows.treated))
         return exp(self._columns.predict(slopes[None])[0].clip(-_MOST_LOG_RATIO, _MOST_LOG_RATIO))
 
     @cached_property
