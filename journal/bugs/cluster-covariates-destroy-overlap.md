@@ -17,7 +17,7 @@ It divides the variances of a site's own slopes, and the frequencies that the we
 | 600 | 1.49 | 0.025 | 0.026 |
 | 600, confounded by deprivation's square | 1.48 | 0.033 | 0.029 |
 
-The test still failed after that. Each site's own multiple of the shared predictor was fitted to its ten or twenty practices, and one doubled it. It now has the design effect too.
+The test still failed after that. Each site's own multiple of the shared predictor was fitted to its ten or twenty practices, and one doubled it. It now has the design effect too. The script needed the doublings rounded up, and not down.
 
 I first applied all this wherever treatment had any design effect. Where practices only leaned towards an arm, one world became 10% wider: telling such practices apart adjusts for them. So it applies only where clusters mostly decide.
 

@@ -24,4 +24,6 @@ Profiles still use the plain scores, so one that gives such a column allows for 
 | Survival, for the treated | 12.0 | 0.0 |
 | Twenty sites of 200 | 11.1 | -0.1 |
 
+A tester then showed that scaling is [not enough](subgroup-tied-to-covariate-stays-confounded.md), and the refit was added to it.
+
 **Tests.** `tests/pooled/test_unadjusted_subgroups.py`.

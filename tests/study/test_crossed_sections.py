@@ -58,3 +58,17 @@ def test_an_untimed_outcome_takes_what_applies_of_a_timed_variant():
     found = studies(outcomes={"stay": STAY}, variants=variants)
     assert list(found) == ["main", "on_drug", "old", "stay", "stay, old"]
     assert "age > 65" in found["stay, old"].cohort and found["stay, old"].follow_up is None
+
+
+def test_a_landmark_variant_is_not_run_without_its_landmark():
+    landmark = {"treatment": "early", "follow_up": {"landmark": 7, "treatment_time": "to_drug"}}
+    assert list(studies(outcomes={"stay": STAY}, variants={"week": landmark})) == ["main", "week", "stay"]
+
+
+def test_a_variant_may_time_a_binary_study_beside_a_timed_outcome():
+    binary = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age"]}
+    timed = {"outcome_type": "survival", "follow_up": {"time": "days", "horizon": 90}}
+    members = parse_series(
+        binary | {"outcomes": {"bleed": timed | {"outcome": "bled"}}, "variants": {"timed": timed}}
+    )
+    assert members[1].name == "timed" and members[1].study.follow_up.horizon == 90

@@ -19,7 +19,7 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import Header, core_of, header_of
-from fedeffect.messages.score.census import SWINGS, census_layout
+from fedeffect.messages.score.census import census_layout, swings
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
@@ -117,7 +117,7 @@ def sums_layout(request: Message) -> Layout:
         is_timed = question.follow_up is not None
         counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
         if header.swings_from is not None:
-            counts = Layout((*counts.parts, SWINGS))
+            counts = Layout((*counts.parts, swings(len(question.subgroups))))
         return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
     return PooledScore.read(request).layout
 

@@ -61,7 +61,7 @@ def score_plan(
     rows_each, unevenness, most_rows = _tidy(
         row_counts(counted.surely("doublings"), float(total(patients)), counted_each)
     )
-    most_swing = UNSET if header.swings_from is None else most_of(counted.surely("swings"))
+    swings = UNSET if header.swings_from is None else tuple(map(most_of, counted.surely("swings")))
     rows = patients * counted_each
     everyone = float(total(rows))
     noise = float(counted.variances("beyond").max(initial=0.0))
@@ -79,8 +79,8 @@ def score_plan(
         populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
     for at in unadjusted_subgroups(question):
-        for place in (0, at - len(question.subgroups)):
-            populations[place] = replace(populations[place], is_normalised=True)
+        place = at - len(question.subgroups)
+        populations[place] = replace(populations[place], is_normalised=True)
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]
@@ -96,7 +96,7 @@ def score_plan(
         tuple(populations),
         tuple(outcomes),
         rows_each=rows_each,
-        repeats=Repeats(unevenness, most_rows, most_swing) if rows_each > 1 else UNSET,
+        repeats=Repeats(unevenness, most_rows, swings) if rows_each > 1 else UNSET,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
         unexplained=_unexplained(question, models, counted, spreads[0]),

@@ -49,6 +49,8 @@ _OUTCOME_KEYS = (
 )
 _TIMED = {"horizon", "landmark", "treatment_time", "times", "on_treatment"}
 """The keys of [follow_up] that are in the unit of its `time`."""
+_CHOOSING = {"landmark", "treatment_time"}
+"""Those that choose the patients and their arms, so that a variant means nothing without them."""
 _VARIANTS_PER_NOISE = 8
 """Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
 
@@ -113,8 +115,10 @@ def _members(
         for variant in labelled:
             of_variant = labelled[variant][outcome]
             name = ", ".join(filter(None, (pair.name if pair else "", outcome, variant))) or MAIN
-            has_follow_up = of_outcome.get("outcome_type", main.outcome_type) == "survival"
-            is_partial = is_followed and not has_follow_up and of_variant.pop("follow_up", None) is not None
+            has_follow_up = {**of_outcome, **of_variant}.get("outcome_type", main.outcome_type) == "survival"
+            is_partial = is_followed and not has_follow_up and table_in(of_variant, "follow_up")
+            if is_partial and of_variant.pop("follow_up").keys() & _CHOOSING:
+                continue
             if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
                 continue
             timed = _TIMED & table_in(of_variant, "follow_up").keys()

@@ -97,3 +97,17 @@ def test_a_practices_own_covariates_do_not_destroy_overlap():
         sites[-1] |= {"drug": drug, "y": random.random(rows) < expit((age - 85) / 20 - 0.3 * drug)}
     adjusted = estimated(sites, cluster="practice", covariates=["age", "deprivation", "size"])
     assert width(adjusted.effect) < 2 * width(estimated(sites, cluster="practice").effect)
+
+
+def test_a_practices_grade_serves_as_well_in_numbers_as_in_words():
+    random = np.random.default_rng(0)
+    practice, grade = random.integers(300, size=30_000), random.integers(3, size=300)
+    age, bend = random.normal(size=30_000), np.where(grade == 1, 1, -0.5)
+    drug = (random.random(300) < expit(bend / 2))[practice]
+    site = {"age": age, "practice": practice, "drug": drug}
+    site["y"] = random.random(30_000) < expit(age / 2 - 1.5 + 0.35 * bend[practice] - 0.3 * drug)
+    numbers, words = (
+        estimated([site | {"grade": names[grade][practice]}], cluster="practice", covariates=["age", "grade"])
+        for names in (np.arange(1, 4), np.array(["rural", "town", "city"], object))
+    )
+    assert width(numbers.effect) < 1.3 * width(words.effect)

@@ -11,9 +11,11 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.table import Labels, Values
 
+_SEVERAL = 5  # so many clusters seldom all choose one arm
+
 
 def design_doublings(question: Question, sample: PatientSample, kept: Mask, patients: int) -> list[int]:
-    """For each covariate, the whole doublings of its design effect.
+    """For each covariate, the doublings of its design effect, rounded up.
 
     That is the treatment's, if both vary mostly between clusters. Otherwise it is taken as 1, since telling
     apart clusters that have both arms only adjusts for them.
@@ -26,8 +28,14 @@ def design_doublings(question: Question, sample: PatientSample, kept: Mask, pati
     def describes_clusters(values: Values) -> bool:
         return not isinstance(values, Labels) and _excess(floats(_ranks(values)), clusters) > others / 2
 
-    doublings = math.frexp(max(of_treatment, 1.0))[1] - 1 if describes_clusters(treated) else 0
-    return [doublings * describes_clusters(sample.read(name)[kept]) for name in question.covariates]
+    doublings = math.frexp(max(of_treatment, 1.0))[1] if describes_clusters(treated) else 0
+    columns = (sample.read(name)[kept] for name in question.covariates)
+    return [doublings * (describes_clusters(each) and _tells_apart(each, clusters)) for each in columns]
+
+
+def _tells_apart(values: Values, clusters: NDArray[np.intp]) -> bool:
+    """A number whose values are each shared by several clusters does so no more than a category."""
+    return bool(_SEVERAL * _ranks(values).max(initial=0) > clusters.max(initial=0))
 
 
 def _ranks(values: Values) -> NDArray[np.intp]:

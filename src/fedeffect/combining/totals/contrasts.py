@@ -12,10 +12,10 @@ from fedeffect.combining.estimate.types import Contrast, Interval
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.network import Network
-from fedeffect.combining.totals.normalising import Normalising
 from fedeffect.combining.totals.outcomes import omitted, subgroup_measures
+from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.exact.maths import t_quantile, total
+from fedeffect.exact.maths import Floats, t_quantile, total
 from fedeffect.messages.score.plan import Measure
 from fedeffect.study.grammar import parse_condition
 
@@ -74,7 +74,8 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     if second is None:
         share = float(inside.arms.denominators[0] / other.arms.denominators[0])
         covariance = share * _sampling(inside)
-        other = _with_both_sides_normalised(reading, first, inside, other, share)
+        if first.whom.is_normalised:
+            other = _given_the_subgroup(other, inside, share, reading.totals.moved(first))
     else:
         covariance = _shared(reading, first, second) / (
             inside.arms.denominators[0] * other.arms.denominators[0]
@@ -90,21 +91,14 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
 
 
-def _with_both_sides_normalised(
-    reading: Reading, subgroup: Measure, inside: stating.Contrast, everyone: stating.Contrast, share: float
+def _given_the_subgroup(
+    everyone: stating.Contrast, inside: stating.Contrast, share: float, moved: Floats
 ) -> stating.Contrast:
     """Everyone's effect as the mean of the subgroup's and the rest's, each with its own weights."""
-    of_everyone, of_subgroup = map(reading.totals.sizes, (subgroup.plan.headline, subgroup))
-    if not (of_everyone and of_subgroup):
-        return everyone
-    own, rest = Normalising.of(*of_subgroup), Normalising.of_the_rest(of_everyone, of_subgroup)
-    its_part = share * share * inside.arms.sampling
-    arms = replace(
-        everyone.arms,
-        values=everyone.arms.values + share * own.moves + (1 - share) * rest.moves,
-        sampling=its_part + (everyone.arms.sampling - its_part / own.squares) * rest.squares,
-    )
-    return replace(everyone, arms=arms)
+    move = share * moved[0] + (1 - share) * moved[1]
+    arms = replace(everyone.arms, values=everyone.arms.values + DIFFERENCE * move / 2)
+    apart = replace(arms, sampling=share * share * inside.arms.sampling + (1 - share) * arms.sampling)
+    return replace(everyone, arms=max(arms, apart, key=TwoArms.standard_error))
 
 
 def _sampling(effect: stating.Contrast) -> float:

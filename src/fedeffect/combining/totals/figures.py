@@ -11,7 +11,7 @@ from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
-from fedeffect.combining.totals.normalising import Normalising
+from fedeffect.combining.totals.normalising import beyond_chance, normalised
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
@@ -90,21 +90,20 @@ class Pooled:
         known = self._expectations(measure)
         if measure.outcome == 0:
             known = replace(known, inflation=self.repeats * self._inflation())
+            known = replace(known, shares_denominator=self.plan.has_frequent_patients)
         arms = two_arms(part, known)
-        sizes = self.sizes(measure) if measure.population else None
-        return Normalising.of(*sizes).applied(arms) if arms and sizes else arms
+        sizes = added(self.batches, f"means {measure.name}", f"sizes {measure.name}")
+        return normalised(arms, *sizes) if arms and sizes else arms
 
-    def sizes(self, measure: Measure) -> list[Noisy] | None:
-        """The parts that `Normalising` takes."""
-        return added(self.batches, f"means {measure.name}", f"sizes {measure.name}")
-
-    def unnormalised_bias(self, subgroup: int) -> float:
-        """The most by which the plain scores are off, on either side of this subgroup."""
-        everyone, inside = map(self.sizes, (self.plan.headline, self.plan.subgroups()[subgroup]))
-        if not (everyone and inside):
-            return 0.0
-        sides = Normalising.of(*inside), Normalising.of_the_rest(everyone, inside)
-        return float(np.abs(np.diff([side.moves for side in sides])).max())
+    def moved(self, subgroup: Measure) -> Floats:
+        """What the subgroup's own weights surely add to the effect inside it, and outside."""
+        parts = added(self.batches, f"moved {subgroup.name}", f"means {subgroup.name}", "means 0.0")
+        if parts is None:
+            return np.zeros(2)
+        moved, inside, everyone = parts
+        sizes = np.maximum([inside.values[0], everyone.values[0] - inside.values[0]], 1.0)
+        squares = inside.values[sealed.DIFFERENCE], everyone.values[sealed.DIFFERENCE]
+        return beyond_chance(moved.values, moved.variances + np.abs(squares) / 4) / sizes
 
     def _course(self, measure: Measure) -> Course | None:
         parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")

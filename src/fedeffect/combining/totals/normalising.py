@@ -1,10 +1,10 @@
 """The means of a subgroup that the covariates do not decide.
 
-The weights know nothing of it, so an arm's may add up to more or less than its size. Scaled to that size,
-they balance the covariates within it. Each arm's weighted residuals are scaled with them.
+A small site can hardly fit weights for it, so an arm's may add up to more or less than its size. They are
+scaled to that size, and the arm's weighted residuals with them.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 
@@ -14,35 +14,21 @@ from fedeffect.exact.maths import Floats
 from fedeffect.messages.score.sealed import DENOMINATORS, NUMERATORS, SQUARED_WEIGHTS
 
 
-@dataclass(frozen=True)
-class Normalising:
-    factors: Floats  # on each arm's weights
-    moves: Floats  # of each arm's mean
+def normalised(arms: TwoArms, means: Noisy, sizes: Noisy) -> TwoArms:
+    size = np.maximum(means.values[DENOMINATORS], 1.0)
+    weights, predicted = sizes.values
+    noise = sizes.variances[0] + means.variances[DENOMINATORS]
+    excess = beyond_chance(weights - size, noise + np.maximum(means.values[SQUARED_WEIGHTS] - size, 0.0))
+    factors = size / np.maximum(size + excess, np.minimum(np.sqrt(noise) + 1, size))
+    return replace(
+        arms,
+        values=arms.values + (factors - 1) * (means.values[NUMERATORS] - predicted) / size,
+        sampling=arms.sampling * factors[:, None] * factors,
+        noise=arms.noise * factors * factors,
+    )
 
-    @classmethod
-    def of(cls, means: Noisy, sizes: Noisy) -> "Normalising":
-        """An excess of weight counts for less as far as noise and chance could explain it."""
-        size = np.maximum(means.values[DENOMINATORS], 1.0)
-        weights, predicted = sizes.values
-        excess, noise = weights - size, sizes.variances[0] + means.variances[DENOMINATORS]
-        by_chance = np.maximum(means.values[SQUARED_WEIGHTS] - size, 1.0)
-        excess *= excess * excess / (excess * excess + noise + by_chance)
-        factors = size / np.maximum(size + excess, np.minimum(np.sqrt(noise) + 1, size))
-        return cls(factors, (factors - 1) * (means.values[NUMERATORS] - predicted) / size)
 
-    @classmethod
-    def of_the_rest(cls, everyone: list[Noisy], inside: list[Noisy]) -> "Normalising":
-        means, sizes = (
-            replace(whole, values=whole.values - some.values, variances=whole.variances + some.variances)
-            for whole, some in zip(everyone, inside, strict=True)
-        )
-        return cls.of(means, sizes)
-
-    @property
-    def squares(self) -> Floats:
-        """The factors on the arms' covariance."""
-        return self.factors[:, None] * self.factors
-
-    def applied(self, arms: TwoArms) -> TwoArms:
-        sampling, noise = arms.sampling * self.squares, arms.noise * np.diag(self.squares)
-        return replace(arms, values=arms.values + self.moves, sampling=sampling, noise=noise)
+def beyond_chance(values: Floats, variances: Floats) -> Floats:
+    """Each, shrunk towards 0 as far as chance could explain it."""
+    squares = values * values
+    return values * squares / np.maximum(squares + variances, 1e-12)

@@ -159,8 +159,9 @@ class ProfileFit:
 
     def beyond_usual_allowance(self) -> Floats:
         barred = beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
-        given = (trait.source for trait in self.bins if trait.column is None)
-        return barred + max(map(self.sums.reading.totals.unnormalised_bias, given), default=0.0)
+        totals = self.sums.reading.totals
+        moves = [totals.moved(totals.plan.subgroups()[each.source]) for each in self.bins if not each.column]
+        return barred + float(np.abs(moves).max(initial=0.0))
 
     def _too_fine(self) -> Floats:
         """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""

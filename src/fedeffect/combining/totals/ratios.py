@@ -79,12 +79,19 @@ class Expectations:
     clusters: Clusters | None = None
     inflation: float = 1.0
     """Of the sums of squares, for what models took from them by being fitted on the same rows."""
+    shares_denominator: bool = False
+    """Whether to average the two, which count the same rows. Their noise then cancels in a difference."""
 
 
 def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
     """None if either arm has too little weight to be told from the noise, or too few clusters."""
     denominators = part.values[sealed.DENOMINATORS]
     denominator_noise = part.variances[sealed.DENOMINATORS]
+    shared_noise = 0.0
+    if known.shares_denominator:
+        shares = (denominator_noise[::-1] + 1e-12) / total(denominator_noise + 1e-12)
+        denominators = np.full(2, dot(shares, denominators))
+        shared_noise = float(dot(shares * shares, denominator_noise))
     if (denominators <= 2 * np.sqrt(denominator_noise)).any():
         return None
     gaps = part.values[sealed.NUMERATORS] / denominators
@@ -94,8 +101,9 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
     # However few the events, the variance is at least that of one with a usual weight.
     one_patient = np.square(known.usual_weight * (known.spread or 1.0))
     least = one_patient * one_patient / (one_patient + np.diag(squares))
-    noise = np.maximum(part.variances[sealed.NUMERATORS] + gaps * gaps * denominator_noise, least)
-    sampling = squares * known.inflation
+    apart = gaps * gaps * denominator_noise * (not known.shares_denominator)
+    noise = np.maximum(part.variances[sealed.NUMERATORS] + apart, least)
+    sampling = squares * known.inflation + gaps[:, None] * gaps * shared_noise
     free = math.inf
     if known.clusters is not None:
         free = float(known.clusters.free.min())

@@ -26,8 +26,6 @@ MOST_ROWS = 20
 """Of one patient's, that count."""
 ROW_DOUBLINGS = np.ldexp(1.0, np.arange(12))
 """The part "doublings" adds up what share of the way from each of these to its double a patient's rows go."""
-SWINGS = part("swings", np.full(len(ROW_DOUBLINGS), NOISE / 2))
-"""The same for her *swing*: how far her main outcomes add up to from their mean, in each arm, added."""
 TABLE_ROWS = 4096
 """The leading rows of each site, by which the terms of Table 1 are counted."""
 WELL_EXPLAINED = 0.6
@@ -47,6 +45,13 @@ def is_well_predicted(question: Question, models: SharedModels) -> bool:
     if question.outcome_type != "continuous" or question.proxies:
         return False
     return math.sqrt(models.dispersions[OUTCOME]) < WELL_EXPLAINED
+
+
+def swings(subgroups: int) -> Part:
+    """As "doublings", in the cohort and each subgroup, for a patient's *swing*: how far her main outcomes add
+    up to from their mean, in each arm, added."""
+    noise = NOISE / 2 * np.append(1.0, np.full(subgroups, math.sqrt(subgroups)))
+    return part("swings", noise[:, None] * np.ones(len(ROW_DOUBLINGS)))
 
 
 def _timed_parts(outcomes: int, subgroups: int, in_subgroup: float) -> list[Part]:

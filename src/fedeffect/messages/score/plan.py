@@ -63,8 +63,8 @@ class Repeats(Struct, frozen=True):
     """If a few patients have many of the rows: the variance of that number, over its squared mean."""
     most_rows: Annotated[float, Meta(ge=1)] = 1.0
     """Next to no patient has more."""
-    most_swing: Annotated[float, Meta(ge=1)] | UnsetType = UNSET
-    """Nor a larger swing, as `census.SWINGS` has it."""
+    most_swings: tuple[Annotated[float, Meta(ge=1)], ...] | UnsetType = UNSET
+    """Nor a larger swing, as `census.swings` has it, in the cohort and in each subgroup."""
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -74,7 +74,7 @@ class PopulationPlan(Struct, frozen=True):
     estimand: Estimand
     subgroup: int | None = None
     is_normalised: bool | UnsetType = UNSET
-    """Whether its weights are added up, for a subgroup that the covariates do not decide, or for the rest."""
+    """Whether it is a subgroup that the covariates do not decide, and so has weights of its own."""
 
 
 class OutcomePlan(Struct, frozen=True):
@@ -139,6 +139,9 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
     def __post_init__(self) -> None:
+        swings = self.repeats and self.repeats.most_swings
+        if swings and any(each.subgroup not in (None, *range(len(swings) - 1)) for each in self.populations):
+            raise ValueError("Every subgroup must have its swing.")
         if self.cuts is UNSET:
             return
         if len(self.cuts) != len(self.populations) + len(self.outcomes) - 1:
@@ -330,11 +333,13 @@ class Measure:
     def score_noise(self) -> Floats:
         """A patient's scores partly cancel, so the main outcome's need room for her swing, not her rows."""
         repeats = self.plan.repeats or Repeats()
-        if self.outcome or not repeats.most_swing:
+        if self.outcome or not repeats.most_swings:
             return self._noise_for_rows
         usual = replace(self.plan, repeats=UNSET).measures()[self.population].score_noise
         followed = min((arm[-1] for arm in self.plan.uncensored), default=1.0)
-        swing = repeats.most_swing * math.sqrt(self._alike) / max(followed, 1 / MOST_WEIGHT)
+        own = 0 if self.whom.subgroup is None else 1 + self.whom.subgroup
+        swing = min(repeats.most_swings[own], repeats.most_swings[0])
+        swing *= math.sqrt(self._alike) / max(followed, 1 / MOST_WEIGHT)
         room = 2 * swing * self.usual_weight / self.plan.rows_each
         return np.minimum(np.maximum(usual, room / FURTHEST), self._noise_for_rows)
 

@@ -211,9 +211,10 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
         yield part(f"competing {measure.name}", measure.noise, needs)  # in all, with less noise
-    if measure.whom.is_normalised and not measure.outcome:  # each arm's weights, and its centred predictions
+    if measure.whom.is_normalised:  # each arm's weights, and its centred predictions
         of_scores = _ratio_noise(measure, has_model=True)[NUMERATORS]
         yield part(f"sizes {measure.name}", 2 * floats([measure.rows_noise, of_scores]), needs)
+        yield part(f"moved {measure.name}", [measure.noise.max() / 2, plan.headline.noise.max() / 2], needs)
     if measure.has_shared_endings:  # the rate of either kind of event
         yield part(f"leaving {measure.name}", _ratio_noise(measure) * _FOR_VARIANCE_ALONE, needs)
     if measure.is_restated:

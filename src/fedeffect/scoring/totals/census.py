@@ -90,7 +90,9 @@ def swing_sums(cohort: Cohort, kind: OutcomeType, mean: float) -> Floats:
         block = cohort.block(start, stop, ())
         values = block.ending == np.uint8(Ending.EVENT) if kind == "survival" else block.outcome
         by_arm = rounded(np.where(block.known, values - mean, 0.0)) * [~block.treated, block.treated]
-        return _doublings(total(np.abs(np.add.reduceat(by_arm, np.flatnonzero(block.first), 1)), 0) / ONE)
+        starts = np.flatnonzero(block.first)
+        by_patient = (np.add.reduceat(by_arm * inside, starts, 1) for inside in (True, *block.subgroups))
+        return floats([_doublings(total(np.abs(each), 0) / ONE) for each in by_patient])
 
     return total(list(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace)), 0) / ONE
 

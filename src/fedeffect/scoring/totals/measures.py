@@ -58,7 +58,7 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> N
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
     sums = {"means": ratio_sums(rows, own, (members, outcome.means))}
-    if measure.whom.is_normalised and not measure.outcome:
+    if measure.whom.is_normalised:
         predicted = summed(rounded(members * (outcome.means - measure.what.mean)))
         sums["sizes"] = np.append(masked_sums(rows.arms, described), predicted)
     return sums

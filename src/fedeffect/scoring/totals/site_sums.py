@@ -39,9 +39,11 @@ from fedeffect.scoring.totals.other_risks import OtherRisks
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.retention import Weighting, weightings
+from fedeffect.scoring.totals.subgroup_weights import SubgroupPropensities, reweighted
 from fedeffect.scoring.totals.subgroups import shared_parts, shared_sums
 from fedeffect.scoring.totals.tails import tail_sums
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows, added
+from fedeffect.study.conditions import Mask
 
 _ON_TIME = 1e-5  # a time has seven digits, so one that is on a point of the curve may seem just short of it
 
@@ -74,6 +76,8 @@ class _Scored:
     """The same, unless the study has proxies."""
     retentions: Mapping[Alike, Retention] = field(default_factory=dict)
     """For the further outcomes that do not share the main one's."""
+    propensities: Mapping[int, Floats] = field(default_factory=dict)
+    """For the subgroups that the covariates do not decide."""
 
 
 def score_vectors(
@@ -89,7 +93,7 @@ def score_vectors(
 ) -> list[Vector]:
     """The exact sums in each plan's layout. They are the network's, and then perhaps the site's own.
 
-    `covariates` are for the models of further outcomes.
+    `covariates` are for the models of further outcomes and of subgroups.
     """
     censoring = Censoring.fit(cohort, models, plans[0]) if plans[0].is_survival else None
     apart = censoring.of_others(cohort, models) if censoring else {}
@@ -97,6 +101,10 @@ def score_vectors(
     other_risks = None
     if censoring and covariates and any(each.outcome and each.has_model for each in plans[0].measures()):
         other_risks = OtherRisks.fit(plans[0], cohort, models, covariates, {(): censoring, **apart})
+    unadjusted = [at for at, each in enumerate(plans[0].subgroups()) if each.whom.is_normalised]
+    by_subgroup = None
+    if unadjusted and covariates and not bridges:
+        by_subgroup = SubgroupPropensities.fit(unadjusted, cohort, models, covariates)
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
@@ -111,6 +119,8 @@ def score_vectors(
         if bridges:
             fitted, outcome = bridges.scores(plans[0].outcomes[0], block, fitted, checked)
         scored = _scored(plans[0], block, fitted, checked, outcome)
+        if by_subgroup:
+            scored = replace(scored, propensities=by_subgroup(block, read, fitted))
         sums = []
         for plan in plans:
             its = _retained(scored, censoring, weighting[plan], needed) if censoring else scored
@@ -240,6 +250,9 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     elif measure.whom.subgroup is not None:
         inside = block.subgroups[measure.whom.subgroup]
         sums["outside"] = rows.patients(~inside & rows.inside & block.known)
+        if measure.whom.is_normalised:
+            rows = reweighted(rows, scored.propensities.get(measure.whom.subgroup, rows.propensity))
+            sums["moved"] = _moved(measure, scored, rows, inside)
         places = np.flatnonzero(inside)
         rows = rows.take(places)
         tails = in_tails(plan, scored.fitted.described[places])[:-1] & rows.inside
@@ -258,6 +271,14 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     elif measure.counts_events:
         sums["events"] = crude_sum(plan, rows, block.outcome[places] != 0)
     return sums
+
+
+def _moved(measure: Measure, scored: _Scored, refitted: WeightedRows, inside: Mask) -> Whole:
+    """What a subgroup's own weights add to the sum of the effects inside it, and outside."""
+    rows, outcome = scored.rows, scored.outcome
+    moves = (refitted.weights - rows.weights) * outcome.recorded * outcome.residual * (2.0 * rows.treated - 1)
+    sides = (measure, inside), (measure.plan.headline, ~inside)
+    return np.concatenate([_evidence(whose, rows, (moves * side)[None]) for whose, side in sides])
 
 
 def _last_seen(plan: ScorePlan, rows: WeightedRows, lived: Floats) -> Whole:

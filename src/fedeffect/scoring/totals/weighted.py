@@ -74,7 +74,7 @@ class WeightedRows:
     @classmethod
     def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand) -> "WeightedRows":
         propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
-        members = _members(balanced_for, propensity, block.treated)
+        members = members_of(balanced_for, propensity, block.treated)
         inside = np.ones_like(block.treated)
         return cls(
             block.treated,
@@ -100,7 +100,7 @@ class WeightedRows:
         return tilt(estimand, self.propensity) / tilt(self.estimand, self.propensity)
 
     def restated(self, estimand: Estimand) -> "WeightedRows":
-        members = _members(estimand, self.propensity, self.treated) * self.inside
+        members = members_of(estimand, self.propensity, self.treated) * self.inside
         return replace(
             self, members=members, weights=self.weights * self.retilting(estimand), estimand=estimand
         )
@@ -249,7 +249,7 @@ def tilt(estimand: Estimand, propensity: Floats) -> Floats:
     return propensity * (1 - propensity)
 
 
-def _members(estimand: Estimand, propensity: Floats, treated: Mask) -> Floats:
+def members_of(estimand: Estimand, propensity: Floats, treated: Mask) -> Floats:
     if estimand == "ate":
         return np.ones_like(propensity)
     if estimand == "att":
