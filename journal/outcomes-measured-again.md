@@ -21,4 +21,5 @@ One site has log-normal costs, and a few of its treated patients cost about 80 t
 | Of 5,000 | 0.17; 1 | 0.10; 0 | 0.90; 18 | 0.99; 20 | 1.03; 20 |
 
 So it is worse than the list says: under about 15 such patients, the interval misses too. An estimate or an interval that held them would show that a group of under 11 patients exists, and what it costs.
-The floor on small cells forbids that, so no fix was tried. Declared `outcome_bounds` keep them.
+The floor on small cells forbids that. The other way is to allow for ten such patients in every skewed outcome. With none among 500, that would make the interval 25 times as wide,
+and larger costs would still be missed. So neither was built. Declared `outcome_bounds` keep them.

@@ -76,3 +76,12 @@ def test_two_subgroups_of_the_same_patients_have_one_effect():
     subgroups = {"old": "age > 70", "over_seventy": "age >= 71"}
     found = hospitals(0, [4000]).run(BINARY | {"subgroups": subgroups}).estimate.subgroups
     assert found["old"].estimate == found["over_seventy"].estimate
+
+
+@known("P16: the allowance for short follow-up ignores how little time is missing")
+def test_follow_up_that_ends_a_day_before_the_horizon_still_gives_a_useful_interval():
+    sites = hospitals(0, [4000])
+    (site,) = sites.columns.values()
+    site["stroke"] &= site["days_to_stroke"] < HORIZON
+    site["days_to_stroke"] = np.minimum(site["days_to_stroke"], HORIZON - 1)
+    assert width(sites.run(SURVIVAL).estimate.effect) < 0.2
