@@ -10,3 +10,6 @@
 
 **A first version looped.** With a standby, an uncut policy came back equal but with another fingerprint (4.0 for 4), and was entered again. That had always made one needless entry, which now ended nothing, and so recurred.
 The tester's other scripts showed it before it landed. `test_a_file_that_needs_no_cut_is_not_entered_again` holds the cure.
+
+**A second kept the last time, and not the latest.** A tester's `policy_put_back_still_undoes` got past it in three ways, and `future_dated_policy_reverts_edit` had it undo a true edit.
+The book now keeps the latest time that is not in the future: `test_a_file_is_put_back_if_it_is_older_than_any_that_was_seen_unless_that_was_dated_ahead`.

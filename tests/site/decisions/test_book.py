@@ -115,3 +115,11 @@ def test_a_standby_that_signs_an_outdated_acceptance_again_does_not_revive_it():
     for own, other in [(main, standby.under(later)), (standby.under(later), main)]:
         standing = own.learn(later, other.entries).log.standing("seating")
         assert [each.content for each in standing if later.is_hospitals(each)] == [b"five"]
+
+
+def test_a_file_is_put_back_if_it_is_older_than_any_that_was_seen_unless_that_was_dated_ahead():
+    upgraded = edited(edited(Book(), "ward"), "ward", saved_at=3)
+    book, _ = edited(upgraded, saved_at=1).cut_policy(SEAL, policy_denying(()))
+    assert denied_once_caught_up(edited(book, saved_at=2), ()) == {"ward"}
+    ahead = Book().enter_policy(SIGNER, SEAL, policy_denying(["ward"]), 3600, now=1)
+    assert denied_once_caught_up(ahead.enter_policy(SIGNER, SEAL, policy_denying(()), 2, now=2), ()) == set()

@@ -4,6 +4,7 @@ An entry ends only what its machine knew when a person decided. So a decision th
 that an old disk has forgotten, is never undone by one who had not seen it.
 """
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
@@ -34,7 +35,7 @@ class Book:
     root: str = ""
     """The authority's certificate, against which the entries were last checked."""
     saved_at: int = 0
-    """The time of the policy file that was last entered."""
+    """The latest time that the policy file has had, but for any in the future."""
 
     @cached_property
     def log(self) -> Log:
@@ -109,14 +110,17 @@ class Book:
             book, stays_out = book.withdraw(signer, book.log.digest), False
         return replace(book, stays_out=stays_out, answering=answering, place=place_of(node) or self.place)
 
-    def enter_policy(self, signer: Signer, seal: Seal, policy: Policy, saved_at: int) -> "Book":
+    def enter_policy(
+        self, signer: Signer, seal: Seal, policy: Policy, saved_at: int, now: float = math.inf
+    ) -> "Book":
         """Enters the policy file, if it has changed. Copies of one file give entries of one name.
 
-        A file that is no newer than the last has been put back, and not edited, so it ends nothing.
+        A file that is older than one seen before has been put back, and not edited, so it ends nothing.
         """
+        newest = max(time for time in (0, self.saved_at, saved_at) if time <= now)
         if self.policy == seal.fingerprint(policy):
-            return self
-        replaced = () if 0 < saved_at <= self.saved_at else self.applied
+            return self if newest == self.saved_at else replace(self, saved_at=newest)
+        replaced = () if 0 < saved_at < newest else self.applied
         ends = tuple(name for name in replaced if name.startswith(f"policy/{seal.key}/"))
         name = f"policy/{seal.key}/{seal.fingerprint(policy, saved_at, ends)}"
         entry = Decision(
@@ -128,7 +132,7 @@ class Book:
             content=seal.sealed(policy, name),
         )
         entered = self.learn(signer, [signer.signed(entry)])
-        return replace(entered, policy=seal.fingerprint(policy), applied=(name,), saved_at=saved_at)
+        return replace(entered, policy=seal.fingerprint(policy), applied=(name,), saved_at=newest)
 
     def unapplied(self, seal: Seal) -> list[Decision]:
         standing = self.log.standing("policy")

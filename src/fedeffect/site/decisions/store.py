@@ -4,6 +4,7 @@ import dataclasses
 import fcntl
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -102,7 +103,9 @@ class BookStore:
             policy = self._home.policy()
             if policy == Policy() and self._home.policy_is_fresh():
                 return book
-            return book.enter_policy(self._signer, self._seal(), policy, self._home.policy_saved_at())
+            return book.enter_policy(
+                self._signer, self._seal(), policy, self._home.policy_saved_at(), time.time_ns()
+            )
 
         return self._change(enter)
 
@@ -114,8 +117,9 @@ class BookStore:
                 return False
             later, kept = book.cut_policy(self._seal(), own)
             if kept != own:
-                write_file(self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
+                write_file(old := self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
                 write_policy(self._home.policy_file, kept)
+                old.touch()  # so that a person who moves it back is heeded
             if later != book:
                 self._write(later)
             return kept != own
