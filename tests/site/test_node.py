@@ -161,6 +161,17 @@ async def test_a_study_keeps_its_table_when_that_is_replaced(site):
     assert len(list(site.home.work_folder.iterdir())) == 1
 
 
+async def test_published_studies_keep_only_one_earlier_table_between_them(site):
+    site.start()
+    site.script.told["revisable"] = ("0", "1", "2")
+    for day in range(3):
+        await site.script.ask(str(day), PROFILE)
+        site.replace_table(patients(900, seed=1 + day))
+    await site.script.ask("pending", PROFILE)
+    site.script.finished |= {"0", "1", "2"}
+    await until(lambda: len([path for path in site.home.snapshots_folder.iterdir() if path.is_dir()]) == 2)
+
+
 async def test_a_published_study_keeps_its_table_while_it_may_be_planned_again(site):
     site.start()
     first = await site.script.ask("s", PROFILE)

@@ -332,6 +332,9 @@ class SiteNode:
         self._scheduler.update(() if ahead else work.tasks, asked_at, work.covered, work.lease.log)
         self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
+        for task in work.tasks:
+            if self._revisable.pop(task.study, None):
+                self._finished.discard(task.study)
         self._finished.update(work.finished)
         for study in work.finished:
             self._open_studies.pop(study, None)
@@ -406,7 +409,7 @@ class SiteNode:
             sweep_checks(self._home)
             self._responder.check_database(self._worker.aside)
             self._make_offer()
-            self._responder.drop_old_tables()
+            self._responder.drop_old_tables(self._revisable)
 
     def _make_offer(self) -> None:
         if not self._is_withdrawn():

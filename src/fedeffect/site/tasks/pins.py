@@ -7,6 +7,7 @@ can carry on with the study, and one that has another table can tell.
 """
 
 import hmac
+from collections.abc import Container
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -82,8 +83,10 @@ class Pins:
     def studies(self) -> list[str]:
         return [study for (study,) in self._database.rows("SELECT study FROM pins ORDER BY rowid")]
 
-    def versions(self) -> list[str]:
-        return [version for (version,) in self._database.rows("SELECT DISTINCT version FROM pins")]
+    def versions(self, but_for: Container[str] = ()) -> list[str]:
+        """Those of all other studies, the last pinned first."""
+        pins = self._database.rows("SELECT study, version FROM pins ORDER BY rowid DESC")
+        return [*dict.fromkeys(version for study, version in pins if study not in but_for)]
 
     def drop(self, study: str) -> None:
         self._database.change("DELETE FROM pins WHERE study = ?", study, durable=False)

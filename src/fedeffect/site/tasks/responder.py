@@ -312,11 +312,15 @@ class Responder:
         self.cores.rest(0)
         give_back()
 
-    def drop_old_tables(self) -> None:
-        """Delete each version of the table that no study is pinned to, and all that was derived from it."""
-        versions = {*self._pins.versions()}
+    def drop_old_tables(self, published: Collection[str] = ()) -> None:
+        """Delete each version of the table that no study is pinned to, and all that was derived from it.
+
+        The `published` studies keep one earlier snapshot between them, and cohorts while there is room.
+        """
+        versions = {*self._pins.versions(but_for=published)}
         self._cohorts.prune(versions, self._home.policy().resources)
         versions.update(self._cohorts.versions() if self._is_omop() else [self._snapshots.recent().version])
+        versions.update([version for version in self._pins.versions() if version not in versions][:1])
         if versions != self._kept_versions:
             self._workspaces.keep_versions(versions)
             self._snapshots.prune(versions)
