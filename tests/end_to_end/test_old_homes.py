@@ -563,9 +563,21 @@ def test_disks_are_taken_for_current_on_the_word_of_a_site_only_if_it_kept_watch
     eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)
 
     machines.kill("county")
+    lenient = {"coverage": {"min_patient_share": 0.1, "wait_s": 0}}
+    definition = {
+        "treatment": "early",
+        "outcome": "readmitted",
+        "outcome_type": "binary",
+        "covariates": ["age"],
+    }
+    submission = {"key": "k", "study": definition | lenient}
+    pending = eventually(lambda: (ask(machines, "c1", "/v1/studies", submission)[1] or {}).get("study"))
     restart()
     machines.start("county", "site")
-    eventually(online)
+    for _ in range(2):  # a watch over a ledger that is itself in doubt shows nothing
+        eventually(online)
+        restart()
+    eventually(lambda: "may be old" in str(ask(machines, "c1", f"/v1/studies/{pending}")[1]))
     assert {ask(machines, name, "/v1/studies/unknown")[0] for name in names} == {503}
     machines.start("rural", "site")
     eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)

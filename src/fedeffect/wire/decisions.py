@@ -47,6 +47,11 @@ UNWITNESSED = (
     "operator must run `fedeffect network confirm`"
 )
 
+UNCONFIRMED = (
+    "the coordinators have started from disks that may be old; unless a site has kept watch since they "
+    "stopped, they wait for a call from every site, or for an operator's `fedeffect status`"
+)
+
 _REJECTION = "rejection/"
 REJECTED = "The hospital reviewed this study and declined it."
 
@@ -196,6 +201,7 @@ class Exchanged(Wire, frozen=True):
     Exchange again until the `lease` has the digest of the machine's own log. `era` names the last restore,
     after which a turn's number may be used again. There is no `tally` while revocations may be missing.
     `fork` names the last time that the coordinators started from their disks alone.
+    While those `may_be_old`, an answer begins no watch.
     """
 
     holds: tuple[str, ...] = ()
@@ -203,4 +209,5 @@ class Exchanged(Wire, frozen=True):
     lease: Lease = Lease()
     era: str = ""
     fork: str = ""
+    may_be_old: bool = False
     tally: Tally | None = None

@@ -13,10 +13,6 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import DiskFull
 
-UNCONFIRMED = (
-    "the coordinators have started from disks that may be old; unless a site has kept watch since they "
-    "stopped, they wait for a call from every site, or for an operator's `fedeffect status`"
-)
 _CONFIRMED = "confirmed/"
 
 
@@ -26,13 +22,20 @@ class ColdStart:
         self._presence = components.presence
         self._callers: set[str] = set()
         self._settled: str | None = None
+        self._ledger_cache.may_be_old = self._is_open
+
+    def _is_open(self) -> bool:
+        fork, view = self._ledger.fork, self._ledger_cache.view
+        return self._settled != fork and all(
+            view.get(key + fork) is None for key in (records.WATCHED, _CONFIRMED)
+        )
 
     async def is_in_doubt(self, caller: Identity, *, is_marked: bool) -> bool:
         """Takes note of a caller whose mark, if it has one, has shown no loss."""
         if self._settled == (fork := self._ledger.fork):
             return False
-        view = await self._ledger_cache.sync()
-        if all(view.get(prefix + fork) is None for prefix in (records.WATCHED, _CONFIRMED)):
+        await self._ledger_cache.sync()
+        if self._is_open():
             if not self._is_confirmed_by(caller, is_marked):
                 return True
             with suppress(DiskFull):

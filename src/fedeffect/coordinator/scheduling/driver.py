@@ -27,6 +27,7 @@ from fedeffect.coordinator.state.late_study import LateStudy
 from fedeffect.coordinator.state.ledger_cache import OpenStudy
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import DiskFull, MissingFile, Unavailable
+from fedeffect.wire.decisions import UNCONFIRMED
 
 log = logging.getLogger(__name__)
 
@@ -340,7 +341,13 @@ class Driver:
         closing = Closing(
             basis, active.participants, active.answers_on(basis), self._excuses(active), failure
         )
-        return partial(self._components.stages.advance, active, closing)
+
+        async def advance() -> None:
+            if active.stage.round and active.stage.round.final and self._ledger_cache.may_be_old():
+                raise Unavailable(UNCONFIRMED)  # later disks may hold another version of this number
+            await self._components.stages.advance(active, closing)
+
+        return advance
 
     def _take_turn(self, study: str, action: Action, time: float) -> None:
         gossip, line = self._components.gossip, self._ledger_cache.lines[study]

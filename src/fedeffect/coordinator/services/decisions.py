@@ -69,6 +69,7 @@ class DecisionService:
             lease=lease,
             era=self._components.ledger.era,
             fork=self._components.ledger.fork,
+            may_be_old=self._ledger_cache.may_be_old(),
             tally=self._restores.tally(),
         )
 

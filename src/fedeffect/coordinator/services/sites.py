@@ -259,6 +259,7 @@ class SiteService:
             covered=self._components.presence.covered(site, poll, now()),
             era=era,
             fork=fork,
+            may_be_old=ledger_cache.may_be_old(),
             tally=tally,
         )
 

@@ -50,6 +50,8 @@ class LedgerCache:
         """`on_stage(before, after)` is told of each move; None is a study that is new, or over."""
         self._ledger, self._answers_to, self._on_stage = ledger, answers_to, on_stage
         self.roster = Roster()
+        self.may_be_old: Callable[[], bool] = lambda: False
+        """Whether the ledger has started from disks that no member has yet shown to be current."""
         self.archive = Archive()
         self.lines: dict[str, ArchiveEntry] = {}
         self.order: list[ArchiveEntry] = []

@@ -10,7 +10,7 @@ from typing import Any
 from aiohttp import web
 
 from fedeffect.coordinator.cluster.address_book import AddressBook
-from fedeffect.coordinator.cluster.cold_start import UNCONFIRMED, ColdStart
+from fedeffect.coordinator.cluster.cold_start import ColdStart
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
@@ -25,6 +25,7 @@ from fedeffect.identity.revocations import is_revoked
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.support.faults import is_inherent
 from fedeffect.wire import api, routes
+from fedeffect.wire.decisions import UNCONFIRMED
 
 log = logging.getLogger(__name__)
 

@@ -108,7 +108,7 @@ class Machine:
         is_kept, before = self.watch.is_kept(now), self._starts
         self._starts = {name: before.get(name, is_kept) for name in (news.era, news.fork) if name}
         self._owes_watch |= is_kept and self._starts != before
-        if news.tally and self._tally and news.tally.era == self._tally.era:
+        if news.tally and self._tally and news.tally.era == self._tally.era and not news.may_be_old:
             self.watch.begin(now)
         else:
             self.watch.end()
