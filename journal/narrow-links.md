@@ -58,3 +58,8 @@ The test then passed in four runs of five, and every promise held in all. In the
 
 The loaded test of a bad link once found a site absent that had held the study for approval. We suspected the link. But that test excused a hold only if some status that it read had shown it,
 and a study with `wait_s = 0` can publish without one. An analyst could no more tell that site from a lost one. A version's reason now says that the site held the study, and the test excuses that reason alone.
+
+## A further cause
+
+A site that left a slow disk could [move to the narrow link](bugs/site-moves-to-narrow-link.md). Before that was mended, one run of the loaded test marked three healthy sites absent.
+After it, two runs of three met both goals, and the third marked four sites absent, all at a load of 75 to 85 on 32 cores. So the test is still an expected failure, with its eased timing.
