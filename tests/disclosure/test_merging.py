@@ -50,6 +50,7 @@ def test_sites_that_sealed_before_and_after_a_growth_can_share_a_total():
 
 def test_so_can_those_of_any_two_lists_of_three_to_five_of_which_one_holds_the_other():
     lists = [seats for count in (3, 4, 5) for seats in combinations(range(5), count)]
+    assert all(len(held) <= 7 for seats in lists for held in deal(seats).values())
     for fewer, more in combinations(lists, 2):
         if {*fewer} < {*more}:
             shared = {seed for seat in fewer for seed in deal(fewer)[seat] if seed in deal(more)[seat]}

@@ -8,6 +8,8 @@ from fedeffect.messages.sealed import SEEDS
 
 Seats = tuple[int, ...]
 _USUAL = 5  # the most seats for whose every pair there is a seed
+_ORDERS = "02341", "10432", "21034", "34120", "40312", "03124", "13204", "41320", "23041", "24310"
+"""Each pair of seats begins one, and any three seats get six or seven seeds each."""
 
 
 def majority(members: int) -> int:
@@ -35,11 +37,10 @@ def _in_fixed_orders(seats: Seats, size: int) -> dict[int, Seats]:
     So two lists that share a majority of each have a common holder of every seed: the last of its order that
     they share. Sites that sealed before and after a change need one, to share a total.
     """
-    withheld = {}
-    for seed in range(SEEDS):
-        order = ((seed + (1, 3)[seed // _USUAL] * at) % _USUAL for at in range(_USUAL))
-        withheld[seed] = tuple(seat for seat in order if seat in seats)[:size]
-    return withheld
+    return {
+        seed: tuple(seat for seat in map(int, order) if seat in seats)[:size]
+        for seed, order in enumerate(_ORDERS)
+    }
 
 
 def _spread(seats: Seats, size: int) -> dict[int, Seats]:
