@@ -27,7 +27,7 @@ def cold_runs_agree(record: Record) -> Iterator[str]:
     """Twins in one network share its sites' caches, so they could be wrong together."""
     for version in _whole(record):
         cold = record.cold.get((version.posed.question, version.posed.seed))
-        if cold and cold.unsealed == version.seen.unsealed and cold.digest != version.seen.digest:
+        if cold and version.seen.unsealed in ((), cold.unsealed) and cold.digest != version.seen.digest:
             unlike = {site.site for site in {*version.content.sites} ^ {*cold.content.sites}}
             yield f"{version} differs from the same study in a new network, at the sites {sorted(unlike)}"
 
