@@ -4,6 +4,6 @@
 
 **The cause.** Its registration was lost, and a doubt bars registering. Every list of sites is made from registrations.
 
-**The fix.** When such a site calls, the coordinators register it with no columns and an unknown size, so that it shows as `stuck` and studies wait for it. One that is off stays unknown until it calls, as in 0.5.0.
+**The fix.** When such a site calls, the coordinators register it with no columns and an unknown size, so that it shows as `stuck` and studies wait for it. Only a node that ran through the restore is listed so, or a hospital that had never started would hold up every study. Any other stays unknown until its doubt ends.
 
 **Tests:** `test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_in_doubt`.

@@ -577,7 +577,7 @@ def test_disks_are_taken_for_current_on_the_word_of_a_site_only_if_it_kept_watch
     for _ in range(2):  # a watch over a ledger that is itself in doubt shows nothing
         eventually(online)
         restart()
-    eventually(lambda: "may be old" in str(ask(machines, "c1", f"/v1/studies/{pending}")[1]))
+    eventually(lambda: "has kept watch" in str(ask(machines, "c1", f"/v1/studies/{pending}")[1]))
     assert {ask(machines, name, "/v1/studies/unknown")[0] for name in names} == {503}
     machines.start("rural", "site")
     eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)

@@ -52,7 +52,8 @@ class DecisionService:
             await self._keeper.enter(site, [Decision(kind="machine", name=exchange.place)])
         await self._keeper.enter(site, exchange.entries)
         await self._restores.hear(site, exchange)
-        if exchange.node and site in self._roster.unconfirmed and site not in self._roster.sites:
+        has_run_on = exchange.tally is not None and exchange.tally.era != self._components.ledger.era
+        if has_run_on and site in self._roster.unconfirmed and site not in self._roster.sites:
             await self._components.ledger.create(records.site_key(site, 1), records.encode(_UNDESCRIBED))
             await self._ledger_cache.sync()
         if self._may_take_over(site, exchange):
