@@ -81,6 +81,6 @@ That is what the decoys and the true cost of a death allow. No reader of real bu
 **What is left.**
 
 - The window is 30 days, so several such weeks can still reach the limit.
-- A study of one outcome has no decoys, since its models leave the patient out too. With such studies alone, 25 of the week's first 160 were held at 20,000 people.
+- A study of one outcome has no decoys, since its models leave the patient out too. With such studies alone, 66 of the week's 241 were held at 20,000 people.
 - A flat site with small arms is held, since `age < 90` and no limit differ by one patient of an arm. Of 200 studies by 20 analysts, none was held at 400 or 1,000 rows, 50 at 150 rows,
   and 82 at 2,000 rows of which 2% had one of the drugs. That is the campaign "with and without", which must be held. Decoys that are keyed on the cohort's condition might serve there too.

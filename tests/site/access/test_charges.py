@@ -89,3 +89,22 @@ def test_a_competing_event_that_is_written_for_one_patient_is_held():
 def test_a_competing_event_in_an_entry_of_release_0_5_0_costs_what_the_outcome_did():
     entry = {"question": replace(question(), **AIMED_DEATH), "cost": {"outcome": 2.5}, "only_aimed": True}
     assert spending.read(canonical_json(entry).decode(), 2.5).columns["hiv"] == 2.5
+
+
+async def test_counts_whose_first_criterion_reads_one_patient_are_held_though_nobody_meets_the_rest(tmp_path):
+    async def count_again_and_again(site):
+        for number in range(8):
+            asked = question(
+                cohort=f"(n < 27 OR (n = 50 AND died)) AND n > {100 + number} AND age > 200 AND lab > 999"
+            )
+            assert (await site.script.ask(f"count{number}", first_step(asked, dry_run=True))).refusal
+
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nbudget = 1')
+        site.start()
+        await until(lambda: site.script.registered)
+        counting = asyncio.create_task(count_again_and_again(site))
+        await until(lambda: counting.done() or operator.held_studies(site.home.path))
+        if not counting.cancel():
+            counting.result()
+        assert operator.held_studies(site.home.path)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.disclosure.decisions import always_enough, counted_by, is_enough, is_out_of_reach
-from fedeffect.messages.cohort.criteria import cause_of_loss, criteria
+from fedeffect.messages.cohort.criteria import cause_of_loss, criteria, leading_criteria
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
@@ -19,7 +19,7 @@ def with_criterion(refusal: NotEstimable, question: Question, table: Table, limi
     terms = criteria(question)
     if not terms:
         return refusal
-    cohorts = [replace(question, cohort=" and ".join(terms[:at]) or None) for at in range(len(terms) + 1)]
+    cohorts = [replace(question, cohort=each) for each in (None, *leading_criteria(question))]
     left = [CohortMembership(each, table).census().eligible_patients for each in cohorts]
     sure = always_enough(limits) + 1
     few = sure - limits.min_cell

@@ -25,6 +25,12 @@ def cause_of_loss(criterion: str | None) -> str:
     return _BROKEN_RULES.get(criterion, f"Did not meet {criterion}")
 
 
+def leading_criteria(question: Question) -> list[str]:
+    """The first criterion, the first two, and so on up to them all."""
+    terms = criteria(question)
+    return [" and ".join(terms[: at + 1]) for at in range(len(terms))]
+
+
 def criteria(question: Question) -> tuple[str, ...]:
     """The cohort's top-level AND terms, as the analyst wrote them."""
     terms = and_terms(question.cohort) if question.cohort else ()

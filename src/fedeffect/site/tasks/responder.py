@@ -25,6 +25,7 @@ from fedeffect.data.sources.source import Source, TableError
 from fedeffect.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.identity.addresses import HomeError
+from fedeffect.messages.cohort.criteria import leading_criteria
 from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import essence, header_of, question_of
@@ -387,6 +388,10 @@ class Responder:
         limits = self._home.limits(policy, snapshot.version)
         key = sha256(canonical_json(["refusal", replace(study, sites=UNSET), header.dictionary, limits]))
         charged = study
+        if header.dry_run and rows == 0:  # it counted whom each criterion leaves, as for a subgroup
+            charged = replace(
+                study, subgroups=study.subgroups | {f" {each}": each for each in leading_criteria(study)[:-1]}
+            )
         if rows is None and task.step in ("profile", "score"):
             with suppress(NotEstimable, StudyError), aside():
                 table = _permitted(snapshot, selection_of(header.question))
