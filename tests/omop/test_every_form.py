@@ -365,3 +365,12 @@ def test_a_fault_in_what_a_study_never_uses_does_not_stop_it(tmp_path, database,
     assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
     with pytest.raises(Unusable, match="drug_exposure_end_date holds a value that is not a date"):
         cdm.compiled(folder, tmp_path, cdm.study(new_users={"on_treatment": {}}))
+
+
+def test_a_vocabulary_that_was_exported_twice_gives_the_same_cohort(tmp_path, folder, database, clean):
+    for name in ("concept", "concept_ancestor", "vocabulary"):
+        (folder / f"{name}.parquet").unlink(missing_ok=True)
+        for codec in ("snappy", "zstd"):
+            pq.write_to_dataset(database.table(name), folder / name, compression=codec)
+    pq.write_table(database.table(CONDITIONS), folder / f"{CONDITIONS}.parquet")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version

@@ -184,3 +184,41 @@ def test_a_second_export_is_known_in_any_order_and_with_any_stamp(tmp_path, is_r
         shuffled.to_parquet(tmp_path / "t", partition_cols=["sex"], index=False)
     with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
         assert snapshot_of(tmp_path / "t").rows == 12_000
+
+
+def people(width=3):
+    values = np.random.default_rng(0).integers(0, 90, (4000, width))
+    return pd.DataFrame(values).add_prefix("lab_").assign(campus="main", patient_id=range(4000))
+
+
+def falls(seed):
+    return np.random.default_rng(seed).random(4000) < 0.02
+
+
+def export(folder, *runs):
+    for rows in runs:
+        rows.to_parquet(folder, partition_cols=["campus"], index=False)
+    return folder
+
+
+@pytest.mark.parametrize("width", [3, 20])
+@pytest.mark.parametrize("apart", [{"quarter": 2}, {"patient_id": range(4000, 8000)}])
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_like_rows_with_events_of_their_own_are_no_second_export(tmp_path, is_repeat, apart, width):
+    first = people(width).assign(quarter=1, fell=falls(1))
+    second = first.assign(**apart, fell=falls(2) | (first.fell & is_repeat))
+    with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
+        assert snapshot_of(export(tmp_path / "t", first, second)).rows == 8000
+
+
+def test_a_hospital_may_accept_runs_that_look_repeated(tmp_path):
+    folder = export(tmp_path / "t", people().assign(quarter=1), people().assign(quarter=2))
+    with pytest.raises(TableError, match="repeated parts"):
+        snapshot_of(folder)
+    assert snapshot_of(folder, accept=("repeated parts",)).rows == 8000
+
+
+def test_a_shuffled_second_export_is_known_however_long(tmp_path):
+    rows = pd.DataFrame({"charges": np.random.default_rng(0).random(700_000), "campus": "main"})
+    with pytest.raises(TableError, match="exported twice"):
+        snapshot_of(export(tmp_path / "t", rows, rows.sample(frac=1, random_state=0)))

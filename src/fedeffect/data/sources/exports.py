@@ -1,6 +1,6 @@
 """Tells a second export of a flat table from rows that were added to it. The limits are judgements."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -8,62 +8,129 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from fedeffect.data.sources.unusable import problem_of
 from fedeffect.exact.random import Keys, mix
 from fedeffect.study.keys import text_hashes
 
-_ROWS, _COLUMNS = 1 << 18, 16  # that are read
+_ROWS, _COLUMNS = 1 << 18, 16  # that are held at once
 _LEAST_SHARED = 40  # different rows
+_LEAST_EXPECTED = 10  # repeated rows, for their absence to tell
+
+_Run = Sequence[Path]
 
 
-def share_rows(files: Sequence[Path], others: Sequence[Path]) -> bool:
+def is_repeated(earlier: _Run, later: _Run, is_identifier: Callable[[str], bool]) -> bool:
     """Whether two sets of Parquet files have far more rows in common than two sets of patients would.
 
     Their order does not count, nor does a column in which they share no value, such as a date of export.
     """
+    runs = earlier, later
     try:
-        ours, theirs = _cells(files), _cells(others)
+        names = _names([*earlier, *later])
+        alike = _overlapping(runs, names[:_COLUMNS])
+        if not alike or not _share_rows(_counts(runs, [*alike])):
+            return False
+        return not (any(map(is_identifier, names)) and _are_observed_afresh(runs, names, alike))
     except (ValueError, EOFError):  # which its reader will explain
         return False
-    names = [name for name in ours if name in theirs and np.isin(ours[name], theirs[name]).any()]
-    if not names:
-        return False
-    rows, size = np.zeros(1, np.uint64), len(ours[names[0]])
-    for name in names:
-        rows = mix(rows + np.r_[ours[name], theirs[name]])
-    distinct, places = np.unique(rows, return_inverse=True)
-    counts = (np.bincount(each, minlength=len(distinct)) for each in np.split(places, [size]))
+
+
+def _share_rows(counts: NDArray[np.float64]) -> bool:
     fewer, more = sorted(counts, key=np.sum)
     once, twice = np.count_nonzero(fewer == 1), np.count_nonzero(fewer == 2)
-    by_chance = 2 * (twice + 1) * more.sum() / fewer.sum()  # after Good and Turing
+    by_chance = 2 * (twice + 1) * more.sum() / max(fewer.sum(), 1)  # after Good and Turing
     if np.count_nonzero(more[fewer == 1]) > max(once / 2 + by_chance, _LEAST_SHARED):
         return True
     # Where rows repeat, two sets of patients would differ in their counts by about 1 for each different row.
-    return bool(len(distinct) > _LEAST_SHARED and np.mean(np.square(more - fewer) / (more + fewer)) < 0.25)
+    return bool(len(more) > _LEAST_SHARED and np.mean(np.square(more - fewer) / (more + fewer)) < 0.25)
 
 
-def _cells(files: Sequence[Path]) -> dict[str, Keys]:
-    """Their hashes, but for a column that only numbers the rows."""
-    batches = [*_batches(files)]
-    found = {}
-    for name in batches[0].schema.names if batches else ():
-        if all(name in batch.schema.names for batch in batches) and not _counts_up(batches[0][name]):
-            texts = (batch[name].cast(pa.string()).fill_null("") for batch in batches)
-            found[name] = np.concatenate([*map(text_hashes, texts)])
-    return found
+def _are_observed_afresh(runs: Sequence[_Run], names: list[str], alike: dict[str, list[Keys]]) -> bool:
+    """Whether one column sets the runs apart, and most of another's events are not repeated.
+
+    So it is with matched controls, or the same patients' next quarter. A second export keeps its events.
+    """
+    ours, theirs = map(_row_hashes, zip(*alike.values(), strict=True))
+    repeated = np.isin(ours, theirs).mean()
+    is_apart = is_fresh = False
+    for name in names:
+        before, after = (_head(run, [name])[name] for run in runs)
+        old, new = _hashes(before), _hashes(after)
+        if not np.isin(old, new).any():
+            is_apart = True
+        elif not (_counts_up(before) or _counts_up(after)):
+            values, counts = np.unique(old, return_counts=True)
+            kept = np.isin((ours + old)[old != values[counts.argmax()]], theirs + new)
+            expected = repeated * len(kept)
+            is_fresh |= bool(expected >= _LEAST_EXPECTED and kept.sum() < expected / 2)
+        if is_apart and is_fresh:
+            return True
+    return False
 
 
-def _batches(files: Sequence[Path]) -> Iterator[Any]:
-    rows = 0
-    for file in files:
+def _names(files: _Run) -> list[str]:
+    """The usable columns that all have."""
+    first, *rest = (
+        [each.name for each in pq.read_schema(file) if not problem_of(each.type)] for file in files
+    )
+    return sorted(set(first).intersection(*rest), key=first.index)
+
+
+def _overlapping(runs: Sequence[_Run], names: list[str]) -> dict[str, list[Keys]]:
+    """Each run's first cells, in the columns that share a value and do more than number the rows."""
+    heads = [_head(run, names) for run in runs]
+    found = {
+        name: [_hashes(head[name]) for head in heads]
+        for name in names
+        if all(head[name] and not _counts_up(head[name]) for head in heads)
+    }
+    return {name: cells for name, cells in found.items() if np.isin(cells[0], cells[1]).any()}
+
+
+def _counts(runs: Sequence[_Run], names: list[str]) -> NDArray[np.float64]:
+    """How often each run has each row. Those with the least hashes are a sample that no order changes."""
+    sample, counts = np.zeros(0, np.uint64), np.zeros((len(runs), 0))
+    for at, run in enumerate(runs):
+        for batch in _batches(run, names):
+            rows = _row_hashes([_hashes([batch[name]]) for name in names])
+            rows = rows[rows <= sample[-1]] if len(sample) == _ROWS else rows
+            distinct, places = np.unique(np.r_[sample, rows], return_inverse=True)
+            merged = np.zeros((len(runs), len(distinct)))
+            merged[:, places[: len(sample)]] = counts
+            merged[at] += np.bincount(places[len(sample) :], minlength=len(distinct))
+            sample, counts = distinct[:_ROWS], merged[:, :_ROWS]
+    return counts
+
+
+def _head(run: _Run, names: list[str]) -> dict[str, list[Any]]:
+    """The first rows of each column, in pieces."""
+    batches, rows = [], 0
+    for batch in _batches(run, names):
+        batches.append(batch)
+        if (rows := rows + len(batch)) >= _ROWS:
+            break
+    return {name: [batch[name] for batch in batches] for name in names}
+
+
+def _batches(run: _Run, names: list[str]) -> Iterator[Any]:
+    for file in run:
         with pq.ParquetFile(file) as parquet:
-            names = [each.name for each in parquet.schema_arrow if not problem_of(each.type)]
-            for batch in parquet.iter_batches(columns=names[:_COLUMNS]):
-                yield batch
-                if (rows := rows + len(batch)) >= _ROWS:
-                    return
+            yield from parquet.iter_batches(_ROWS // 4, columns=names)
 
 
-def _counts_up(cells: Any) -> bool:
+def _hashes(pieces: Sequence[Any]) -> Keys:
+    return np.concatenate([text_hashes(each.cast(pa.string()).fill_null("")) for each in pieces])
+
+
+def _row_hashes(columns: Sequence[Keys]) -> Keys:
+    rows = np.zeros(1, np.uint64)
+    for cells in columns:
+        rows = mix(rows + cells)
+    return rows
+
+
+def _counts_up(pieces: Sequence[Any]) -> bool:
+    cells = pieces[0]
     return pa.types.is_integer(cells.type) and not pc.greater(cells[1:], cells[:-1]).false_count

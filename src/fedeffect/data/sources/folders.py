@@ -5,7 +5,7 @@ import gzip
 import os
 import re
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from urllib.parse import unquote
@@ -70,22 +70,22 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
                 f"{folder / path} does not end in {endings[0]}, as the table's other files do. Move it out "
                 "of the folder, or begin its name with an underscore."
             )
-    _check_runs(files)
 
 
-def _check_runs(files: Sequence[Path]) -> None:
+def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> None:
     """pandas and Spark name each run's files afresh, so a second export lands beside the first."""
-    from fedeffect.data.sources.exports import share_rows
+    from fedeffect.data.sources.exports import is_repeated
 
     runs: dict[Path, dict[str, list[Path]]] = {}
     for file in sorted(files, key=os.path.getmtime):
         if (run := _RUN.search(file.name)) and not is_text(file):
             runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
     for *earlier, later in islice((each.values() for each in runs.values() if len(each) > 1), _MOST_COMPARED):
-        if share_rows(earlier[-1], later) or (len(earlier) > 1 and share_rows(earlier[0], later)):
+        if any(is_repeated(each, later, is_identifier) for each in (earlier[0], *earlier[1:][-1:])):
             raise Unreadable(
                 f"{later[0]} repeats most of the rows of an older file beside it, as when a table is "
-                "exported twice to one folder. Empty the folder, and export it once."
+                "exported twice to one folder. Empty the folder, and export it once. If all its rows are "
+                'current, add `accept = ["repeated parts"]` to [source].'
             )
 
 

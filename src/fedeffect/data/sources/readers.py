@@ -64,7 +64,7 @@ def read_parts(
         return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
     path = existing(source)
     if path.is_dir():
-        return _named(_parquet_folder(path, files(source), bool(source.time_zone)), source)
+        return _named(_parquet_folder(path, files(source), source), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return _named(iter([_ParquetFile(path, {}, bool(source.time_zone))]), source)
     if is_text(path):
@@ -97,6 +97,12 @@ def _holds_codes(source: Source, column: str) -> bool:
     coded = {IDENTIFIER, identifier, *map(fold, (*source.text, *source.codes))}
     is_coded = any(name in coded or identifier_names.is_sure(name) for name in names or [fold(column)])
     return is_coded or fold(column) == identifier
+
+
+def _is_identifier(source: Source, column: str) -> bool:
+    names = [column, *(ours for ours, theirs in source.columns.items() if fold(theirs) == fold(column))]
+    declared = fold(source.identifier or IDENTIFIER)
+    return any(name == declared or identifier_names.is_sure(name) for name in map(fold, names))
 
 
 def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
@@ -280,7 +286,9 @@ def _has_text_dictionary(chunk: Any) -> bool:
     return bool(is_text and chunk.has_dictionary_page and chunk.num_values)
 
 
-def _parquet_folder(folder: Path, files: Sequence[Path], has_zone: bool) -> Iterator[RowRange]:
+def _parquet_folder(folder: Path, files: Sequence[Path], source: Source) -> Iterator[RowRange]:
     folders.check(folder, files)
+    if "repeated parts" not in source.accept:
+        folders.check_runs(files, partial(_is_identifier, source))
     for file in files:
-        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), has_zone)
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), bool(source.time_zone))

@@ -76,7 +76,7 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     """Of OMOP tables. Those of the vocabulary may be in a `vocabulary_schema` of their own."""
     vocabulary_schema: str | None = None
     accept: tuple[LossKind, ...] = ()
-    """The faults of OMOP tables that the hospital has looked into, and says are harmless."""
+    """The faults of its tables that the hospital has looked into, and says are harmless."""
     time_zone: str | None = None
     """The hospital's, on whose clock timestamps that state a zone are read."""
     extract_date: datetime.date | None = None
