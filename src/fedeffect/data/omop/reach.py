@@ -22,9 +22,11 @@ class Reach(NamedTuple):
     dates: float  # the share of the observed time that falls in quarters in which it has any
 
 
-def measure_reach(engine: Engine, tables: Tables, access: Access) -> dict[str, Reach]:
+def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, dict[str, Reach]]:
+    """With the number of people, since no share of them shows that they have dwindled."""
     engine.run(
-        f"""CREATE TEMP TABLE probed AS SELECT person, ntile({_RANGES}) OVER (ORDER BY person) AS band FROM (
+        f"""CREATE TEMP TABLE probed AS SELECT *, ntile({_RANGES}) OVER (ORDER BY person) AS band FROM (
+            SELECT person, count(*) OVER () AS everyone
             FROM (SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}) ORDER BY hash(person) LIMIT {_PEOPLE}
         );
         CREATE TEMP TABLE reached (name VARCHAR, person BIGINT, band BIGINT, quarter INTEGER)"""
@@ -48,5 +50,6 @@ def measure_reach(engine: Engine, tables: Tables, access: Access) -> dict[str, R
             SELECT coalesce(avg((quarter IN (SELECT quarter FROM own))::INT), 0) FROM quarters
         ) FROM own"""
     found = {table.name: Reach(*engine.rows(query, name=table.name)[0]) for table in read}
+    [(people,)] = engine.rows("SELECT coalesce(max(everyone), 0) FROM probed")
     engine.run("DROP TABLE probed; DROP TABLE reached; DROP TABLE quarters")
-    return found
+    return people, found

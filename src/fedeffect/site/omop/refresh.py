@@ -110,8 +110,9 @@ class Refreshes:
 
         if not source.postgres:
             return
-        now = {}
-        for name, reach in measure_reach(engine, tables, access).items():
+        people, reaches = measure_reach(engine, tables, access)
+        now = {cdm.PERSON.name: _Table([], people, people)}
+        for name, reach in reaches.items():
             now[name] = _Table([], reach.people, reach.ids)
             now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates)
         with self._comparing:
