@@ -260,3 +260,44 @@ def test_a_table_that_is_half_loaded_in_no_order_is_waited_for(server, tmp_path)
     execute(server, "DELETE FROM thinned.condition_occurrence WHERE hashint8(person_id) > 0")
     with pytest.raises(TableError, match="unfinished"):
         cohorts.compiled(design, open_policy())
+
+
+def test_a_half_loaded_person_table_waits_for_a_new_date(server, tmp_path):
+    source = loaded(server, "fewer", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    cohorts.compiled(design, open_policy())
+    for names in (["person"], [name for name, columns in cdm.COLUMNS.items() if "person_id" in columns]):
+        execute(server, *(f"DELETE FROM fewer.{name} WHERE person_id >= 300" for name in names))
+        with pytest.raises(TableError, match="unfinished: the table person"):
+            cohorts.compiled(design, open_policy())
+    source = replace(source, extract_date=cdm.date(9000))
+    assert cohorts.compiled(design, open_policy()).rows == 300
+
+
+def test_a_zone_named_like_an_abbreviation_has_its_summer_time(server, tmp_path):
+    source = loaded(server, "central", hospitals.hospital(0, 300)[0])
+    plain = cdm.compiled(source, tmp_path).version
+    execute(
+        server,
+        "ALTER TABLE central.condition_occurrence ALTER condition_start_date TYPE timestamptz "
+        "USING condition_start_date::timestamp AT TIME ZONE 'Europe/Brussels'",
+    )
+    assert cdm.compiled(replace(source, time_zone="CET"), tmp_path).version == plain
+
+
+@pytest.mark.parametrize(("schema", "zone"), [("zero", None), ("zoned_zero", "America/New_York")])
+def test_the_timestamp_zero_is_no_date_on_a_western_server(server, tmp_path, schema, zone):
+    source = loaded(server, schema, hospitals.hospital(0, 300)[0])
+    execute(
+        server,
+        f"UPDATE {schema}.condition_occurrence SET condition_start_date = 'epoch' WHERE person_id < 99",
+    )
+    plain = cdm.compiled(source, tmp_path)
+    execute(
+        server,
+        f"ALTER ROLE {schema} SET TimeZone = 'America/New_York'",
+        f"ALTER TABLE {schema}.condition_occurrence ALTER condition_start_date TYPE timestamptz USING "
+        "coalesce(nullif(condition_start_date, 'epoch') + time '18:00', 'epoch') AT TIME ZONE 'UTC'",
+    )
+    zoned = cdm.compiled(replace(source, time_zone=zone), tmp_path)
+    assert zoned.provenance.losses == plain.provenance.losses != ()

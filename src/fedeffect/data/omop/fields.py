@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedeffect.data.omop.cdm import UNREAD, CdmTable, Field
+from fedeffect.data.omop.cdm import FILLERS, UNREAD, CdmTable, Field
 from fedeffect.data.sources import cells as reading
 from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, Unreadable
@@ -157,8 +157,12 @@ def _converted(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift 
             as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
         )
     dates = reading.as_dates(cells, spelling.date_order)
+    blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
+    in_utc = zones.in_utc(dates, cells)
     if shift == "zone" and spelling.time_zone:
         dates = zones.in_zone(dates, cells, spelling.time_zone)
-    days = datetimes.as_days(pc.add(dates, datetimes.FURTHEST_EAST) if shift == "east" else dates)
-    blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
+    elif shift == "east":
+        dates = pc.add(dates, datetimes.FURTHEST_EAST)
+    fillers = pa.array([*FILLERS, *blanks.to_pylist()], pa.date32()).cast(datetimes.DATE)
+    days = datetimes.as_days(pc.if_else(pc.is_in(in_utc, fillers, skip_nulls=True), in_utc, dates))
     return pc.if_else(pc.is_in(days, blanks), None, days)

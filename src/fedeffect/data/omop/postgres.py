@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 
 from fedeffect.data.omop import cdm, fields, sources
-from fedeffect.data.omop.engine import Engine, quoted
+from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among
 from fedeffect.data.sources import datetimes, zones
@@ -30,11 +30,15 @@ class _Column(NamedTuple):
     name: str  # quoted
     kind: str
 
-    def copied(self, zone: str | None) -> str:
-        """How the server gives it. An instant is read on that zone's clock, or else on the server's."""
+    def copied(self, as_instant: bool) -> str:
+        """How the server gives it. A timestamp is on the server's clock, unless it stays an instant."""
         if self.kind in _DATED:
-            clock = f" AT TIME ZONE {quoted(zone)}" if zone else "::timestamp"
-            return f"({datetimes.WITHIN_TIME.format(self.name)}){clock}"
+            moment = f"({datetimes.WITHIN_TIME.format(self.name)})"
+            if self.kind != "timestamptz":
+                return f"{moment}::timestamp"
+            fillers = ", ".join(f"to_timestamp({86_400 * day})" for day in cdm.FILLERS)
+            unmoved = f"WHEN {self.name} IN ({fillers}) THEN {self.name} AT TIME ZONE 'UTC'"
+            return moment if as_instant else f"CASE {unmoved} ELSE {moment}::timestamp END"
         return (
             f"{self.name}::{'int8' if self.kind in _WHOLE else self.kind if self.kind in _FLOATS else 'text'}"
         )
@@ -82,8 +86,8 @@ class SchemaStore:
         [moved] = fields.shifts(
             table, [self._stamps_of(table)], self._all_stamps, self._spelling, self._names[table.name]
         )
-        clocks = {name: self._spelling.time_zone for name in moved if moved[name] == "zone"}
-        selected = [f"{columns[name].copied(clocks.get(name))} AS {name}" for name in read] or ["1 AS one"]
+        instants = {name for name in moved if moved[name] == "zone"}
+        selected = [f"{columns[name].copied(name in instants)} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
         if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
             query += f" WHERE {key.name} IN (SELECT unnest({self._array(among, key)}))"

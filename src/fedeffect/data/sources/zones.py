@@ -115,9 +115,13 @@ def shifted(dates: Any, stored: Any, zone: str | None) -> Any:
     """The stored cells as they would be on that zone's clock. With none, they are eastern midnights."""
     if zone is None:
         return pc.floor_temporal(pc.add(dates, datetimes.FURTHEST_EAST), unit="day")
-    ahead = pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME)
     unzoned = pc.assume_timezone(dates, zone, ambiguous="earliest", nonexistent="latest")
-    return pc.coalesce(pc.subtract(dates, ahead).view(unzoned.type), unzoned)
+    return pc.coalesce(in_utc(dates, stored).view(unzoned.type), unzoned)
+
+
+def in_utc(dates: Any, stored: Any) -> Any:
+    """Null where the stored cell states no zone."""
+    return pc.subtract(dates, pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME))
 
 
 def in_zone(dates: Any, stored: Any, zone: str) -> Any:
