@@ -301,3 +301,25 @@ def test_the_timestamp_zero_is_no_date_on_a_western_server(server, tmp_path, sch
     )
     zoned = cdm.compiled(replace(source, time_zone=zone), tmp_path)
     assert zoned.provenance.losses == plain.provenance.losses != ()
+
+
+def test_new_people_need_no_deaths_but_the_old_keep_theirs(server, tmp_path):
+    source = loaded(server, "grown", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    personal = [name for name, columns in cdm.COLUMNS.items() if "person_id" in columns and name != "death"]
+    for name in personal:
+        rows = f"FROM grown.{name} WHERE person_id >= 450"
+        execute(server, f"CREATE TABLE grown.new_{name} AS SELECT * {rows}", f"DELETE {rows}")
+    deaths = (
+        "INSERT INTO grown.death (person_id, death_date) "
+        "SELECT person_id, max(observation_period_end_date) FROM grown.observation_period "
+        "WHERE person_id < {} GROUP BY 1"
+    )
+    execute(server, "TRUNCATE grown.death", deaths.format(450))
+    cohorts.compiled(design, open_policy())
+    execute(server, *(f"INSERT INTO grown.{name} TABLE grown.new_{name}" for name in personal))
+    execute(server, "TRUNCATE grown.death", deaths.format(200))
+    with pytest.raises(TableError, match="unfinished: the table death"):
+        cohorts.compiled(design, open_policy())
+    execute(server, "TRUNCATE grown.death", deaths.format(450))
+    assert cohorts.compiled(design, open_policy()).rows == 600

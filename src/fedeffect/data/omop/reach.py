@@ -22,6 +22,11 @@ class Reach(NamedTuple):
     dates: float  # the share of the observed time that falls in quarters in which it has any
 
 
+def in_all(sampled: int, people: int) -> float:
+    """How many of all the people so many of the sample stand for."""
+    return sampled * max(people / _PEOPLE, 1)
+
+
 def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, dict[str, Reach]]:
     """With the number of people, since no share of them shows that they have dwindled."""
     engine.run(

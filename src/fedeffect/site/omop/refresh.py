@@ -116,7 +116,10 @@ class Refreshes:
             now[name] = _Table([], reach.people, reach.ids)
             now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates)
         with self._comparing:
-            self._compare(source, self._last_finished(source), now)
+            before = self._last_finished(source)
+            if _has_gained_the_living(before, now):
+                del before[cdm.DEATH.name]
+            self._compare(source, before, now)
 
     def _compare(self, source: Source, before: dict[str, _Table], now: dict[str, _Table]) -> None:
         for name in sorted(before.keys() & now.keys()):
@@ -154,6 +157,19 @@ class Refreshes:
 def _has_lost(before: _Table, now: _Table) -> bool:
     chance = _DEVIATIONS / math.sqrt(max(before.people, 1))
     return now.coverage < before.coverage * (1 - max(_MOST_LOST, chance))
+
+
+def _has_gained_the_living(before: dict[str, _Table], now: dict[str, _Table]) -> bool:
+    """Whether a schema has more people, and has kept its dead. A range of new ids need have no deaths."""
+    from fedeffect.data.omop.reach import in_all
+
+    def dead(tables: dict[str, _Table]) -> _Table:
+        sampled = tables[cdm.DEATH.name].people
+        return _Table([], sampled, in_all(sampled, tables[person].people))
+
+    person = cdm.PERSON.name
+    has_grown = person in before and now[person].people > before[person].people
+    return has_grown and not _has_lost(dead(before), dead(now))
 
 
 def _is_replaced(before: _Table, now: _Table) -> bool:
