@@ -374,3 +374,11 @@ def test_a_vocabulary_that_was_exported_twice_gives_the_same_cohort(tmp_path, fo
             pq.write_to_dataset(database.table(name), folder / name, compression=codec)
     pq.write_table(database.table(CONDITIONS), folder / f"{CONDITIONS}.parquet")
     assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
+def test_one_time_of_day_moves_no_midnights(tmp_path, folder, database, clean):
+    rows = with_midnights_in_utc(database.table(CONDITIONS), "UTC")
+    later = pc.add(rows[2], pa.array([26 * 3600] + [0] * (len(rows) - 1), pa.duration("s")))
+    pq.write_table(rows.set_column(2, rows.column_names[2], later), folder / f"{CONDITIONS}.parquet")
+    source = Source(path=str(folder), time_zone="America/New_York")
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version

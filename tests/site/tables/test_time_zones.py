@@ -3,6 +3,7 @@
 import pandas as pd
 import pytest
 
+from tests.site.tables.test_as_meant import matches, vetted
 from tests.site.tables.test_snapshots import snapshot_of
 
 ZONE = "Europe/Berlin"
@@ -33,3 +34,21 @@ def test_a_flat_table_in_utc_is_read_on_the_hospitals_clock(tmp_path, name, zone
         snapshot_of(tmp_path / name, time_zone=zone).version
         == snapshot_of(tmp_path / "local.parquet").version
     )
+
+
+@pytest.mark.parametrize("name", ["t.csv", "t.parquet"])
+@pytest.mark.parametrize(("stray", "rows"), [("2199-12-31 23:59:59", 200), ("2022-01-01 14:00", 1)])
+def test_fillers_and_stray_times_move_no_midnights(tmp_path, name, stray, rows):
+    days = pd.Series(pd.date_range("2022-01-01", periods=365, tz="UTC"))
+    dosed = days.mask(days.index < rows, pd.Timestamp(stray, tz="UTC"))
+    WRITERS[name](pd.DataFrame({"came": days.dt.date, "dosed": dosed}), tmp_path / name)
+    table = snapshot_of(tmp_path / name, time_zone="America/New_York")
+    assert (table.read("dosed", 0, 365) == table.read("came", 0, 365)).sum() == 365 - rows
+
+
+@pytest.mark.parametrize("name", ["t.csv", "t.parquet"])
+def test_eastern_midnights_keep_their_date_and_their_instant_beside_other_times(tmp_path, name):
+    WRITERS[name](stays("UTC", 5).dropna().assign(t=1, y=1), tmp_path / name)
+    derived = {"wait": "dosed - came", "hours": "(left - came) * 24"}
+    read = vetted(snapshot_of(tmp_path / name), derived=derived, cohort="wait < 9 AND hours < 999")
+    assert (matches(read, "wait = 0"), matches(read, "hours = 10")) == (353, 12)

@@ -159,8 +159,8 @@ def _converted(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift 
     dates = reading.as_dates(cells, spelling.date_order)
     blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
     in_utc = zones.in_utc(dates, cells)
-    if shift == "zone" and spelling.time_zone:
-        dates = zones.in_zone(dates, cells, spelling.time_zone)
+    if shift and spelling.time_zone:
+        dates = datetimes.from_typed(zones.shifted(dates, cells, spelling.time_zone, shift))
     elif shift == "east":
         dates = pc.add(dates, datetimes.FURTHEST_EAST)
     fillers = pa.array([*FILLERS, *blanks.to_pylist()], pa.date32()).cast(datetimes.DATE)

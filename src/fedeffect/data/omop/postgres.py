@@ -86,7 +86,7 @@ class SchemaStore:
         [moved] = fields.shifts(
             table, [self._stamps_of(table)], self._all_stamps, self._spelling, self._names[table.name]
         )
-        instants = {name for name in moved if moved[name] == "zone"}
+        instants = moved if self._spelling.time_zone else {}
         selected = [f"{columns[name].copied(name in instants)} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
         if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
@@ -129,10 +129,10 @@ class SchemaStore:
         stamps = zones.Stamps()
         for rows in (f"(SELECT {column.name} FROM {table} LIMIT {_HEAD_ROWS}) head", table):
             if not stamps.is_settled:
-                distinct = f"SELECT DISTINCT {column.name} AS cell FROM {rows} LIMIT {_HEAD_ROWS}"
-                query = f"SELECT cell::text FROM ({distinct}) cells"
+                distinct = f"SELECT {column.name} AS cell, count(*) AS n FROM {rows} GROUP BY 1"
+                query = f"SELECT cell::text, n FROM ({distinct} LIMIT {_HEAD_ROWS}) cells"
                 self._engine.watched(partial(self._cursor.execute, query), self._cursor.adbc_cancel)
-                stamps.add(self._cursor.fetch_arrow_table()["cell"].combine_chunks())
+                stamps.add(*(each.combine_chunks() for each in self._cursor.fetch_arrow_table().columns))
         return stamps
 
     def has_rows(self, table: cdm.CdmTable) -> bool:

@@ -68,7 +68,7 @@ class MappedSource:
         self._keeps_zones = keeps_zones
         self._clocks: dict[str, zones.ClockTally] = {}
         self._instants: list[str] = []
-        self._shifted: Collection[str] = ()
+        self._shifted: dict[str, zones.Shift] = {}
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
         self.identifying: set[str] = set()
@@ -89,9 +89,11 @@ class MappedSource:
         self._clocks = {
             name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)
         }
-        if not self._shifted and (found := zones.shifts_in_table(self._clocks, bool(self._source.time_zone))):
-            self._shifted, self._clocks = found, {}
-            return self.read(consume, keep_blank_rows)
+        if not self._shifted:
+            self._shifted, others_stay = zones.shifts_in_table(self._clocks, bool(self._source.time_zone))
+            if self._shifted:
+                self._clocks = {name: zones.ClockTally(is_apart=others_stay) for name in self._shifted}
+                return self.read(consume, keep_blank_rows)
         self._instants = zones.on_several_clocks(self._clocks)
         if self._instants or (worded & self._converted) - self.problems.keys():
             self._text |= worded
@@ -149,8 +151,8 @@ class MappedSource:
         return suspects
 
     def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
-        if (own := name.removeprefix(AS_OFFSETS)) in self._shifted:
-            pieces = map(partial(self._on_own_clock, own), pieces)
+        if name.removeprefix(AS_OFFSETS) in self._shifted:
+            pieces = map(partial(self._on_own_clock, name), pieces)
         for start, given in _with_starts(pieces):
             cells = self._clean(name, given, self._tallies.get(name))
             if cells.type == datetimes.DATE and self._keeps_zones and not self._instants:
@@ -160,8 +162,13 @@ class MappedSource:
             yield cells
 
     def _on_own_clock(self, name: str, given: Any) -> Any:
-        dates = self._clean(name, given, self._tally(name))
-        return zones.shifted(dates, given, self._source.time_zone) if dates.type == datetimes.DATE else dates
+        own = name.removeprefix(AS_OFFSETS)
+        dates, shift = self._clean(own, given, self._tally(own)), self._shifted[own]
+        if dates.type != datetimes.DATE:
+            return dates
+        if own != name and shift == "east":
+            return zones.eastern_offsets(dates, given)
+        return zones.shifted(dates, given, self._source.time_zone, shift)
 
     def _positions(self, header: list[str]) -> dict[str, int]:
         own = [_column_name(name) for name in header]
@@ -201,7 +208,7 @@ class MappedSource:
         if name.startswith(AS_IDENTIFIER):
             return self._identifiers(cells, name in self._untyped)
         if name.startswith(AS_OFFSETS):
-            return zones.offsets(cells)
+            return cells if cells.type == zones.MINUTES else zones.offsets(cells)
         if problem := problem_of(cells.type):
             return self._set_aside(name, problem, cells)
         try:

@@ -17,14 +17,19 @@ from fedeffect.data.sources.cells import UNREADABLE, as_dates, is_string
 from fedeffect.data.sources.texts import as_text
 from fedeffect.support.caching import cached_property
 
+MINUTES = pa.int16()  # the type of offsets
 _OFFSET = r"(?P<sign>[-+])(?P<hours>\d\d):?(?P<minutes>\d\d)?$"
 _MINUTE = 60_000_000
 _DAY = 1440 * _MINUTE
 _FEWEST_DATES = 5  # that could not share an hour by chance
 _MOST_HOURS = 4  # in UTC, at which one zone's midnights have fallen
+_MOST_STRAY = 0.1  # of a column of dates, that have a time of day; a judgement
 
-Shift = Literal["east", "zone", "unknown"]
-"""Why a column's dates are not those written: they are eastern midnights, or instants for a stated zone."""
+Shift = Literal["east", "zone", "strays", "unknown"]
+"""Why a column's dates are not those written.
+
+They are eastern midnights, or instants for a stated zone, or plain dates with a few such instants among them.
+"""
 
 
 def offsets(cells: Any) -> Any:
@@ -34,13 +39,13 @@ def offsets(cells: Any) -> Any:
     if getattr(cells.type, "tz", None):
         in_utc = datetimes.from_typed(cells.view(pa.timestamp(cells.type.unit)))
         ahead = pc.subtract(datetimes.from_typed(cells), in_utc).cast(pa.int64())
-        return pc.divide(ahead, _MINUTE).cast(pa.int16())
+        return pc.divide(ahead, _MINUTE).cast(MINUTES)
     if not is_string(cells.type) or not pc.match_substring(cells.cast(pa.string()), ":").true_count:
-        return pa.nulls(len(cells), pa.int16())
+        return pa.nulls(len(cells), MINUTES)
     texts = as_text(cells)
     sign, *parts = pc.extract_regex(texts, _OFFSET).flatten()
-    hours, minutes = (pc.utf8_lpad(part, 1, "0").cast(pa.int16()) for part in parts)
-    ahead = pc.add(pc.multiply(hours, 60), minutes).cast(pa.int16())
+    hours, minutes = (pc.utf8_lpad(part, 1, "0").cast(MINUTES) for part in parts)
+    ahead = pc.add(pc.multiply(hours, 60), minutes).cast(MINUTES)
     ahead = pc.if_else(pc.equal(sign, "-"), pc.negate(ahead), ahead).fill_null(0)
     return pc.if_else(pc.match_substring_regex(texts, datetimes.ZONED), ahead, None)
 
@@ -51,12 +56,16 @@ class Stamps:
 
     in_utc: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))  # each instant once
     has_times: bool = False
+    cells: int = 0  # that are no filler
+    timed: int = 0  # of those
     is_settled: bool = False
     """Whether further cells could tell nothing more."""
 
-    def add(self, stored: Any) -> None:
+    def add(self, stored: Any, repeats: Any = None) -> None:
+        """With `repeats`, each cell stands for so many."""
         stored = stored.dictionary_decode() if pa.types.is_dictionary(stored.type) else stored
-        stored = pc.unique(stored.cast(pa.string())) if is_string(stored.type) else stored
+        if repeats is None and is_string(stored.type):
+            stored, repeats = pc.value_counts(stored.cast(pa.string())).flatten()
         ahead = offsets(stored)
         if ahead.null_count == len(ahead):
             if is_string(stored.type):
@@ -70,6 +79,9 @@ class Stamps:
             return
         self.has_times |= bool((ticks % _DAY).any())
         is_ordinary = (ticks > 0) & (ticks < 2**31 * 1_000_000)  # and does not stand for never
+        counts = is_ordinary * (1 if repeats is None else repeats.filter(ahead.is_valid()).to_numpy())
+        self.cells += int(counts.sum())
+        self.timed += int(counts[ticks % _DAY > 0].sum())
         self.in_utc = np.union1d(self.in_utc, ticks[is_ordinary & (ahead.drop_null().to_numpy() == 0)])
         hours, firsts = np.unique(self.in_utc % _DAY, return_index=True)
         if len(hours) > _MOST_HOURS:
@@ -88,6 +100,8 @@ class ClockTally:
     stamps: Stamps = field(default_factory=Stamps)
     has_times: bool = False
     """A column of midnights holds dates, whatever zone it states."""
+    is_apart: bool = False
+    """Whether these eastern midnights have left the clock of other columns, and so must stay instants."""
 
     def add(self, dates: Any, stored: Any) -> None:
         self.has_times |= bool((dates.drop_null().view(pa.int64()).to_numpy() % _DAY).any())
@@ -99,34 +113,40 @@ class ClockTally:
 def on_several_clocks(clocks: Mapping[str, ClockTally]) -> list[str]:
     """The columns of instants, unless all are on one clock."""
     instants = {name: each.stated for name, each in clocks.items() if each.stated and each.has_times}
+    if apart := {name for name, each in clocks.items() if each.is_apart}:
+        return sorted(apart.union(instants))
     return sorted(instants) if len(instants) > 1 and len(set[int]().union(*instants.values())) > 1 else []
 
 
-def shifts_in_table(clocks: Mapping[str, ClockTally], has_zone: bool) -> dict[str, Shift]:
-    """For a flat table's columns. With no zone, midnights stay instants if other columns must."""
+def shifts_in_table(clocks: Mapping[str, ClockTally], has_zone: bool) -> tuple[dict[str, Shift], bool]:
+    """For the columns of a flat table that must move, with whether other instants stay as they are."""
     found = {
         name: shifts([each.stamps], has_zone)[0] for name, each in clocks.items() if each.stamps.has_times
     }
-    moved: dict[str, Shift] = {name: shift for name, shift in found.items() if shift in ("east", "zone")}
-    return moved if moved == found else {}
+    moved: dict[str, Shift] = {name: shift for name, shift in found.items() if shift and shift != "unknown"}
+    return moved, moved != found
 
 
-def shifted(dates: Any, stored: Any, zone: str | None) -> Any:
+def shifted(dates: Any, stored: Any, zone: str | None, shift: Shift) -> Any:
     """The stored cells as they would be on that zone's clock. With none, they are eastern midnights."""
     if zone is None:
         return pc.floor_temporal(pc.add(dates, datetimes.FURTHEST_EAST), unit="day")
     unzoned = pc.assume_timezone(dates, zone, ambiguous="earliest", nonexistent="latest")
-    return pc.coalesce(in_utc(dates, stored).view(unzoned.type), unzoned)
+    moved = pc.coalesce(in_utc(dates, stored).view(unzoned.type), unzoned)
+    if shift == "strays":
+        return pc.if_else(pc.equal(dates, pc.floor_temporal(dates, unit="day")), unzoned, moved)
+    return moved
+
+
+def eastern_offsets(dates: Any, stored: Any) -> Any:
+    """The `offsets` of the clock on which these are midnights."""
+    ahead = pc.subtract(shifted(dates, stored, None, "east"), in_utc(dates, stored))
+    return pc.divide(ahead.cast(pa.int64()), _MINUTE).cast(MINUTES)
 
 
 def in_utc(dates: Any, stored: Any) -> Any:
     """Null where the stored cell states no zone."""
     return pc.subtract(dates, pc.multiply(offsets(stored).cast(pa.int64()), _MINUTE).cast(datetimes.TIME))
-
-
-def in_zone(dates: Any, stored: Any, zone: str) -> Any:
-    """Those whose stored cells state a zone, on the clock of another."""
-    return datetimes.from_typed(shifted(dates, stored, zone))
 
 
 def shifts(parts: Sequence[Stamps], has_zone: bool) -> list[Shift | None]:
@@ -135,11 +155,8 @@ def shifts(parts: Sequence[Stamps], has_zone: bool) -> list[Shift | None]:
     Midnights on their own clock are dates, whatever the hospital's zone.
     """
     if has_zone:
-        any_times = any(part.has_times for part in parts)
-        return [
-            "zone" if part.has_times or (any_times and len(part.in_utc) < _FEWEST_DATES) else None
-            for part in parts
-        ]
+        of_column = _for_zone(parts)
+        return [of_column if _tells_little(part) else _for_zone([part]) for part in parts]
     of_the_rest: bool | None = False
     if doubtful := [part.in_utc for part in parts if part.are_eastern is None]:
         ticks = np.unique(np.concatenate(doubtful))
@@ -149,6 +166,17 @@ def shifts(parts: Sequence[Stamps], has_zone: bool) -> list[Shift | None]:
             of_the_rest = of_all
     verdicts = (of_the_rest if part.are_eastern is None else part.are_eastern for part in parts)
     return ["unknown" if each is None else "east" if each else None for each in verdicts]
+
+
+def _tells_little(part: Stamps) -> bool:
+    return not part.has_times and len(part.in_utc) < _FEWEST_DATES
+
+
+def _for_zone(parts: Sequence[Stamps]) -> Shift | None:
+    if not any(part.has_times for part in parts):
+        return None
+    are_few = sum(part.timed for part in parts) < _MOST_STRAY * sum(part.cells for part in parts)
+    return "strays" if are_few else "zone"
 
 
 def _are_eastern_midnights(ticks: NDArray[np.int64]) -> bool | None:
