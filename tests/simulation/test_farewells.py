@@ -102,6 +102,7 @@ def test_a_second_orderly_stop_may_come_at_any_moment_of_the_start():
             await stop_in_order(b)
             b.boot()
             await asyncio.sleep(gap_ms / 1000)
+            await b.run.ledger.membership.finish_joining()
             await stop_in_order(b)
             b.boot()
             await eventually(world, b, clients.create, 10)

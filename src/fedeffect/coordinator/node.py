@@ -125,6 +125,7 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
             await stop.wait()
             for task in running:
                 task.cancel()
+        await store.membership.finish_joining()
         await store.membership.take_leave()
 
 

@@ -290,14 +290,16 @@ class Membership:
 
     # Taking part
 
-    async def take_leave(self) -> None:
-        """Ends this run's part for good, and leaves the state of its store with others, if they answer."""
+    async def finish_joining(self) -> None:
         while (
             len(self._mesh.voters) > 1
             and not self._store.standing().trusted
             and self._clock() < self._started_at + JOINING_S
         ):
             await asyncio.sleep(BEAT_S)
+
+    async def take_leave(self) -> None:
+        """Ends this run's part for good, and leaves the state of its store with others, if they answer."""
         mesh, epoch, self.held = self._mesh, self.epoch, True
         if epoch is None or mesh.name not in epoch.voters or not (needed := epoch.majority - 1):
             return
