@@ -63,6 +63,7 @@ The regression takes them as an error that those sums share. It gives them no cr
 | Replayed week | Held before | Held now |
 |---|--:|--:|
 | 8,000 people | 101 of 252 | 0 |
+| The same, on another seed | Not run | 0 of 251 |
 | 20,000 people | Not run | 0 of 241 |
 
 The replayed studies have four outcomes each. A screen of 15 pairs and 80 outcomes, with its count, was not held at 600 people or at 8,000.
@@ -71,6 +72,7 @@ Of the pooled limit of 8, the commonest cohorts ended at up to 6.4 in two weeks 
 
 The five campaigns are held after as many studies as before. A washout campaign with several outcomes is held after 13 to 15 studies, where 0.5.0 held it after 3.
 That is what the decoys and the true cost of a death allow. No reader of real bundles has checked it.
+It cannot be 3 again, since two outcomes for three estimands are that campaign's first six studies. `test_a_washout_campaign_is_held_despite_the_decoys` bounds it.
 
 **Costs.**
 

@@ -7,7 +7,7 @@
 **Fix.** A cost is a function of the Score request and the summary's open part, which the ledger keeps for good. So a coordinator works it out, with the site's own code, when a site asks for
 the studies that its record lacks. Sending each cost with its summary would have added to every stored list of answers, and missed studies from before the change.
 
-**Cost.** A takeover makes one more call for each eight such studies before it answers. A study of an earlier method is still charged at the most.
+**Cost.** A takeover makes one more call for each eight such studies before it answers. A study of an earlier method is still charged at the most, and as if it had no decoys.
 
 **What is left.** A small hospital that begins to seal is charged more for each study, because a sealed study does tell more (K11). We did not reproduce a hold from that.
 

@@ -112,3 +112,8 @@ CAMPAIGNS = {
 def test_cohorts_with_and_without_one_patient_are_held(tmp_path, name):
     """The first study with a new comparator tells nothing, until the second can be taken from it."""
     assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4 + (name == "new comparators")
+
+
+def test_a_washout_campaign_is_held_despite_the_decoys(tmp_path):
+    """They do not hide a death, which eight such pairs tell with a squared z-score of about four."""
+    assert answered(hospital(900), [with_main("ulcer"), with_main("nail")] * 9, tmp_path) < 16

@@ -14,6 +14,7 @@ from functools import lru_cache
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, PLANNING, Cost, charged, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
@@ -168,7 +169,9 @@ class Budget:
         """Charges each recent study that this record has not seen: at the most, unless its cost is told."""
         for each in self.uncharged(studies):
             question = msgspec.convert(each.definition, Study).question()
-            asked: Asked = _expected(question, policy, each.answer == "dry_run")
+            asked: Asked = replace(
+                _expected(question, policy, each.answer == "dry_run"), may_have_decoys=False
+            )
             if each.cost:
                 asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
             elif each.answer == "refusal":
