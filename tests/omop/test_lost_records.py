@@ -1,6 +1,7 @@
 """Records that a study needs are used, or else a loss that could move the answer leaves the site out."""
 
 import random
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -320,3 +321,16 @@ def test_an_end_that_stands_for_unknown_gives_way_to_the_supply_or_is_asked_abou
     assert cdm.compiled(filled, tmp_path, document).version == cdm.compiled(blank, tmp_path, document).version
     with pytest.raises(NotEstimable, match="unended records"):
         vetted(spoilt("drug_exposure", lambda *row: (*row, never)), tmp_path, document)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W63: no site has the table to tell by")
+def test_a_lone_site_whose_absent_table_held_many_outcomes_is_asked(tmp_path):
+    database = hospital()
+    database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
+    database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
+    starts = database.rows["drug_exposure"][::5]
+    database.rows["observation"] += [(who, cdm.SMOKER, day + 1) for who, _, day, *_ in starts]
+    events = (vetted(database, tmp_path).read("bleed", 0, 1500) == 1).sum()
+    (tmp_path / "cdm" / "observation.parquet").unlink()
+    with suppress(NotEstimable):
+        assert (vetted(tmp_path / "cdm", tmp_path).read("bleed", 0, 1500) == 1).sum() == events

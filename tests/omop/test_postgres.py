@@ -323,3 +323,34 @@ def test_new_people_need_no_deaths_but_the_old_keep_theirs(server, tmp_path):
         cohorts.compiled(design, open_policy())
     execute(server, "TRUNCATE grown.death", deaths.format(450))
     assert cohorts.compiled(design, open_policy()).rows == 600
+
+
+def refreshed_without(server, tmp_path, absent):
+    """The cohort once half as many people again are added, with no rows in one table."""
+    source = loaded(server, schema := f"no_{absent}", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    personal = [f"{schema}.{name}" for name, columns in cdm.COLUMNS.items() if "person_id" in columns]
+    execute(
+        server,
+        f"TRUNCATE {schema}.death",
+        f"INSERT INTO {schema}.death (person_id, death_date) "
+        f"SELECT person_id, max(observation_period_end_date) FROM {schema}.observation_period GROUP BY 1",
+    )
+    for name in personal:
+        rows = f"FROM {name} WHERE person_id >= 400"
+        execute(server, f"CREATE TABLE {name}_new AS SELECT * {rows}", f"DELETE {rows}")
+    cohorts.compiled(design, open_policy())
+    personal.remove(f"{schema}.{absent}")
+    execute(server, *(f"INSERT INTO {name} TABLE {name}_new" for name in personal))
+    return cohorts.compiled(design, open_policy())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W69: they look like living people")
+def test_new_people_whose_deaths_are_yet_to_be_loaded_are_waited_for(server, tmp_path):
+    with pytest.raises(TableError, match="unfinished"):
+        refreshed_without(server, tmp_path, "death")
+
+
+@pytest.mark.xfail(strict=True, raises=TableError, reason="R23: it looks like an unfinished load")
+def test_new_people_need_no_measurements(server, tmp_path):
+    assert refreshed_without(server, tmp_path, "measurement").rows == 600
