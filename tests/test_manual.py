@@ -94,3 +94,11 @@ def test_every_expected_failure_is_a_known_issue(expected_failures):
     """Each row of that page names its tests in a comment."""
     named = re.findall(r"test_\w+", (ROOT / "docs/known-issues.md").read_text())
     assert expected_failures - {*named} == set()
+
+
+def test_the_readme_has_every_open_loss_wrong_answer_and_leak():
+    readme, known = (
+        set(re.findall(r"\b[LWK]\d+\b", (ROOT / page).read_text()))
+        for page in ("README.md", "docs/known-issues.md")
+    )
+    assert readme == known
