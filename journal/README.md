@@ -189,18 +189,27 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [faults-of-0.5.0](faults-of-0.5.0.md) | The state of every known fault, and what the fixes cost |
 | [budget-over-many-cohorts](budget-over-many-cohorts.md) | Why the budget held ordinary OMOP work |
+| [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) | Five open faults, beside an analysis of the pooled rows |
 | [correcting-and-carrying](correcting-and-carrying.md) | Correcting for a lacking covariate, and carrying an effect to a site's own baseline |
 | [farewells](farewells.md) | A farewell at an orderly stop |
 | [fits-in-pages](fits-in-pages.md) | Fits read every row, a page at a time |
 | [frequent-patients](frequent-patients.md) | Patients with many rows |
 | [hazards-follow-events](hazards-follow-events.md) | Hazard ratios and curves that follow the events |
+| [lacking-among-differing-sites](lacking-among-differing-sites.md) | A lacking covariate, among sites that truly differ |
 | [leaderless-by-default](leaderless-by-default.md) | Paxos is the default arbiter |
 | [left-out-patients](left-out-patients.md) | The patients whom a secondary outcome's weights leave out |
+| [likely-swaps](likely-swaps.md) | Allowing for a swap that is likely but not sure |
+| [limits-of-pooled-rows](limits-of-pooled-rows.md) | Faulty hospitals that pooled rows cannot find either |
+| [look-alike-tables](look-alike-tables.md) | Faulty tables that look like sound ones |
 | [one-definition-of-a-change](one-definition-of-a-change.md) | One definition of "this study, with that changed" |
 | [one-model-of-a-site](one-model-of-a-site.md) | One model of each site |
 | [one-reader](one-reader.md) | One reader for flat and OMOP tables |
+| [one-score-for-timed-outcomes](one-score-for-timed-outcomes.md) | One score for every timed outcome |
+| [open-privacy-holes](open-privacy-holes.md) | Privacy holes that stay open |
+| [outcomes-measured-again](outcomes-measured-again.md) | Outcomes' known bugs, measured again |
 | [plans-that-suit](plans-that-suit.md) | A plan must suit the patients that it scores |
 | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) | What is still wrong with secondary outcomes |
 | [seeing-and-counting](seeing-and-counting.md) | What an OMOP site can see, and what it loses |
 | [short-batches](short-batches.md) | Batches that are under the floor |
+| [waits-left-open](waits-left-open.md) | Waits and refusals that were left open |
 | [witnessed-restores](witnessed-restores.md) | Restores are judged by witnesses |

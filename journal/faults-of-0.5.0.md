@@ -46,200 +46,219 @@ The ids come first, then the outside cases, and then the testers' finds.
 
 | Fault | State | Entry |
 |---|---|---|
-| L1 | Partly fixed | [home-vouches-for-itself](bugs/home-vouches-for-itself.md) |
+| L1 | Partly fixed | [cut-off-witness-vouches](bugs/cut-off-witness-vouches.md) |
 | L2 | Fixed | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
-| L3 | Partly fixed | [lone-snapshot-serves-at-once](bugs/lone-snapshot-serves-at-once.md) |
-| L4 | Not reached |  |
+| L3 | Partly fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
+| L4 | Fixed | [new-machine-takes-nameless-backup](bugs/new-machine-takes-nameless-backup.md) |
 | L5 | Fixed | [rejection-stays-on-one-machine](bugs/rejection-stays-on-one-machine.md) |
 | L6 | Fixed | [doubted-summaries-are-published](bugs/doubted-summaries-are-published.md) |
-| L7 | Not reached |  |
+| L7 | Partly fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
 | L8 | Fixed | [form-typo-deletes-set](bugs/form-typo-deletes-set.md) |
 | L9 | Fixed | [form-back-loses-text](bugs/form-back-loses-text.md) |
 | W1 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
-| W2 | Not reached | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
-| W3 | Not reached |  |
+| W2 | Partly fixed | [likely-swap-not-allowed-for](bugs/likely-swap-not-allowed-for.md) |
+| W3 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W4 | Cause removed. Two new draws cover 72 and 74 of 80, for a goal of 73 | [large-sites-intervals-too-narrow](bugs/large-sites-intervals-too-narrow.md) |
-| W5 | Not reached |  |
+| W5 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W6 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
 | W7 | Fixed | [lacking-bias-stays-in-the-estimate](bugs/lacking-bias-stays-in-the-estimate.md) |
-| W8 | Partly fixed, and has no expected failure | [lacking-sites-with-a-proxy-stay-in](bugs/lacking-sites-with-a-proxy-stay-in.md) |
-| W9 | Not reached |  |
-| W10 | Not reached |  |
+| W8 | Partly fixed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| W9 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| W10 | Fixed | [unseen-subgroup-confounds-own-slope](bugs/unseen-subgroup-confounds-own-slope.md) |
 | W11 | Fixed | [noise-sets-the-bounds](bugs/noise-sets-the-bounds.md) |
-| W12 | Not reached |  |
+| W12 | Tried and failed | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W13 | Did not reproduce, and has no expected failure |  |
-| W14 | Not reached |  |
+| W14 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W15 | Not reached |  |
 | W16 | Not reached |  |
-| W17 | Not reached |  |
+| W17 | Partly fixed | [curved-bridges-have-no-allowance](bugs/curved-bridges-have-no-allowance.md) |
 | W18 | Not reached |  |
-| W19 | Not reached | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
-| W20 | Not reached |  |
-| W21 | Not reached |  |
-| W22 | Not reached |  |
-| W23 | Not reached |  |
+| W19 | Fixed | [secondary-risk-where-most-are-lost](bugs/secondary-risk-where-most-are-lost.md) |
+| W20 | Partly fixed | [own-interval-ignores-the-bounds](bugs/own-interval-ignores-the-bounds.md) |
+| W21 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| W22 | Partly fixed | [sites-own-bends-unseen](bugs/sites-own-bends-unseen.md) |
+| W23 | Partly fixed | [absent-site-with-unlike-patients](bugs/absent-site-with-unlike-patients.md) |
 | W24 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
 | W25 | Fixed | [long-identifier-of-unknown-name](bugs/long-identifier-of-unknown-name.md) |
 | W26 | Fixed | [record-id-displaced-hashed-mrn](bugs/record-id-displaced-hashed-mrn.md) |
-| W27 | Not reached |  |
-| W28 | Not reached |  |
-| W29 | Not reached |  |
-| W30 | Not reached |  |
-| W31 | Not reached |  |
-| W32 | Not reached |  |
+| W27 | Open, and measured | [look-alike-tables](look-alike-tables.md) |
+| W28 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
+| W29 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
+| W30 | Partly fixed, and has no expected failure | [file-cut-at-a-row-passes](bugs/file-cut-at-a-row-passes.md) |
+| W31 | Open, and measured | [wider-bounds-blurred-the-rows](bugs/wider-bounds-blurred-the-rows.md) |
+| W32 | Fixed | [on-treatment-risk-where-nearly-all-stop](bugs/on-treatment-risk-where-nearly-all-stop.md) |
 | W33 | Fixed | [omop-feed-thins-to-a-trickle](bugs/omop-feed-thins-to-a-trickle.md) |
-| W34 | Not reached |  |
+| W34 | Partly fixed | [half-reloaded-schema-passes](bugs/half-reloaded-schema-passes.md) |
 | W35 | Fixed | [every-omop-site-bars-something](bugs/every-omop-site-bars-something.md) |
-| W36 | Not reached |  |
-| W37 | Tried and failed |  |
-| W38 | Not reached |  |
-| W39 | Did not reproduce, and has no expected failure |  |
-| W40 | Did not reproduce, and has no expected failure |  |
-| W41 | Did not reproduce, and has no expected failure |  |
-| W42 | Cause removed, and coverage not measured again | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
-| W43 | Not reached | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) |
+| W36 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| W37 | Tried and failed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| W38 | Partly fixed | [large-faulty-sites-pass-for-a-family](bugs/large-faulty-sites-pass-for-a-family.md) |
+| W39 | Did not reproduce |  |
+| W40 | Open, and measured | [outcomes-measured-again](outcomes-measured-again.md) |
+| W41 | Did not reproduce. Its OMOP sites were not run again | [limit-fell-on-late-events](bugs/limit-fell-on-late-events.md) |
+| W42 | Did not reproduce | [outcomes-measured-again](outcomes-measured-again.md) |
+| W43 | Fixed | [short-sites-shared-one-multiple](bugs/short-sites-shared-one-multiple.md) |
 | W44 | Fixed | [subgroup-by-a-secondary-outcome](bugs/subgroup-by-a-secondary-outcome.md) |
 | W45 | Fixed | [deaths-after-the-main-outcome](bugs/deaths-after-the-main-outcome.md) |
 | W46 | Not reached |  |
 | W47 | Not reached |  |
-| W48 | Did not reproduce, and has no expected failure |  |
-| W49 | Not reached |  |
-| W50 | Not reached |  |
-| W51 | Partly fixed, and has no expected failure | [identifier-missed-among-changing-columns](bugs/identifier-missed-among-changing-columns.md) |
-| W52 | Not reached |  |
-| W53 | Not reached |  |
+| W48 | Did not reproduce |  |
+| W49 | Open, and measured | [look-alike-tables](look-alike-tables.md) |
+| W50 | Partly fixed | [common-exclusion-of-zeros](bugs/common-exclusion-of-zeros.md) |
+| W51 | Partly fixed | [look-alike-tables](look-alike-tables.md) |
+| W52 | Partly fixed | [few-blanks-in-one-arm](bugs/few-blanks-in-one-arm.md) |
+| W53 | Tried and failed |  |
 | W54 | Not reached |  |
-| W55 | Not reached |  |
-| W56 | Not reached, and has no expected failure |  |
+| W55 | Tried and failed | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
+| W56 | Did not reproduce |  |
 | W57 | Fixed | [dear-hospital-is-discordant](bugs/dear-hospital-is-discordant.md) |
 | W58 | Fixed | [form-label-outlives-drug](bugs/form-label-outlives-drug.md) |
 | W59 | Fixed | [form-class-misnamed](bugs/form-class-misnamed.md) |
 | W60 | Fixed | [form-ignores-search](bugs/form-ignores-search.md) |
 | W61 | Fixed | [count-hides-absent-hospital](bugs/count-hides-absent-hospital.md) |
-| K1 | Not reached |  |
-| K2 | Not reached, and has no expected failure |  |
-| K3 | Partly fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
+| W62 | Not reached |  |
+| W63 | Partly fixed, and has no expected failure | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
+| W64 | Fixed | [predict-subtracts-clock-times](bugs/predict-subtracts-clock-times.md) |
+| W65 | Partly fixed, and has no expected failure | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
+| W66 | Not reached, and has no expected failure |  |
+| W67 | Not reached | [subgroup-tied-to-covariate-stays-confounded](bugs/subgroup-tied-to-covariate-stays-confounded.md) |
+| W68 | Not reached, and has no expected failure |  |
+| W69 | Not reached |  |
+| W70 | Not reached |  |
+| K1 | Partly fixed | [fitting-rounds-are-free](bugs/fitting-rounds-are-free.md) |
+| K2 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K3 | Partly fixed | [open-privacy-holes](open-privacy-holes.md) |
 | K4 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
-| K5 | Not reached |  |
-| K6 | Not reached |  |
-| K7 | Not reached |  |
-| K8 | Not reached |  |
-| K9 | Not reached, and has no expected failure |  |
-| K10 | Not reached |  |
-| K11 | Not reached |  |
-| K12 | Not reached |  |
-| K13 | Not reached, and has no expected failure |  |
-| K14 | Not reached, and has no expected failure |  |
-| K15 | Not reached, and has no expected failure |  |
-| K16 | Not reached, and has no expected failure |  |
-| K17 | Not reached, and has no expected failure |  |
-| K18 | Not reached |  |
+| K5 | Partly fixed, and has no expected failure | [overlapping-sets-count-a-concept](bugs/overlapping-sets-count-a-concept.md) |
+| K6 | Partly fixed, and has no expected failure | [during-set-is-not-linked](bugs/during-set-is-not-linked.md) |
+| K7 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
+| K8 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
+| K9 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K10 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K11 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K12 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K13 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K14 | Not reached, and has no expected failure | [open-privacy-holes](open-privacy-holes.md) |
+| K15 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K16 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K17 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K18 | Fixed | [holder-takes-askers-word](bugs/holder-takes-askers-word.md) |
 | K19 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
-| K20 | Not reached |  |
-| K21 | Not reached, and has no expected failure |  |
-| K22 | Not reached, and has no expected failure |  |
-| K23 | Not reached, and has no expected failure |  |
-| K24 | Not reached, and has no expected failure |  |
-| K25 | Not reached |  |
-| K26 | Not reached, and has no expected failure |  |
-| H1 | Not reached |  |
+| K20 | Partly fixed | [large-cohorts-are-not-charged](bugs/large-cohorts-are-not-charged.md) |
+| K21 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K22 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K23 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K24 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K25 | Fixed | [lax-noise-is-rounded-away](bugs/lax-noise-is-rounded-away.md) |
+| K26 | Not reached, and has no expected failure | [open-privacy-holes](open-privacy-holes.md) |
+| K27 | Not reached |  |
+| K28 | Not reached |  |
+| H1 | Fixed | [stuck-machine-covers-for-ever](bugs/stuck-machine-covers-for-ever.md) |
 | H2 | Not reached, and has no expected failure |  |
 | H3 | Not reached, and has no expected failure |  |
-| H4 | Not reached, and has no expected failure |  |
+| H4 | Not reached | [waits-left-open](waits-left-open.md) |
 | H5 | Not reached, and has no expected failure |  |
 | H6 | Partly fixed | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
-| H7 | Not reached |  |
-| H8 | Not reached |  |
+| H7 | Not reached | [waits-left-open](waits-left-open.md) |
+| H8 | Not reached | [waits-left-open](waits-left-open.md) |
 | H9 | Fixed | [outage-begins-whole-queue](bugs/outage-begins-whole-queue.md) |
 | H10 | Fixed | [doomed-study-waits-for-tiny-site](bugs/doomed-study-waits-for-tiny-site.md) |
-| H11 | Not reached |  |
-| H12 | Not reached, and has no expected failure |  |
+| H11 | Fixed | [impossible-sums-fail-study](bugs/impossible-sums-fail-study.md) |
+| H12 | Open, and measured, and has no expected failure | [waits-left-open](waits-left-open.md) |
 | H13 | Partly fixed | [restart-beside-dead-coordinator](bugs/restart-beside-dead-coordinator.md) |
 | H14 | Not reached, and has no expected failure |  |
 | H15 | Partly fixed | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
 | H16 | Not reached, and has no expected failure |  |
-| H17 | Not reached, and has no expected failure |  |
-| H18 | Not reached |  |
-| H19 | Not reached, and has no expected failure |  |
+| H17 | Not reached | [waits-left-open](waits-left-open.md) |
+| H18 | Did not reproduce | [empty-data-folder-exits](bugs/empty-data-folder-exits.md) |
+| H19 | Did not reproduce, and has no expected failure | [waits-left-open](waits-left-open.md) |
 | H20 | Not reached, and has no expected failure |  |
-| H21 | Not reached, and has no expected failure |  |
-| R1 | Partly fixed, and has no expected failure | [small-hospital-accepts-first](bugs/small-hospital-accepts-first.md) |
-| R2 | Not reached |  |
-| R3 | Not reached |  |
-| R4 | Not reached |  |
-| R5 | Not reached |  |
+| H21 | Fixed | [pin-is-not-synced](bugs/pin-is-not-synced.md) |
+| H22 | Fixed | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
+| H23 | Fixed | [quick-second-restore](bugs/quick-second-restore.md) |
+| H24 | Partly fixed | [revision-drops-refreshed-contributor](bugs/revision-drops-refreshed-contributor.md) |
+| R1 | Fixed for up to five coordinators | [resized-network-drops-small-late-site](bugs/resized-network-drops-small-late-site.md) |
+| R2 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
+| R3 | Fixed | [counted-columns-taken-for-a-patient](bugs/counted-columns-taken-for-a-patient.md) |
+| R4 | Fixed | [rare-sibling-taken-for-a-slip](bugs/rare-sibling-taken-for-a-slip.md) |
+| R5 | Not reached | [waits-left-open](waits-left-open.md) |
 | R6 | Not reached |  |
-| R7 | Not reached |  |
-| R8 | Partly fixed | [budget-over-many-cohorts](budget-over-many-cohorts.md) |
-| R9 | Not reached |  |
-| R10 | Not reached |  |
-| R11 | Not reached |  |
+| R7 | Fixed for a standby |  |
+| R8 | Partly fixed | [washout-singles-out-a-patient](bugs/washout-singles-out-a-patient.md) |
+| R9 | Partly fixed, and has no expected failure |  |
+| R10 | Open. A sound table can have the same values | [flags-that-end-in-zeros](bugs/flags-that-end-in-zeros.md) |
+| R11 | Not reached | [waits-left-open](waits-left-open.md) |
 | R12 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
 | R13 | Did not reproduce |  |
-| R14 | Not reached |  |
-| R15 | Not reached |  |
-| R16 | Not reached |  |
-| R17 | Partly fixed | [small-late-site-never-joins](bugs/small-late-site-never-joins.md) |
-| R18 | Not reached |  |
+| R14 | Fixed | [cents-get-a-cheap-site-refused](bugs/cents-get-a-cheap-site-refused.md) |
+| R15 | Partly fixed | [miscoded-secondary-outcome-drops-its-site](bugs/miscoded-secondary-outcome-drops-its-site.md) |
+| R16 | Not reached | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| R17 | Partly fixed | [resized-network-drops-small-late-site](bugs/resized-network-drops-small-late-site.md) |
+| R18 | Partly fixed | [wide-study-refused-late](bugs/wide-study-refused-late.md) |
 | R19 | Not reached |  |
-| R20 | Not reached |  |
-| R21 | Not reached |  |
-| P1 | Not reached |  |
+| R20 | Partly fixed | [high-hazard-taken-for-other-units](bugs/high-hazard-taken-for-other-units.md) |
+| R21 | Fixed | [impossible-sums-fail-study](bugs/impossible-sums-fail-study.md) |
+| R22 | Fixed | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
+| R23 | Not reached, and has no expected failure |  |
+| P1 | Partly fixed | [site-moves-to-narrow-link](bugs/site-moves-to-narrow-link.md) |
 | P2 | Not reached |  |
 | P3 | Not reached, and has no expected failure |  |
 | P4 | Not reached |  |
 | P5 | Not reached |  |
-| P6 | Not reached, and has no expected failure |  |
+| P6 | Not reached |  |
 | P7 | Partly fixed | [costly-centre-taken-for-other-units](bugs/costly-centre-taken-for-other-units.md) |
 | P8 | Not reached |  |
-| P9 | Not reached |  |
-| P10 | Not reached |  |
-| P11 | Not reached |  |
+| P9 | Open, and measured | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| P10 | Fixed | [filler-of-ones-called-reversed](bugs/filler-of-ones-called-reversed.md) |
+| P11 | Open, and measured | [look-alike-tables](look-alike-tables.md) |
 | P12 | Not reached |  |
 | P13 | Not reached |  |
 | P14 | Not reached |  |
 | P15 | Not reached |  |
-| P16 | Not reached, and has no expected failure |  |
+| P16 | Partly fixed | [twenty-followed-taken-for-none](bugs/twenty-followed-taken-for-none.md) |
 | P17 | Not reached, and has no expected failure |  |
 | P18 | Not reached |  |
 | P19 | Not reached |  |
-| P20 | Not reached, and has no expected failure |  |
+| P20 | Open, and measured | [outcomes-measured-again](outcomes-measured-again.md) |
 | P21 | Fixed | [large-site-interval-too-wide](bugs/large-site-interval-too-wide.md) |
-| P22 | Tried and failed |  |
-| P23 | Not reached, and has no expected failure |  |
-| P24 | Not reached, and has no expected failure |  |
-| P25 | Not reached, and has no expected failure |  |
-| P26 | Not reached, and has no expected failure |  |
-| P27 | Not reached, and has no expected failure |  |
-| P28 | Not reached, and has no expected failure |  |
+| P22 | Tried and failed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| P23 | Not reached |  |
+| P24 | Did not reproduce | [outcomes-measured-again](outcomes-measured-again.md) |
+| P25 | Open, and measured | [outcomes-measured-again](outcomes-measured-again.md) |
+| P26 | Not reached |  |
+| P27 | Not reached | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| P28 | Not reached |  |
 | P29 | Not reached, and has no expected failure |  |
-| P30 | Not reached |  |
-| P31 | Not reached |  |
+| P30 | Did not reproduce | [fit-cohort-is-dropped](bugs/fit-cohort-is-dropped.md) |
+| P31 | Tried and failed |  |
 | P32 | Not reached, and has no expected failure |  |
-| P33 | Not reached |  |
+| P33 | Not reached | [sound-label-is-hidden](bugs/sound-label-is-hidden.md) |
 | P34 | Not reached |  |
 | P35 | Fixed | [series-page-hides-delay](bugs/series-page-hides-delay.md) |
-| P36 | Partly fixed | [empty-count-offers-submission](bugs/empty-count-offers-submission.md) |
+| P36 | Fixed | [empty-count-offers-submission](bugs/empty-count-offers-submission.md) |
 | P37 | Partly fixed | [form-advice-does-not-work](bugs/form-advice-does-not-work.md) |
 | P38 | Partly fixed | [console-omop-pages-say-little](bugs/console-omop-pages-say-little.md) |
+| P39 | Partly fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
+| P40 | Fixed | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
+| P41 | Fixed | [cluster-covariates-destroy-overlap](bugs/cluster-covariates-destroy-overlap.md) |
 | T1 | Restored, with no change to the product | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
-| T2 | Restored | [lacking-sites-with-a-proxy-stay-in](bugs/lacking-sites-with-a-proxy-stay-in.md) |
-| T3 | Partly fixed |  |
-| T4 | Not reached |  |
+| T2 | Restored | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| T3 | Partly fixed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
+| T4 | Restored, and not run |  |
 | T5 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
 | T6 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
-| T7 | Not reached |  |
+| T7 | Restored |  |
 | T8 | Restored | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
-| T9 | Not reached |  |
-| T10 | Not reached |  |
+| T9 | Not restored. One cause is fixed |  |
+| T10 | Has a form with a fixed load, outside the suite |  |
 | T11 | Restored | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
-| T12 | Not reached |  |
+| T12 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
 | T13 | Restored | [other-units-swamp-the-bounds](bugs/other-units-swamp-the-bounds.md) |
-| T14 | Not reached |  |
-| T15 | Not reached |  |
+| T14 | Restored | [unseen-subgroup-confounds-own-slope](bugs/unseen-subgroup-confounds-own-slope.md) |
+| T15 | Restored | [own-interval-ignores-the-bounds](bugs/own-interval-ignores-the-bounds.md) |
 | T16 | Restored | [lacking-bias-stays-in-the-estimate](bugs/lacking-bias-stays-in-the-estimate.md) |
 | T17 | Restored | [witnessed-restores](witnessed-restores.md) |
-| T18 | Not reached |  |
+| T18 | Partly fixed | [swapped-omop-site-test-drew-it-turned](bugs/swapped-omop-site-test-drew-it-turned.md) |
 | `acceptance_on_stopped_machine_is_void` | Fixed | [acceptance-on-stopped-machine](bugs/acceptance-on-stopped-machine.md) |
 | `files_put_back_in_place_lose_withdrawal` | Fixed | [home-vouches-for-itself](bugs/home-vouches-for-itself.md) |
 | `new_authority_revives_old_decisions` | Fixed | [new-authority-revives-decisions](bugs/new-authority-revives-decisions.md) |
@@ -278,7 +297,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `stray_quotes_swallow_records` | Fixed | [stray-quotes-swallow-records](bugs/stray-quotes-swallow-records.md) |
 | `year_of_birth_zero` | Fixed | [year-of-birth-zero](bugs/year-of-birth-zero.md) |
 | `zero_date_gives_everyone_the_outcome` | Fixed | [zero-date-gives-everyone-the-outcome](bugs/zero-date-gives-everyone-the-outcome.md) |
-| `cluster_covariates_destroy_overlap` | Not reached |  |
+| `cluster_covariates_destroy_overlap` | Fixed | [cluster-covariates-destroy-overlap](bugs/cluster-covariates-destroy-overlap.md) |
 | `eunomia_curve_jumps_at_horizon` | Fixed | [curve-jumped-at-the-horizon](bugs/curve-jumped-at-the-horizon.md) |
 | `eunomia_time_free_and_time_lost` | Fixed | [noise-passed-for-deaths](bugs/noise-passed-for-deaths.md) |
 | `hazard_ratio_early_events` | Fixed | [hazard-ratio-with-early-events](bugs/hazard-ratio-with-early-events.md) |
@@ -325,9 +344,9 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `variant_overwrites_outcome_concepts` | Fixed | [variant-overwrites-outcome-concepts](bugs/variant-overwrites-outcome-concepts.md) |
 | `atlas_file_in_variant_refused` | Fixed | [atlas-file-in-variant-refused](bugs/atlas-file-in-variant-refused.md) |
 | `bar_voids_excluded_covariates` | Fixed | [bar-voids-excluded-covariates](bugs/bar-voids-excluded-covariates.md) |
-| `competing_deaths_of_nobody_pass` | Partly fixed | [competing-deaths-of-nobody-pass](bugs/competing-deaths-of-nobody-pass.md) |
+| `competing_deaths_of_nobody_pass` | Fixed | [competing-deaths-of-nobody-pass](bugs/competing-deaths-of-nobody-pass.md) |
 | `costly_centre_taken_for_other_units` | Fixed | [costly-centre-taken-for-other-units](bugs/costly-centre-taken-for-other-units.md) |
-| `cut_accept_spoils_renewals` | Partly fixed | [cut-accept-spoils-renewals](bugs/cut-accept-spoils-renewals.md) |
+| `cut_accept_spoils_renewals` | Fixed | [cut-accept-spoils-renewals](bugs/cut-accept-spoils-renewals.md) |
 | `damaged_acceptance_seals_unasked` | Fixed | [damaged-acceptance-seals-unasked](bugs/damaged-acceptance-seals-unasked.md) |
 | `damaged_budget_row_declines_all` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |
 | `date_plus_hours_misses_tie` | Fixed | [date-plus-hours-misses-tie](bugs/date-plus-hours-misses-tie.md) |
@@ -343,10 +362,10 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `frequent_patients_shrink_table_one` | Partly fixed | [frequent-patients-shrank-the-counts](bugs/frequent-patients-shrank-the-counts.md) |
 | `frequent_patients_skew_headline` | Partly fixed | [frequent-patients-skewed-the-headline](bugs/frequent-patients-skewed-the-headline.md) |
 | `full_home_loses_revocation` | Fixed | [full-home-loses-revocation](bugs/full-home-loses-revocation.md) |
-| `full_home_silences_sites` | Partly fixed | [full-home-silences-sites](bugs/full-home-silences-sites.md) |
+| `full_home_silences_sites` | Fixed | [full-home-silences-sites](bugs/full-home-silences-sites.md) |
 | `grown_network_loses_envelopes` | Fixed | [grown-network-loses-envelopes](bugs/grown-network-loses-envelopes.md) |
 | `lacking_lab_moves_secondary_outcome` | Fixed | [lacking-lab-moves-secondary-outcome](bugs/lacking-lab-moves-secondary-outcome.md) |
-| `late_deaths_of_small_arm_pass` | Partly fixed | [late-deaths-of-small-arm-pass](bugs/late-deaths-of-small-arm-pass.md) |
+| `late_deaths_of_small_arm_pass` | Fixed | [late-deaths-of-small-arm-pass](bugs/late-deaths-of-small-arm-pass.md) |
 | `late_long_follow_up_skews_risks` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
 | `late_site_fails_secondary_bounds` | Fixed | [late-site-fails-secondary-bounds](bugs/late-site-fails-secondary-bounds.md) |
 | `late_site_outcomes_cut_to_others_bounds` | Fixed | [late-centre-skews-effect-on-treated](bugs/late-centre-skews-effect-on-treated.md) |
@@ -361,7 +380,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `omop_default_hour_moves_a_day` | Fixed | [omop-default-hour-moves-a-day](bugs/omop-default-hour-moves-a-day.md) |
 | `omop_exports_no_longer_read` | Fixed | [omop-exports-no-longer-read](bugs/omop-exports-no-longer-read.md) |
 | `omop_missing_part_read_as_whole` | Fixed | [omop-missing-part-read-as-whole](bugs/omop-missing-part-read-as-whole.md) |
-| `omop_renumbered_backup_read_as_part` | Partly fixed | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
+| `omop_renumbered_backup_read_as_part` | Fixed | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
 | `one_stray_record_ends_follow_up` | Fixed | [one-stray-record-ends-follow-up](bugs/one-stray-record-ends-follow-up.md) |
 | `postgres_infinity_is_a_date_unasked` | Fixed | [postgres-infinity-is-a-date-unasked](bugs/postgres-infinity-is-a-date-unasked.md) |
 | `predict_crashes_on_blank_date` | Fixed | [predict-crashes-on-blank-date](bugs/predict-crashes-on-blank-date.md) |
@@ -370,15 +389,15 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `records_begin_taken_for_filler` | Fixed | [records-begin-taken-for-filler](bugs/records-begin-taken-for-filler.md) |
 | `reject_before_restart_is_lost` | Fixed | [reject-before-restart-is-lost](bugs/reject-before-restart-is-lost.md) |
 | `release_log_put_back_is_cut` | Fixed | [release-log-put-back-is-cut](bugs/release-log-put-back-is-cut.md) |
-| `repeat_stays_make_age_a_code` | Not reached | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
-| `resized_network_drops_small_late_site` | Not reached | [short-batches](short-batches.md) |
+| `repeat_stays_make_age_a_code` | Fixed | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
+| `resized_network_drops_small_late_site` | Fixed | [resized-network-drops-small-late-site](bugs/resized-network-drops-small-late-site.md) |
 | `restore_after_replace_hides_growth` | Fixed | [restore-reuses-list-revision](bugs/restore-reuses-list-revision.md) |
-| `revision_drops_refreshed_contributor` | Not reached | [revision-drops-refreshed-contributor](bugs/revision-drops-refreshed-contributor.md) |
+| `revision_drops_refreshed_contributor` | Partly fixed | [revision-drops-refreshed-contributor](bugs/revision-drops-refreshed-contributor.md) |
 | `secondary_rows_in_wrong_arm` | Fixed | [secondary-rows-in-the-wrong-arm](bugs/secondary-rows-in-the-wrong-arm.md) |
-| `seldom_ordered_lab_widens_headline` | Not reached | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
+| `seldom_ordered_lab_widens_headline` | Fixed | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
 | `series_drops_secondary_time` | Fixed | [series-drops-secondary-time](bugs/series-drops-secondary-time.md) |
-| `skewed_row_counts_drown_in_noise` | Tried and failed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
-| `spare_descendant_holds_outcomes` | Not reached | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
+| `skewed_row_counts_drown_in_noise` | Partly fixed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
+| `spare_descendant_holds_outcomes` | Fixed | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
 | `strata_taken_for_patients` | Fixed | [strata-taken-for-patients](bugs/strata-taken-for-patients.md) |
 | `table_one_mean_of_rare_count` | Fixed | [table-one-mean-of-rare-count](bugs/table-one-mean-of-rare-count.md) |
 | `unlike_hospital_accepts_first` | Fixed | [unlike-hospital-accepts-first](bugs/unlike-hospital-accepts-first.md) |
@@ -386,8 +405,65 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `up_hangs_after_restore` | Partly fixed | [up-hangs-after-restore](bugs/up-hangs-after-restore.md) |
 | `upgrade_command_loses_rejection` | Fixed | [upgrade-command-loses-rejection](bugs/upgrade-command-loses-rejection.md) |
 | `upgrade_revives_ended_withdrawal` | Fixed | [upgrade-revives-ended-withdrawal](bugs/upgrade-revives-ended-withdrawal.md) |
-| `upgrade_splits_arbiters` | Not reached | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
+| `upgrade_splits_arbiters` | Fixed | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
 | `upgraded_omop_site_repeats_refused` | Fixed | [upgraded-omop-site-repeats-refused](bugs/upgraded-omop-site-repeats-refused.md) |
 | `variant_death_becomes_composite` | Intended | [variant-death-becomes-composite](bugs/variant-death-becomes-composite.md) |
 | `variant_set_is_widened` | Fixed | [variant-set-is-widened](bugs/variant-set-is-widened.md) |
 | `zeroed_block_stops_site_for_good` | Fixed | [site-database-damage-is-read](bugs/site-database-damage-is-read.md) |
+| `absent_site_fills_others_disks` | Fixed | [revision-drops-refreshed-contributor](bugs/revision-drops-refreshed-contributor.md) |
+| `appended_rows_taken_for_second_export` | Fixed | [appended-rows-taken-for-second-export](bugs/appended-rows-taken-for-second-export.md) |
+| `approve_refused_after_hostname_change` | Fixed | [approve-refused-after-hostname-change](bugs/approve-refused-after-hostname-change.md) |
+| `arms_share_one_hazard_course` | Fixed | [arms-shared-one-course](bugs/arms-shared-one-course.md) |
+| `blank_zero_ignored_beside_words` | Fixed | [blank-zero-ignored-beside-words](bugs/blank-zero-ignored-beside-words.md) |
+| `calendar_trend_skews_secondary_risks` | Fixed | [secondary-risk-of-early-entrants](bugs/secondary-risk-of-early-entrants.md) |
+| `clustered_deaths_count_as_independent` | Fixed | [clustered-deaths-counted-as-independent](bugs/clustered-deaths-counted-as-independent.md) |
+| `competing_event_narrows_intervals` | Fixed | [competing-event-narrowed-intervals](bugs/competing-event-narrowed-intervals.md) |
+| `confirm_overrules_missing_revocation` | Fixed | [confirm-overrules-missing-revocation](bugs/confirm-overrules-missing-revocation.md) |
+| `emptied_criterion_reads_one_patient` | Fixed | [emptied-criterion-reads-one-patient](bugs/emptied-criterion-reads-one-patient.md) |
+| `end_of_time_moves_all_midnights` | Fixed | [end-of-time-moves-all-midnights](bugs/end-of-time-moves-all-midnights.md) |
+| `exposure_end_filler_never_stops` | Fixed | [exposure-end-filler-never-stops](bugs/exposure-end-filler-never-stops.md) |
+| `flat_table_ignores_time_zone` | Fixed | [flat-table-ignores-time-zone](bugs/flat-table-ignores-time-zone.md) |
+| `frequent_patients_drown_subgroups` | Partly fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
+| `future_dated_policy_reverts_edit` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
+| `high_risk_skews_hazard_ratio` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
+| `idle_site_registers_half_reload` | Open |  |
+| `landmark_variant_runs_without_landmark` | Fixed | [landmark-variant-runs-without-landmark](bugs/landmark-variant-runs-without-landmark.md) |
+| `large_second_export_passes` | Fixed | [large-second-export-passes](bugs/large-second-export-passes.md) |
+| `large_subgroup_fails_study` | Fixed | [large-subgroup-fails-study](bugs/large-subgroup-fails-study.md) |
+| `mixed_releases_share_a_ledger` | Fixed | [upgrade-splits-arbiters](bugs/upgrade-splits-arbiters.md) |
+| `new_authority_standby_stops_sealing` | Fixed | [new-authority-standby-stops-sealing](bugs/new-authority-standby-stops-sealing.md) |
+| `new_authority_standby_withdraws_hospital` | Fixed | [new-authority-standby-withdraws-hospital](bugs/new-authority-standby-withdraws-hospital.md) |
+| `old_disks_publish_while_in_doubt` | Fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
+| `old_standby_keeps_the_lease` | Fixed | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
+| `omop_midnights_moved_in_some_tables` | Fixed | [omop-midnights-moved-in-some-tables](bugs/omop-midnights-moved-in-some-tables.md) |
+| `omop_part_named_new_is_skipped` | Fixed | [omop-part-named-new-is-skipped](bugs/omop-part-named-new-is-skipped.md) |
+| `omop_settings_miss_ids_and_vocabulary` | Fixed | [omop-settings-miss-ids-and-vocabulary](bugs/omop-settings-miss-ids-and-vocabulary.md) |
+| `policy_put_back_still_undoes` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
+| `policy_typo_and_restart_hands_over` | Open | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
+| `policy_typo_hands_over_to_standby` | Partly fixed | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
+| `postgres_cet_has_no_summer_time` | Fixed | [postgres-cet-has-no-summer-time](bugs/postgres-cet-has-no-summer-time.md) |
+| `postgres_growth_taken_for_unfinished` | Fixed | [postgres-growth-taken-for-unfinished](bugs/postgres-growth-taken-for-unfinished.md) |
+| `postgres_half_loaded_person_passes` | Fixed | [postgres-half-loaded-person-passes](bugs/postgres-half-loaded-person-passes.md) |
+| `postgres_schema_swap_mixes_releases` | Fixed | [postgres-schema-swap-mixes-releases](bugs/postgres-schema-swap-mixes-releases.md) |
+| `postgres_standby_keeps_old_cohort` | Fixed | [postgres-standby-keeps-old-cohort](bugs/postgres-standby-keeps-old-cohort.md) |
+| `practice_grade_widens_interval` | Fixed | [practice-grade-widens-interval](bugs/practice-grade-widens-interval.md) |
+| `promoted_outcome_loses_its_time` | Fixed | [promoted-outcome-loses-its-time](bugs/promoted-outcome-loses-its-time.md) |
+| `restore_hides_newer_hospital` | Fixed | [restore-hides-newer-hospital](bugs/restore-hides-newer-hospital.md) |
+| `restore_withdraws_rejoined_hospital` | Fixed | [restore-withdraws-rejoined-hospital](bugs/restore-withdraws-rejoined-hospital.md) |
+| `second_export_passes_if_rows_differ` | Fixed | [second-export-passes-if-rows-differ](bugs/second-export-passes-if-rows-differ.md) |
+| `second_orderly_restart_stops_network` | Fixed | [second-orderly-restart-stops-network](bugs/second-orderly-restart-stops-network.md) |
+| `second_restart_vouches_for_old_disks` | Fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
+| `settings_put_back_undo_policy` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
+| `standby_reject_says_declined` | Fixed | [standby-reject-says-declined](bugs/standby-reject-says-declined.md) |
+| `steep_risk_unbalances_secondary_outcomes` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
+| `subgroup_column_is_not_adjusted` | Fixed | [subgroup-column-is-not-adjusted](bugs/subgroup-column-is-not-adjusted.md) |
+| `subgroup_tied_to_covariate_stays_confounded` | Fixed | [subgroup-tied-to-covariate-stays-confounded](bugs/subgroup-tied-to-covariate-stays-confounded.md) |
+| `survival_variant_loses_follow_up` | Fixed | [landmark-variant-runs-without-landmark](bugs/landmark-variant-runs-without-landmark.md) |
+| `time_zone_hides_zero_dates` | Fixed | [time-zone-hides-zero-dates](bugs/time-zone-hides-zero-dates.md) |
+| `time_zone_moves_plain_dates` | Fixed | [time-zone-moves-plain-dates](bugs/time-zone-moves-plain-dates.md) |
+| `timed_variant_refuses_series` | Fixed | [timed-variant-refuses-series](bugs/timed-variant-refuses-series.md) |
+| `two_rare_covariates_hold_series` | Fixed | [two-rare-covariates-hold-series](bugs/two-rare-covariates-hold-series.md) |
+| `unused_stamp_undoes_eastern_midnights` | Fixed | [unused-stamp-undoes-eastern-midnights](bugs/unused-stamp-undoes-eastern-midnights.md) |
+| `upgrade_keeps_miscompiled_cohort` | Fixed | [upgrade-keeps-miscompiled-cohort](bugs/upgrade-keeps-miscompiled-cohort.md) |
+| `variant_exclude_widens_sites` | Fixed | [variant-exclude-widens-sites](bugs/variant-exclude-widens-sites.md) |
+| `variant_label_renames_other_outcomes` | Fixed | [variant-label-renames-other-outcomes](bugs/variant-label-renames-other-outcomes.md) |

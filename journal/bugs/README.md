@@ -656,24 +656,40 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 
 | Entry | Bug |
 |---|---|
+| [absent-site-with-unlike-patients](absent-site-with-unlike-patients.md) | The whole network's range missed an absent hospital with unlike patients |
 | [acceptance-on-stopped-machine](acceptance-on-stopped-machine.md) | An acceptance on a stopped standby did nothing |
+| [appended-rows-taken-for-second-export](appended-rows-taken-for-second-export.md) | Appended rows were taken for a second export |
 | [approval-covers-unshown-study](approval-covers-unshown-study.md) | An approval covered a study that was never shown |
+| [approve-refused-after-hostname-change](approve-refused-after-hostname-change.md) | `site approve` took its own node for another machine |
+| [arms-shared-one-course](arms-shared-one-course.md) | Both arms were extended along one course of the hazard |
 | [atlas-file-in-variant-refused](atlas-file-in-variant-refused.md) | An ATLAS file was refused in an outcome or a variant |
 | [bad-link-pauses-every-write](bad-link-pauses-every-write.md) | One coordinator's bad link paused everyone's writes (H6, H15, T5, T6) |
+| [balancing-frees-extreme-risks](balancing-frees-extreme-risks.md) | Balancing unbalanced the patients at either end of the risk |
 | [bar-voids-excluded-covariates](bar-voids-excluded-covariates.md) | A bar voided a set of excluded covariates |
 | [blank-is-zero-skips-text-flag](blank-is-zero-skips-text-flag.md) | `blank = "zero"` skipped a flag that was stored as text |
+| [blank-zero-ignored-beside-words](blank-zero-ignored-beside-words.md) | `blank = "zero"` did nothing in a column with any word |
+| [cents-get-a-cheap-site-refused](cents-get-a-cheap-site-refused.md) | One site's cents got a cheap site refused too |
 | [certain-outcome-freed-the-weights](certain-outcome-freed-the-weights.md) | Where nearly everyone had the main outcome, balancing wrecked the weights |
 | [checker-forbids-a-set-aside-summary](checker-forbids-a-set-aside-summary.md) | The checker of promises forbade the summary of a site that was set aside |
+| [cluster-covariates-destroy-overlap](cluster-covariates-destroy-overlap.md) | A practice's own numbers destroyed overlap |
+| [clustered-deaths-counted-as-independent](clustered-deaths-counted-as-independent.md) | With `cluster`, competing deaths counted as independent |
+| [common-exclusion-of-zeros](common-exclusion-of-zeros.md) | A common exclusion passed where it was 0 throughout |
 | [competing-deaths-of-nobody-pass](competing-deaths-of-nobody-pass.md) | Competing deaths that joined no person were lost in silence |
+| [competing-event-narrowed-intervals](competing-event-narrowed-intervals.md) | A common competing event halved a secondary outcome's intervals |
 | [concept-changed-domain](concept-changed-domain.md) | Records in a concept's former table were lost |
+| [confirm-overrules-missing-revocation](confirm-overrules-missing-revocation.md) | `network confirm` readmitted a revoked analyst in silence |
 | [console-omop-pages-say-little](console-omop-pages-say-little.md) | The console did not name a study's concepts |
 | [console-predict-asks-for-formula](console-predict-asks-for-formula.md) | The console asked for a formula as if it were a column |
 | [costly-centre-taken-for-other-units](costly-centre-taken-for-other-units.md) | A truly costly centre was taken to have other units |
 | [count-hides-absent-hospital](count-hides-absent-hospital.md) | A count did not say that it lacked a hospital |
+| [counted-columns-taken-for-a-patient](counted-columns-taken-for-a-patient.md) | A header of many numbered columns was refused |
 | [curve-jumped-at-the-horizon](curve-jumped-at-the-horizon.md) | A curve jumped at the horizon, months after the last event |
+| [curved-bridges-have-no-allowance](curved-bridges-have-no-allowance.md) | With proxies, two curved bridges left a bias that no interval allowed for |
 | [cut-accept-spoils-renewals](cut-accept-spoils-renewals.md) | A coordinator with a half-installed key spoiled members' certificates |
+| [cut-off-witness-vouches](cut-off-witness-vouches.md) | A witness that had been cut off vouched for a restore |
 | [damaged-acceptance-seals-unasked](damaged-acceptance-seals-unasked.md) | A flipped bit made an acceptance vanish |
 | [date-plus-hours-misses-tie](date-plus-hours-misses-tie.md) | A date plus hours missed the instant that it named |
+| [date-serials-are-numbers](date-serials-are-numbers.md) | A spreadsheet's date serials are read as numbers: no wrong answer was found |
 | [dear-hospital-is-discordant](dear-hospital-is-discordant.md) | A hospital whose costs were all higher was replaced |
 | [deaths-after-last-visit](deaths-after-last-visit.md) | Deaths just after observation ended were dropped |
 | [deaths-after-the-main-outcome](deaths-after-the-main-outcome.md) | Deaths after the main outcome passed for losses to follow-up (W45) |
@@ -681,10 +697,17 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [declared-category-refuses-late-site](declared-category-refuses-late-site.md) | A late site was refused for its own codes in a declared category |
 | [declining-late-site-replans-for-ever](declining-late-site-replans-for-ever.md) | A published study was planned again without end |
 | [difference-across-zones](difference-across-zones.md) | Instants in two zones were subtracted as clock times |
+| [differing-sites-set-aside](differing-sites-set-aside.md) | Sound hospitals that differ were set aside for a lab that they never order |
 | [doomed-study-waits-for-tiny-site](doomed-study-waits-for-tiny-site.md) | A study that could not meet its rule waited for a tiny site (H10) |
 | [doubted-summaries-are-published](doubted-summaries-are-published.md) | A site in doubt was in a new version |
+| [during-set-is-not-linked](during-set-is-not-linked.md) | The budget missed a concept set that only qualified secondary outcomes |
+| [early-stop-bent-the-course](early-stop-bent-the-course.md) | A hospital that stopped very early bent the course of the hazard |
+| [emptied-criterion-reads-one-patient](emptied-criterion-reads-one-patient.md) | Whether a refused count named a criterion could read one patient |
 | [empty-concept-ancestor](empty-concept-ancestor.md) | With no ancestry, sets lost their descendants |
+| [empty-count-names-no-criterion](empty-count-names-no-criterion.md) | A count did not name the criterion that emptied the cohort |
 | [empty-count-offers-submission](empty-count-offers-submission.md) | A count of nobody offered to submit the study |
+| [empty-data-folder-exits](empty-data-folder-exits.md) | A site with an empty data folder was said to exit while its table was away |
+| [end-of-time-moves-all-midnights](end-of-time-moves-all-midnights.md) | One time of day moved a whole column of dates |
 | [entry-earlier-episodes-unadjusted](entry-earlier-episodes-unadjusted.md) | Earlier episodes of the entry event were not adjusted for |
 | [entry-event-history-unadjusted](entry-event-history-unadjusted.md) | The kind of entry event was not adjusted for |
 | [eunomia-nameless-concepts](eunomia-nameless-concepts.md) | The balance figure had lines with no name |
@@ -693,8 +716,16 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [excluded-id-unknown](excluded-id-unknown.md) | A mistyped excluded id excluded nothing |
 | [expired-coordinator-stalls-studies](expired-coordinator-stalls-studies.md) | A coordinator whose certificate had ended went on driving studies |
 | [expired-site-shows-as-offline](expired-site-shows-as-offline.md) | A site whose certificate had ended showed as offline |
+| [exposure-end-filler-never-stops](exposure-end-filler-never-stops.md) | An end date of 9999-12-31 made treatment last for ever |
 | [farewell-hides-the-seal](farewell-hides-the-seal.md) | A full disk could not use its ballast to seal an epoch |
+| [few-blanks-in-one-arm](few-blanks-in-one-arm.md) | A few blanks from a left join were taken as missing: partly fixed |
+| [file-cut-at-a-row-passes](file-cut-at-a-row-passes.md) | A file that is cut at the end of a row passes: partly fixed |
+| [filler-of-ones-called-reversed](filler-of-ones-called-reversed.md) | A filler of ones was called a reversed flag |
 | [first-plan-loses-envelopes](first-plan-loses-envelopes.md) | A study that went back to its first plan lost its envelopes |
+| [fit-cohort-is-dropped](fit-cohort-is-dropped.md) | `fit_cohort` is accepted and dropped |
+| [fitting-rounds-are-free](fitting-rounds-are-free.md) | Fitting rounds were neither counted nor charged |
+| [flags-that-end-in-zeros](flags-that-end-in-zeros.md) | A SAS or Stata table of flags that ends in zeros is refused: it cannot be told from a fault |
+| [flat-table-ignores-time-zone](flat-table-ignores-time-zone.md) | A flat table ignored `time_zone` |
 | [folder-partition-being-rewritten](folder-partition-being-rewritten.md) | A study published without a partition that was being rewritten |
 | [form-advice-does-not-work](form-advice-does-not-work.md) | The form's advice did not work |
 | [form-back-loses-text](form-back-loses-text.md) | Back emptied the form |
@@ -709,41 +740,62 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [form-typo-deletes-set](form-typo-deletes-set.md) | A typo deleted a concept set |
 | [former-machine-takes-approval](former-machine-takes-approval.md) | A former machine took an approval, to no effect |
 | [frequent-patients-confounded-hazard-ratios](frequent-patients-confounded-hazard-ratios.md) | Patients with many rows gave an inert drug a hazard ratio of 1.12 |
+| [frequent-patients-drown-subgroups](frequent-patients-drown-subgroups.md) | With a long tail of visits, noise drowns a continuous outcome's subgroups |
 | [frequent-patients-shrank-the-counts](frequent-patients-shrank-the-counts.md) | Counts and Table 1 lost the rows of patients who had many |
 | [frequent-patients-skewed-the-headline](frequent-patients-skewed-the-headline.md) | The headline counted patients with many rows for less |
 | [full-home-loses-revocation](full-home-loses-revocation.md) | A revocation was acknowledged by a home with no room for it |
 | [full-home-silences-sites](full-home-silences-sites.md) | A full home silenced sites, and its coordinator seemed healthy |
 | [grown-network-loses-envelopes](grown-network-loses-envelopes.md) | Coordinators that were down for seconds closed a study for good |
+| [half-reloaded-schema-passes](half-reloaded-schema-passes.md) | A half-reloaded PostgreSQL schema was taken for whole |
 | [hazard-ratio-where-everyone-has-the-event](hazard-ratio-where-everyone-has-the-event.md) | Hazard ratios shrank towards 1 where nearly everyone soon had the event |
 | [hazard-ratio-with-early-events](hazard-ratio-with-early-events.md) | Identical drugs had a hazard ratio of 0.86, where events came early and one arm stopped |
 | [held-crashes-on-treatment](held-crashes-on-treatment.md) | `site held` crashed on a study of time on treatment |
 | [held-hides-wait-to-seal](held-hides-wait-to-seal.md) | `site held` did not name a study that waited to be sealed |
 | [hide-names-concept-exclusion](hide-names-concept-exclusion.md) | Hiding names crashed on a concept set |
+| [high-hazard-taken-for-other-units](high-hazard-taken-for-other-units.md) | A far higher hazard was taken for other units of time |
 | [high-risk-site-lacks-a-confounder](high-risk-site-lacks-a-confounder.md) | A high-risk site that lacked a confounder was allowed too little |
+| [holder-takes-askers-word](holder-takes-askers-word.md) | A holder gave its share of a closed study, or of a site that had withdrawn |
 | [home-vouches-for-itself](home-vouches-for-itself.md) | A home that was put back vouched for itself, and a withdrawal was lost |
 | [identifier-beside-long-text-crashed](identifier-beside-long-text-crashed.md) | An identifier beside text of many values crashed the site |
 | [identifier-missed-among-changing-columns](identifier-missed-among-changing-columns.md) | An identifier was missed where a patient's rows differed in most columns |
+| [impossible-sums-fail-study](impossible-sums-fail-study.md) | One site's impossible sealed sums failed the study |
 | [infinite-dates-became-blanks](infinite-dates-became-blanks.md) | Infinite dates became blanks |
 | [lacking-bias-stays-in-the-estimate](lacking-bias-stays-in-the-estimate.md) | The bias from a lacking covariate stayed in the estimate |
 | [lacking-lab-moves-secondary-outcome](lacking-lab-moves-secondary-outcome.md) | A lacking lab moved a secondary outcome away from its truth |
 | [lacking-sites-with-a-proxy-stay-in](lacking-sites-with-a-proxy-stay-in.md) | Sites that lacked a confounder, but had its proxy, stayed in |
+| [landmark-variant-runs-without-landmark](landmark-variant-runs-without-landmark.md) | A variant lost a follow-up that it needed |
+| [large-cohorts-are-not-charged](large-cohorts-are-not-charged.md) | Subtraction between large cohorts was free |
+| [large-faulty-sites-pass-for-a-family](large-faulty-sites-pass-for-a-family.md) | Two faulty hospitals with most of the patients passed for a family |
+| [large-second-export-passes](large-second-export-passes.md) | A large, shuffled second export passed |
 | [large-site-interval-too-wide](large-site-interval-too-wide.md) | The headline of one site of 8M rows was 1.6 times as wide as its standard error implied (P21) |
 | [large-sites-intervals-too-narrow](large-sites-intervals-too-narrow.md) | At a large site, figures that rest on weights alone had intervals that were too narrow (W4) |
+| [large-subgroup-fails-study](large-subgroup-fails-study.md) | A subgroup of nearly everyone could fail its study |
 | [late-centre-skews-effect-on-treated](late-centre-skews-effect-on-treated.md) | A late site was scored with limits, bounds and models that were made for other patients |
 | [late-deaths-of-small-arm-pass](late-deaths-of-small-arm-pass.md) | Late deaths in a small arm passed for censoring |
 | [late-site-fails-secondary-bounds](late-site-fails-secondary-bounds.md) | A study failed because the one site whose outcome varied was down |
 | [late-site-refused-for-formula](late-site-refused-for-formula.md) | A late site was refused because a formula was blank there |
+| [lax-noise-is-rounded-away](lax-noise-is-rounded-away.md) | At a `mu` of 30, the sparse stage's counts had no noise |
+| [likely-swap-not-allowed-for](likely-swap-not-allowed-for.md) | A small hospital's swapped arms were allowed for only when nearly sure |
+| [limit-fell-on-late-events](limit-fell-on-late-events.md) | The limit on one patient took late events from the headline's risks |
 | [lone-snapshot-serves-at-once](lone-snapshot-serves-at-once.md) | A snapshot of a lone coordinator denied studies |
 | [long-identifier-of-unknown-name](long-identifier-of-unknown-name.md) | An identifier with very many values was never asked about |
 | [loss-fitted-on-nobody](loss-fitted-on-nobody.md) | Further outcomes took their weights for censoring from an outcome that saw next to none |
+| [mark-names-a-restated-decision](mark-names-a-restated-decision.md) | A reader of a wrong ledger could stop the right one |
 | [merger-blurs-a-later-version](merger-blurs-a-later-version.md) | A small late site cost a later version a subgroup, or its precision |
+| [miscoded-secondary-outcome-drops-its-site](miscoded-secondary-outcome-drops-its-site.md) | A miscoded secondary outcome took its hospital out of the whole study |
 | [mixed-clocks-refuse-age](mixed-clocks-refuse-age.md) | A doubt of hours refused a study of ages |
 | [most-sites-lack-a-confounder](most-sites-lack-a-confounder.md) | Nine sites that lacked a confounder outvoted the one that had it |
 | [never-ignored-at-omop-site](never-ignored-at-omop-site.md) | `columns.never` did nothing at an OMOP site |
 | [new-authority-revives-decisions](new-authority-revives-decisions.md) | A new authority revived ended decisions |
+| [new-authority-standby-stops-sealing](new-authority-standby-stops-sealing.md) | After a new authority, a standby revived an old acceptance |
+| [new-authority-standby-withdraws-hospital](new-authority-standby-withdraws-hospital.md) | After a new authority, a standby withdrew its hospital unasked |
 | [new-lab-feed-drops-cohort](new-lab-feed-drops-cohort.md) | A feed that began late cost most of the cohort |
+| [new-machine-takes-nameless-backup](new-machine-takes-nameless-backup.md) | A new machine took another network's backup of 0.2.0 |
 | [noise-passed-for-deaths](noise-passed-for-deaths.md) | With no deaths, a drug added both time free of the outcome and time lost to it |
 | [noise-sets-the-bounds](noise-sets-the-bounds.md) | One noisy count made an outcome's bounds 130 times too wide |
+| [noise-taken-for-blank-treatments](noise-taken-for-blank-treatments.md) | Noise was reported as blank treatments at a small site |
+| [numpy-values-in-a-study](numpy-values-in-a-study.md) | A NumPy value in a study raised a bare TypeError |
+| [old-disks-serve-unconfirmed](old-disks-serve-unconfirmed.md) | Old disks denied and accepted studies on no evidence |
 | [old-sites-have-no-secret](old-sites-have-no-secret.md) | A site from before 0.5.0 drew its noise and masks from its table alone |
 | [old-sites-policy-is-dropped](old-sites-policy-is-dropped.md) | A policy that a site of 0.4.0 tightened was accepted and dropped |
 | [old-standby-undoes-rejoining](old-standby-undoes-rejoining.md) | A standby of 0.4.0 undid each rejoining |
@@ -759,93 +811,151 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [omop-folder-reads-old-csv](omop-folder-reads-old-csv.md) | An old export was read beside the new one |
 | [omop-gzip-cut-short](omop-gzip-cut-short.md) | A truncated gzip file passed for a whole table |
 | [omop-linked-csv-refused](omop-linked-csv-refused.md) | A linked CSV file was read as Parquet |
+| [omop-midnights-moved-in-some-tables](omop-midnights-moved-in-some-tables.md) | Midnights in UTC were recognised in only some tables |
 | [omop-missing-part-read-as-whole](omop-missing-part-read-as-whole.md) | Two parts of three were read as a whole table |
 | [omop-outage-long-horizon](omop-outage-long-horizon.md) | An outage that touched everyone's follow-up was missed |
 | [omop-outages-in-other-tables](omop-outages-in-other-tables.md) | Outages were sought only in the outcomes' tables, and applied to all alike |
 | [omop-part-lacks-a-column](omop-part-lacks-a-column.md) | A Parquet part with no date column lost its records |
+| [omop-part-named-new-is-skipped](omop-part-named-new-is-skipped.md) | A part named `_new`, or a zipped one, was passed over |
 | [omop-renumbered-backup-read-as-part](omop-renumbered-backup-read-as-part.md) | An old export named `_1` was merged into its table |
 | [omop-retired-barred-concept](omop-retired-barred-concept.md) | A bar failed open when its concept was retired |
+| [omop-settings-miss-ids-and-vocabulary](omop-settings-miss-ids-and-vocabulary.md) | An OMOP source's settings missed ids, and spoilt Athena's files |
 | [omop-unsigned-ids-vanish](omop-unsigned-ids-vanish.md) | Unsigned 64-bit ids lost half the patients |
+| [omop-unused-values-stop-a-site](omop-unused-values-stop-a-site.md) | A fault in a value that no figure needs stopped an OMOP site |
 | [omop-zoned-dates-move-a-day](omop-zoned-dates-move-a-day.md) | Zoned timestamps moved day 0 |
+| [on-treatment-risk-where-nearly-all-stop](on-treatment-risk-where-nearly-all-stop.md) | An on-treatment risk was off where nearly all of an arm stops (W32) |
 | [one-stray-record-ends-follow-up](one-stray-record-ends-follow-up.md) | One misfiled record ended everyone's follow-up |
 | [open-observation-periods](open-observation-periods.md) | A blank end of observation dropped everyone still enrolled |
 | [other-units-swamp-the-bounds](other-units-swamp-the-bounds.md) | One site in far larger units set every site's noise |
 | [outage-begins-whole-queue](outage-begins-whole-queue.md) | After an outage, the whole queue ran at once (H9) |
 | [outage-missed-in-date-order](outage-missed-in-date-order.md) | An outage was missed in rows that were sorted by date |
+| [outage-skips-fitting-rounds](outage-skips-fitting-rounds.md) | An outage of every site closed fitting rounds with no answers |
 | [outcome-keeps-time-unit](outcome-keeps-time-unit.md) | An outcome in years was reported in days |
 | [outcomes-of-nobody](outcomes-of-nobody.md) | A site whose outcomes joined no person was pooled |
+| [overlapping-sets-count-a-concept](overlapping-sets-count-a-concept.md) | Many concept sets could count a rare concept free of the budget |
+| [own-interval-ignores-the-bounds](own-interval-ignores-the-bounds.md) | A hospital's own interval missed a rare, large harm |
 | [paxos-rivals-on-long-links](paxos-rivals-on-long-links.md) | On long links, rivals for one key kept outbidding each other |
+| [pin-is-not-synced](pin-is-not-synced.md) | A power cut could take a study's pin with the database |
+| [postgres-cet-has-no-summer-time](postgres-cet-has-no-summer-time.md) | PostgreSQL read CET with no summer time |
 | [postgres-foreign-tables-stay-stale](postgres-foreign-tables-stay-stale.md) | Cohorts of foreign tables stayed stale |
+| [postgres-growth-taken-for-unfinished](postgres-growth-taken-for-unfinished.md) | New people with no deaths stopped a PostgreSQL site |
+| [postgres-half-loaded-person-passes](postgres-half-loaded-person-passes.md) | A half loaded `person` passed in PostgreSQL |
 | [postgres-infinity-is-a-date-unasked](postgres-infinity-is-a-date-unasked.md) | A filler among instants escaped its question |
 | [postgres-numeric-identifier-refused](postgres-numeric-identifier-refused.md) | A declared numeric identifier was refused |
 | [postgres-reload-empties-table](postgres-reload-empties-table.md) | A reload in one transaction read as an empty table |
+| [postgres-schema-swap-mixes-releases](postgres-schema-swap-mixes-releases.md) | A schema that was swapped during a build mixed two releases |
+| [postgres-standby-keeps-old-cohort](postgres-standby-keeps-old-cohort.md) | A correction went unseen on a PostgreSQL standby |
+| [practice-grade-widens-interval](practice-grade-widens-interval.md) | A practice's grade of 1 to 3 doubled the interval |
+| [practice-score-taken-for-codes](practice-score-taken-for-codes.md) | A practice's deprivation score was questioned as codes |
 | [predict-crashes-on-blank-date](predict-crashes-on-blank-date.md) | `predict` crashed on a blank among timestamps |
 | [predict-flat-beyond-tail](predict-flat-beyond-tail.md) | `predict` gave one narrow interval to every high value of a skewed number |
 | [predict-ignores-declared-missing](predict-ignores-declared-missing.md) | `predict` took a declared code for a blank at its word |
+| [predict-refuses-dates-as-text](predict-refuses-dates-as-text.md) | `client.predict` refused dates given as text |
+| [predict-subtracts-clock-times](predict-subtracts-clock-times.md) | `predict` subtracted zoned timestamps as clock times |
+| [promoted-outcome-loses-its-time](promoted-outcome-loses-its-time.md) | A secondary outcome that became the main one lost its time |
+| [quick-second-restore](quick-second-restore.md) | A second restore within ten seconds made every hospital rejoin |
 | [raised-min-cell-shows-small-counts](raised-min-cell-shows-small-counts.md) | Results showed counts under a hospital's raised `min_cell` |
+| [rare-sibling-taken-for-a-slip](rare-sibling-taken-for-a-slip.md) | A rare `stage iv` was questioned as a slip for `stage i` |
 | [readded-coordinator-stops-sealing](readded-coordinator-stops-sealing.md) | The steps for a stolen key stopped all sealing |
 | [record-id-displaced-hashed-mrn](record-id-displaced-hashed-mrn.md) | `record_id` was taken for the patient beside `hashed_mrn` |
 | [records-begin-taken-for-filler](records-begin-taken-for-filler.md) | The first day of the records was taken for a filler |
 | [reject-before-restart-is-lost](reject-before-restart-is-lost.md) | A rejection beside an old node was lost |
 | [rejection-stays-on-one-machine](rejection-stays-on-one-machine.md) | A rejection held on one machine, and only for a study that had been held |
+| [rejoin-leaves-edited-policy-behind](rejoin-leaves-edited-policy-behind.md) | Rejoining on a stopped machine left its edited policy behind |
 | [release-log-put-back-is-cut](release-log-put-back-is-cut.md) | A release log that was copied into place was cut in mid-line |
-| [repeat-stays-make-age-a-code](repeat-stays-make-age-a-code.md) | In a narrow table of admissions, age is taken for codes |
+| [repeat-stays-make-age-a-code](repeat-stays-make-age-a-code.md) | In a narrow table of admissions, age was taken for codes |
+| [replaced-coordinator-listed-as-valid](replaced-coordinator-listed-as-valid.md) | A replaced coordinator's certificate was listed as valid |
 | [replaced-site-loses-its-risk](replaced-site-loses-its-risk.md) | A replaced site was given a low-risk site's effect |
+| [replaced-site-test-sat-on-its-limit](replaced-site-test-sat-on-its-limit.md) | A test of a replaced site's estimate failed on a third of draws |
 | [report-leaves-figures-unexplained](report-leaves-figures-unexplained.md) | Two allowances had one name, and a missing ratio had no cause |
 | [report-misdates-extraction](report-misdates-extraction.md) | A report took the day of copying for that of extraction |
 | [report-says-death-competes](report-says-death-competes.md) | The methods said that death competes where none is recorded |
 | [report-states-unknown-risk](report-states-unknown-risk.md) | A report opened with a risk that its warning called unknown |
+| [resized-network-drops-small-late-site](resized-network-drops-small-late-site.md) | A small late hospital stayed out after a change of coordinators |
 | [restart-beside-dead-coordinator](restart-beside-dead-coordinator.md) | An orderly restart beside a dead coordinator stopped the network |
+| [restore-hides-newer-hospital](restore-hides-newer-hospital.md) | A restore hid a running hospital that had joined since the backup |
 | [restore-reshuffles-seats](restore-reshuffles-seats.md) | A restore dealt out the seats afresh |
 | [restore-reuses-list-revision](restore-reuses-list-revision.md) | A restore used a revision of the coordinators' list twice |
+| [restore-withdraws-rejoined-hospital](restore-withdraws-rejoined-hospital.md) | A restore that lost nothing made a hospital withdraw |
 | [restored-home-lets-revoked-in](restored-home-lets-revoked-in.md) | A restore on an old home served a revoked analyst |
-| [revision-drops-refreshed-contributor](revision-drops-refreshed-contributor.md) | A version that is planned again can lose a hospital of the one before |
+| [revision-drops-refreshed-contributor](revision-drops-refreshed-contributor.md) | A later version lost a hospital that had refreshed its table |
 | [risk-past-its-bound-looked-certain](risk-past-its-bound-looked-certain.md) | A risk that overshot 0 or 1 looked certain |
+| [risk-past-its-bound-made-an-effect](risk-past-its-bound-made-an-effect.md) | The correction for the hazard's course took a risk past 1 |
 | [running-site-keeps-old-certificate](running-site-keeps-old-certificate.md) | A running site went on showing its old certificate |
 | [saving-lives-failed-the-controls](saving-lives-failed-the-controls.md) | A drug that lowered mortality failed a sound negative control |
 | [scale-hides-declared-missing-code](scale-hides-declared-missing-code.md) | A scale hid a code for unknown |
 | [seals-to-added-coordinators](seals-to-added-coordinators.md) | A site sealed to added coordinators unasked |
 | [second-export-doubled-patients](second-export-doubled-patients.md) | A second export to one folder doubled its patients |
+| [second-export-passes-if-rows-differ](second-export-passes-if-rows-differ.md) | A second export passed if it was stamped or reordered |
 | [second-file-of-table-ignored](second-file-of-table-ignored.md) | The second file of an OMOP table was ignored |
+| [second-orderly-restart-stops-network](second-orderly-restart-stops-network.md) | A second orderly restart beside a dead coordinator stopped the network |
 | [secondary-outcome-in-one-arm](secondary-outcome-in-one-arm.md) | A site that recorded a secondary outcome in one arm gave it a false effect |
 | [secondary-risk-after-a-landmark](secondary-risk-after-a-landmark.md) | After a landmark, patients who had already had a secondary outcome were weighted back in |
+| [secondary-risk-of-early-entrants](secondary-risk-of-early-entrants.md) | A secondary outcome's risks were those of the early entrants |
+| [secondary-risk-where-most-are-lost](secondary-risk-where-most-are-lost.md) | A secondary outcome's risks were low where most patients are lost (W19) |
 | [secondary-risk-with-a-rare-drug](secondary-risk-with-a-rare-drug.md) | With a rare drug, a secondary outcome's risk without it was for other patients |
 | [secondary-rows-in-the-wrong-arm](secondary-rows-in-the-wrong-arm.md) | A secondary outcome's rows were thousands off in each arm |
-| [seldom-ordered-lab-widens-headline](seldom-ordered-lab-widens-headline.md) | A lab that is seldom ordered can widen a sound headline |
+| [seldom-ordered-lab-widens-headline](seldom-ordered-lab-widens-headline.md) | A lab that was seldom ordered widened a sound headline |
 | [series-concept-list-crashes](series-concept-list-crashes.md) | Describing a plain change crashed |
 | [series-drops-secondary-time](series-drops-secondary-time.md) | A series dropped a secondary outcome's own time |
 | [series-page-hides-delay](series-page-hides-delay.md) | A pending series does not say whom it waits for |
+| [settings-put-back-undo-policy](settings-put-back-undo-policy.md) | A policy file from a backup undid a stricter one |
 | [short-sites-outvote-a-long-one](short-sites-outvote-a-long-one.md) | Sites with short follow-up outvoted the one that saw a delayed effect |
+| [short-sites-shared-one-multiple](short-sites-shared-one-multiple.md) | Hospitals that stop short shared one multiple of a secondary outcome's hazard (W43) |
 | [site-database-damage-is-read](site-database-damage-is-read.md) | Damage to a site's database was read as data |
 | [site-follows-redirect](site-follows-redirect.md) | A site followed a redirect, to any address and without TLS |
+| [site-moves-to-narrow-link](site-moves-to-narrow-link.md) | A site that left a slow disk could move to a narrow link, and stay |
+| [sites-own-bends-unseen](sites-own-bends-unseen.md) | `predict --site` missed a hospital whose effect was curved |
 | [skewed-row-counts-drown-in-noise](skewed-row-counts-drown-in-noise.md) | With a long tail of stays, noise doubles the intervals |
 | [small-hospital-accepts-first](small-hospital-accepts-first.md) | A study failed if a small hospital accepted new coordinators first (R1) |
 | [small-late-site-never-joins](small-late-site-never-joins.md) | A small hospital counted if it was on time, and never if it was late (R17) |
+| [small-sites-told-of-other-codes](small-sites-told-of-other-codes.md) | Small hospitals that code alike were said to use other codes |
 | [small-swapped-site-test](small-swapped-site-test.md) | The test of a small site with swapped arms was allowed to fail |
 | [small-totals-never-merge](small-totals-never-merge.md) | Small hospitals that answered one by one were each totalled alone |
+| [sound-label-is-hidden](sound-label-is-hidden.md) | `--hide-names` hides a label that holds a name by chance |
 | [sound-policy-refused-as-reversed](sound-policy-refused-as-reversed.md) | A sound site was refused as having its treatment the other way round |
 | [sound-site-seems-mirrored](sound-site-seems-mirrored.md) | A sound site with its own mix of patients seemed to mirror the others |
-| [spare-descendant-holds-outcomes](spare-descendant-holds-outcomes.md) | One concept of many can hold an outcome's events in an absent table |
+| [spare-descendant-holds-outcomes](spare-descendant-holds-outcomes.md) | One concept of many held an outcome's events in an absent table |
+| [standby-reject-says-declined](standby-reject-says-declined.md) | On a standby, `site reject` reported success for any id |
 | [standby-slow-after-coordinator-restart](standby-slow-after-coordinator-restart.md) | After a coordinator's restart, a standby waited 30 s too long |
+| [standby-takes-over-for-the-wrong-causes](standby-takes-over-for-the-wrong-causes.md) | A standby answered around a mistyped policy, and never relieved an outdated machine |
 | [strata-taken-for-patients](strata-taken-for-patients.md) | Strata of age and sex were taken for patients |
 | [stray-quotes-swallow-records](stray-quotes-swallow-records.md) | Two stray quotes swallowed 12,000 OMOP records |
+| [stuck-machine-covers-for-ever](stuck-machine-covers-for-ever.md) | A study waited for ever on a stuck machine |
 | [subgroup-by-a-secondary-outcome](subgroup-by-a-secondary-outcome.md) | A subgroup could be defined by a secondary outcome (W44) |
+| [subgroup-column-is-not-adjusted](subgroup-column-is-not-adjusted.md) | A subgroup had the wrong sign if its column was no covariate |
+| [subgroup-tied-to-covariate-stays-confounded](subgroup-tied-to-covariate-stays-confounded.md) | A subgroup that went with a covariate stayed confounded |
+| [swapped-omop-site-test-drew-it-turned](swapped-omop-site-test-drew-it-turned.md) | The test of a swapped OMOP site drew it as already turned round |
 | [table-one-mean-of-rare-count](table-one-mean-of-rare-count.md) | Table 1 missed the mean of a count that is nearly always 0 |
+| [terminal-drops-a-labels-sign](terminal-drops-a-labels-sign.md) | The terminal dropped the sign that began an arm's label |
 | [terminal-drops-less-than](terminal-drops-less-than.md) | The terminal dropped the sign from an arm called <65 |
+| [time-zone-hides-zero-dates](time-zone-hides-zero-dates.md) | A western zone made a date of the timestamp 0 |
+| [time-zone-moves-plain-dates](time-zone-moves-plain-dates.md) | `time_zone` moved plain dates back a day |
+| [timed-variant-refuses-series](timed-variant-refuses-series.md) | A timed variant made a series with an untimed outcome fail |
 | [trim-selects-by-covariate](trim-selects-by-covariate.md) | A column acted in a role that the policy had not given it |
+| [twenty-followed-taken-for-none](twenty-followed-taken-for-none.md) | Twenty patients who reached the horizon were taken for none (P16) |
+| [two-rare-covariates-hold-series](two-rare-covariates-hold-series.md) | Two nested rare covariates held a series |
 | [unlike-hospital-accepts-first](unlike-hospital-accepts-first.md) | A small hospital was left out if only an unlike one had also sealed |
+| [unseen-subgroup-confounds-own-slope](unseen-subgroup-confounds-own-slope.md) | A hospital that never treated a subgroup got wrong profiles |
 | [unused-column-moves-dates](unused-column-moves-dates.md) | An unused column moved another's dates |
+| [unused-stamp-undoes-eastern-midnights](unused-stamp-undoes-eastern-midnights.md) | An unused time of export undid eastern midnights |
 | [up-hangs-after-restore](up-hangs-after-restore.md) | After a restore, `up` waited and did not say why |
 | [upgrade-command-loses-rejection](upgrade-command-loses-rejection.md) | A new command beside an old node condemned a sound database |
+| [upgrade-keeps-miscompiled-cohort](upgrade-keeps-miscompiled-cohort.md) | A study that was pending at an upgrade kept the old release's cohort |
 | [upgrade-revives-ended-withdrawal](upgrade-revives-ended-withdrawal.md) | An upgrade revived a withdrawal that had ended |
-| [upgrade-splits-arbiters](upgrade-splits-arbiters.md) | An upgrade stops a network in which only some coordinators name etcd |
+| [upgrade-splits-arbiters](upgrade-splits-arbiters.md) | Coordinators with different arbiters did not hear each other |
 | [upgraded-omop-site-repeats-refused](upgraded-omop-site-repeats-refused.md) | An upgraded site sent answers that it had kept from 0.5.0 |
 | [variant-death-becomes-composite](variant-death-becomes-composite.md) | A variant's `death = true` now adds to the set |
 | [variant-drops-stop](variant-drops-stop.md) | A variant reset the neighbours of the key that it changed |
+| [variant-exclude-widens-sites](variant-exclude-widens-sites.md) | Excluding a hospital added others |
+| [variant-label-renames-other-outcomes](variant-label-renames-other-outcomes.md) | A variant's label renamed every outcome |
 | [variant-overwrites-outcome-concepts](variant-overwrites-outcome-concepts.md) | "kidney, narrow" was a study of heart failure |
 | [variant-set-is-widened](variant-set-is-widened.md) | A variant that narrowed a concept set kept the whole of it |
 | [warning-at-least-none](warning-at-least-none.md) | "At least 0%" were followed to the horizon |
 | [warning-blames-coding-of-controls](warning-blames-coding-of-controls.md) | A warning blamed the coding of sound negative controls |
+| [washout-singles-out-a-patient](washout-singles-out-a-patient.md) | A small OMOP hospital's budget held a week of ordinary studies |
+| [wide-study-refused-late](wide-study-refused-late.md) | A study that was too wide failed only after the sites had begun |
+| [wider-bounds-blurred-the-rows](wider-bounds-blurred-the-rows.md) | Bounds that the Census widened put heavy noise on the count of rows |
 | [withdrawn-disk-follows-rejoining](withdrawn-disk-follows-rejoining.md) | A disk that said "withdrawn" rejoined by itself |
 | [year-of-birth-zero](year-of-birth-zero.md) | A year of birth of 0 made patients 2,000 years old |
 | [zero-date-gives-everyone-the-outcome](zero-date-gives-everyone-the-outcome.md) | Day zero for the living gave everyone the outcome |

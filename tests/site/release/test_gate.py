@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedeffect.cohort.vetting.inquiry import asking_site
+from fedeffect.cohort.vetting.inquiry import UnlikeOthers
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.dictionary.lines import line, site_line
 from fedeffect.dictionary.usual_codes import without_public_parts
@@ -99,7 +99,7 @@ def test_a_reason_holds_only_numbers_that_the_analyst_knows(gate, reason, releas
 def test_a_refusal_under_like_gives_its_cause_and_no_code(gate):
     usual = Codes("dx", {"i50.9": 0.3}, ("i50.9", "j18.7"), 1.0, text=True, also=("i50*",))
     own = Description(Kind.TEXT, 1000, levels={"icd:i50.9": 300, "icd:j18.7": 700})
-    reason = str(asking_site("dx", usual.doubt(own), "north"))
+    reason = str(UnlikeOthers("dx", usual.doubt(own), "north"))
     refusal = ProposedRefusal(TASK, None, "not_estimable", reason, question(outcome="dx LIKE 'I50%'"))
     said = gate.release(refusal, open_policy()).note
     assert "'dx' seems to be coded differently" in said and "i50" not in said
