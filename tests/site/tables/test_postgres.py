@@ -410,11 +410,33 @@ def test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost(
     assert Snapshots(tmp_path, Source(postgres=server, query=f"TABLE {name}")).current().rows == 100
 
 
-@pytest.mark.parametrize(("is_written", "queries"), [(False, range(1, 2)), (True, range(24, 36))])
-def test_watching_adds_few_queries_in_a_day(monkeypatch, is_written, queries):
+@pytest.mark.parametrize(
+    ("is_written", "every_s", "queries"),
+    [(False, 1, range(1, 2)), (True, 1, range(1, 2)), (True, 30, range(24, 36))],
+)
+def test_watching_adds_few_queries_in_a_day(monkeypatch, is_written, every_s, queries):
     watcher, run_at = watch.Watch(), []
     monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(postgres, "writes", lambda _: now * is_written)
+    monkeypatch.setattr(postgres, "writes", lambda _: now // every_s * is_written)
     for now in range(86_400):
         watcher.look(None, lambda now=now: run_at.append(now) or is_written, 3600)
     assert len(run_at) in queries
+
+
+def looks_around_a_reload(monkeypatch, batch_s):
+    """When the query is run, from the start of a reload that takes 90 s."""
+    watcher, run_at = watch.Watch(), []
+    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(postgres, "writes", lambda _: min(max(now, 0), 90) // batch_s)
+    for now in range(-60, 600):
+        watcher.look(None, lambda now=now: run_at.append(now) or now > 0, 3600)
+    return [each for each in run_at if each > 0]
+
+
+def test_a_reload_in_batches_is_registered_once_it_has_ended(monkeypatch):
+    assert looks_around_a_reload(monkeypatch, 1) == [95]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R9: a long pause looks like the end")
+def test_a_reload_in_slow_batches_is_not_registered_half_way(monkeypatch):
+    assert min(looks_around_a_reload(monkeypatch, 30)) >= 90

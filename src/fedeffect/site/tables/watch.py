@@ -16,7 +16,8 @@ class Watch:
     """
 
     def __init__(self) -> None:
-        self._writes: object = None
+        self._writes: object = None  # as of the last query
+        self._polled: object = None
         self._due_at = self._changed_at = -math.inf
         self._gap_s = _LEAST_GAP_S
 
@@ -27,10 +28,15 @@ class Watch:
             return
         if began > self._changed_at + 2 * usual_gap_s:
             self._gap_s = _LEAST_GAP_S
+        is_moving = False
         try:
             writes = postgres.writes(source)
+            is_moving, self._polled = self._polled not in (None, writes), writes
+            if is_moving:  # a reload may be under way
+                return
             if writes != self._writes and finds_change():
                 self._changed_at, self._gap_s = began, min(2 * self._gap_s, usual_gap_s)
             self._writes = writes
         finally:
-            self._due_at = began + max(self._gap_s, _IDLE_TIMES * (time.monotonic() - began))
+            gap_s = _LEAST_GAP_S if is_moving else self._gap_s
+            self._due_at = began + max(gap_s, _IDLE_TIMES * (time.monotonic() - began))
