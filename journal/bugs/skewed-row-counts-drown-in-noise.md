@@ -1,6 +1,6 @@
 # With a long tail of stays, noise doubles the intervals
 
-**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). 0.5.0 did not have it. **It is fixed for the main outcome's differences, and open for figures that rest on weights alone,** such as hazard ratios.
+**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). 0.5.0 did not have it. **It is fixed only for the main outcome's differences, where frequent patients are like the rest.** Where they are sicker, a tester found the headline three to eight times as wide as without noise (`frequent_patients_widen_binary_headline`).
 
 **Cause.** The least noise leaves room for four times the last doubling of rows that surely has patients. A smooth tail always reaches a far doubling, though few rows lie there.
 

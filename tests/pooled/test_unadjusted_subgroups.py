@@ -52,6 +52,17 @@ def test_it_may_hold_nearly_everyone():
     assert np.median([errors(each.contrasts[0].difference, 0) for each in found]) < 3
 
 
+def test_a_covariate_may_confound_only_inside_it():
+    rng = np.random.default_rng(4)
+    age, lab = rng.normal(size=(2, 30_000))
+    frail = rng.random(30_000) < 0.3
+    treated = rng.random(30_000) < expit(age / 2 + lab * np.where(frail, 0.7, -0.3))
+    stay = age + lab * np.where(frail, 0.7, -0.3) - treated + rng.normal(size=30_000)
+    site = {"age": age, "lab": lab, "frail": frail, "treated": treated, "stay": stay}
+    study = STUDY | {"covariates": ["age", "lab"], "subgroups": {"weak": "frail = 1"}}
+    assert errors(Hospitals({"only": site}).run(study).estimate.subgroups["weak"], -1) < 3
+
+
 def test_a_profile_that_gives_its_column_is_covered():
     finished = studied([6000] * 2, 1.5, modifiers=["age"])
     outside, inside = finished.predict(MemoryTable.of({"age": [0.0, 0.0], "icu": [0.0, 1.0]}))

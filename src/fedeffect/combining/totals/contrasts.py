@@ -20,6 +20,8 @@ from fedeffect.messages.score.plan import Measure
 from fedeffect.study.grammar import parse_condition
 
 _SURE = 4.0  # standard deviations of the noise
+_SHORTFALL = 0.25
+"""The rest's weights are limited and not scaled to its size, so what they move may fall so much short."""
 
 
 def contrasts(network: Network) -> tuple[Contrast, ...]:
@@ -98,7 +100,8 @@ def _given_the_subgroup(
     move = share * moved[0] + (1 - share) * moved[1]
     arms = replace(everyone.arms, values=everyone.arms.values + DIFFERENCE * move / 2)
     apart = replace(arms, sampling=share * share * inside.arms.sampling + (1 - share) * arms.sampling)
-    return replace(everyone, arms=max(arms, apart, key=TwoArms.standard_error))
+    below, above = (each + _SHORTFALL * abs(float(moved[1])) for each in everyone.allowances)
+    return replace(everyone, arms=max(arms, apart, key=TwoArms.standard_error), allowances=(below, above))
 
 
 def _sampling(effect: stating.Contrast) -> float:

@@ -1,9 +1,11 @@
 """Weights within a subgroup that the covariates do not decide, and among everyone else.
 
 The shared propensity averages over being in the subgroup. So on each side, a site refits it on its own log
-odds, the prognosis, and the chance of being in the subgroup that the covariates give.
+odds, the prognosis, and the chance of being in the subgroup that the covariates give. It also refits each
+covariate's line, which moves only on the evidence of many rows.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -24,6 +26,8 @@ from fedeffect.support import checkpoints
 
 _PAGE_ROWS = 1 << 16
 _INTERCEPT_PRECISION, _SLOPE_PRECISION = 0.25, 4.0
+_LINE_PRECISION = 50.0
+_INDICES = 3
 _REACH = 4.0  # standard deviations of an index
 _LEAST_SPREAD = 0.01
 _LEAST_CHANCE = 0.01  # of an arm, unless the shared propensity gives less
@@ -36,7 +40,7 @@ class SubgroupPropensities:
     memberships: Floats  # (subgroups, terms)
     centres: Floats  # (subgroups, indices, 1)
     spreads: Floats
-    effects: Floats  # (subgroups, outside and inside, 1 + indices)
+    effects: Floats  # (subgroups, outside and inside, 1 + indices + terms)
 
     @classmethod
     def fit(
@@ -53,7 +57,7 @@ class SubgroupPropensities:
             for at, columns in enumerate(found._columns(sample, fitted)):
                 for side in (0, 1):
                     among = block.subgroups[subgroups[at]] == side
-                    fit = _logistic(sample, columns, block.treated, among, _log_odds(fitted))
+                    fit = _logistic(sample, columns, block.treated, among, _log_odds(fitted), len(basis))
                     found.effects[at, side] += fit / count
         assert found is not None
         return found
@@ -72,7 +76,7 @@ class SubgroupPropensities:
         indices = _indices(sample, fitted, basis, memberships)
         centres = total(indices)[..., None] / sample.rows
         spreads = np.sqrt(total(np.square(indices - centres)) / sample.rows)[..., None] + _LEAST_SPREAD
-        effects = np.zeros((len(subgroups), 2, 1 + indices.shape[1]))
+        effects = np.zeros((len(subgroups), 2, 1 + _INDICES + len(basis)))
         return cls(subgroups, basis, memberships, centres, spreads, effects)
 
     def __call__(self, block: Block, read: ModelRows, fitted: Fitted) -> dict[int, Floats]:
@@ -85,11 +89,13 @@ class SubgroupPropensities:
             found[self.subgroups[at]] = expit(log_odds.clip(-furthest, furthest))
         return found
 
-    def _columns(self, sample: Sample, fitted: Fitted) -> list[OwnColumns]:
+    def _columns(self, sample: Sample, fitted: Fitted) -> Iterator[OwnColumns]:
         indices = (_indices(sample, fitted, self.basis, self.memberships) - self.centres) / self.spreads
         shares = np.insert(indices.clip(-_REACH, _REACH) / _REACH, 0, 1.0, axis=1)
-        scales = np.append(1.0, np.full(indices.shape[1], _REACH))
-        return [OwnColumns(np.rint(each * FULL_SCALE).astype(np.int8), scales) for each in shares]
+        scales = np.concatenate([[1.0], np.full(_INDICES, _REACH), self.basis.scales])
+        lines = sample.features(self.basis)
+        for each in shares:
+            yield OwnColumns(np.vstack([np.rint(each * FULL_SCALE).astype(np.int8), lines]), scales)
 
 
 def reweighted(rows: WeightedRows, propensity: Floats) -> WeightedRows:
@@ -115,7 +121,10 @@ def _indices(sample: Sample, fitted: Fitted, basis: Basis, memberships: Floats) 
     return floats([(*shared, chance) for chance in expit(sample.predict(basis, memberships))])
 
 
-def _logistic(sample: Sample, columns: OwnColumns, labels: Mask, among: Mask, offset: Floats) -> Floats:
+def _logistic(
+    sample: Sample, columns: OwnColumns, labels: Mask, among: Mask, offset: Floats, lines: int = 0
+) -> Floats:
     precisions = np.append(_INTERCEPT_PRECISION, np.full(len(columns.scales) - 1, _SLOPE_PRECISION))
+    precisions[len(precisions) - lines :] = _LINE_PRECISION
     regression = Regression(floats(labels), floats(among), "logistic", precisions)
     return newton(sample, regression, columns, offset).effects
