@@ -5,8 +5,12 @@ The ids are those of the list of known bugs, and of [the known issues](../docs/k
 ## Who checked what
 
 Three testers tried 0.5.0 itself, and made 31 finds. One kept a record of 20,357 calls under 228 faults, in which nothing that was acknowledged was lost or changed.
-Seven more each read a group of fixes, and tried it on real nodes. Most of their finds were new faults of the fixes. No tester has tried the last few fixes: those for numbered parts, lost deaths,
-a costly centre, a secondary outcome's correction, and the seal on a full disk. Fits in pages were tried only for their memory.
+Seven more each read a group of fixes, and tried it on real nodes. Most of their finds were new faults of the fixes. Fits in pages were tried only for their memory.
+
+Three new testers then tried the whole of `86437834`, and made 34 finds. One recorded 21,778 calls under 181 faults, with 18 restores, and no acknowledged decision or estimate was lost.
+Six more tried the fixes that followed, and made 26 finds. No tester has tried the last two fixes: a subgroup's own lines, and the wait for a quiet PostgreSQL server. The second fixes for policy files, and those for narrow links, were only read.
+
+`benchmarks.accuracy.every_figure` passed on 2,000 draws shortly before the last fixes, with a least coverage of 94.8%. It skips the 34 studies that lost a sound site.
 
 Not run on the final code: the accuracy benchmark, the promises' check with `--cold`, an hour of faults, and 1,000 sites. The figures in `docs/accuracy.md` and `docs/performance.md` are mostly those of 0.5.0.
 
@@ -17,11 +21,14 @@ The testers read the changes to existing tests, and named these.
 | Test | What changed |
 |---|---|
 | The loaded test of a bad link | It keeps its 2 s on the new default arbiter. On etcd, that limit is now an expected failure |
-| The simulator's "no needless doubt" | It is checked only at the end, with more excuses. It still fails on 7 of about 270 schedules, none of them among the tests' seeds (H23) |
+| The simulator's "no needless doubt" | It is checked only at the end, with more excuses. It then passed 340 schedules |
 | Tests of restores and old disks | Several now include the confirmation that the design asks of a person |
 | `late_sites_only_add`, `versions_never_change`, `one_summary_a_site` | They allow a version that was planned again, and the summary of a site that was set aside |
 | Digests against those of `run` | They are compared with a network that has the same secrets |
 | A skewed confounder at many small sites | Four draws of the noise are pooled, against the same limit |
+| A replaced site's estimate | Its limits must hold on three tables of four, and not on the first. A tester judged that about as strict |
+| W2's expected failure | It is no longer strict, since it now passes on 16 of 24 draws of the noise |
+| Restoring backups of 0.1.0 and 0.2.0 | They now pass `adopt` (L4) |
 
 Two new tests were also changed after they failed, and no tester read that. A replaced site's figures must now cover in three draws of four, where it was one of one. W46's expected failure has three draws, and is no longer strict.
 
@@ -31,14 +38,20 @@ These are seconds for `fedeffect run` on synthetic hospitals: the median and ran
 
 | Hospitals | 0.5.0 | Now |
 |---|---|---|
-| `demo` | 5.7 (5.0 to 5.9) | 5.3 (4.6 to 5.7) |
-| `omop --scale 0.5` | 8.1 (7.9 to 8.2) | 8.7 (8.3 to 9.1) |
-| `meridian --scale 0.1` | 14.7 (14.6 to 14.8) | 16.3 (16.0 to 17.2) |
+| `omop --scale 0.5` | 7.8 (7.4 to 9.4) | 9.7 (8.5 to 10.0) |
+| `meridian --scale 0.1` | 15.9 (13.4 to 17.2) | 17.8 (16.1 to 18.1) |
 
-Together they take 6% more time and 10% more computing. [The largest sites](fits-in-pages.md) compute two to three times as much.
+Together they take 17% more time and 10% more computing, though the runs varied much. Eighty outcomes under poor follow-up take [two to five times the computing](one-score-for-timed-outcomes.md). [The largest sites](fits-in-pages.md) compute two to three times as much.
 
-Over 580 random sound studies, the median widths were 1.00 to 1.02 times those of 0.5.0. That was before the fits in pages. Three kinds of sound study are well over 5% wider:
-those with [a long tail of stays](bugs/skewed-row-counts-drown-in-noise.md), some with [a lab that is seldom ordered](bugs/seldom-ordered-lab-widens-headline.md), and a version that [takes in a tiny late site](short-batches.md).
+Over 580 random sound studies, the median widths were 1.00 to 1.02 times those of 0.5.0. That was before the fits in pages. These sound figures are well over 5% wider:
+
+- Those with [a long tail of stays](bugs/skewed-row-counts-drown-in-noise.md), by two to eight times, and [some subgroups](bugs/frequent-patients-drown-subgroups.md) by more.
+- Survival differences that are [much extrapolated](one-score-for-timed-outcomes.md), by 1.2 to 2 times.
+- The whole network's range with [an absent site and a strong modifier](bugs/absent-site-with-unlike-patients.md), by two times.
+- A site's own interval for [a very long tail](bugs/own-interval-ignores-the-bounds.md), by 35%.
+- A version that [takes in a tiny late site](short-batches.md).
+
+One guard is weaker: [a washout that is aimed at one patient](budget-over-many-cohorts.md) is held after 13 to 15 studies of several outcomes, where 0.5.0 held it after 3.
 
 ## Every fault
 
@@ -73,7 +86,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W16 | Not reached |  |
 | W17 | Partly fixed | [curved-bridges-have-no-allowance](bugs/curved-bridges-have-no-allowance.md) |
 | W18 | Not reached |  |
-| W19 | Fixed | [secondary-risk-where-most-are-lost](bugs/secondary-risk-where-most-are-lost.md) |
+| W19 | Partly fixed, and has no expected failure | [secondary-risk-where-most-are-lost](bugs/secondary-risk-where-most-are-lost.md) |
 | W20 | Partly fixed | [own-interval-ignores-the-bounds](bugs/own-interval-ignores-the-bounds.md) |
 | W21 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | W22 | Partly fixed | [sites-own-bends-unseen](bugs/sites-own-bends-unseen.md) |
@@ -84,7 +97,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W27 | Open, and measured | [look-alike-tables](look-alike-tables.md) |
 | W28 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
 | W29 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
-| W30 | Partly fixed, and has no expected failure | [file-cut-at-a-row-passes](bugs/file-cut-at-a-row-passes.md) |
+| W30 | Partly fixed | [file-cut-at-a-row-passes](bugs/file-cut-at-a-row-passes.md) |
 | W31 | Open, and measured | [wider-bounds-blurred-the-rows](bugs/wider-bounds-blurred-the-rows.md) |
 | W32 | Fixed | [on-treatment-risk-where-nearly-all-stop](bugs/on-treatment-risk-where-nearly-all-stop.md) |
 | W33 | Fixed | [omop-feed-thins-to-a-trickle](bugs/omop-feed-thins-to-a-trickle.md) |
@@ -117,12 +130,12 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W60 | Fixed | [form-ignores-search](bugs/form-ignores-search.md) |
 | W61 | Fixed | [count-hides-absent-hospital](bugs/count-hides-absent-hospital.md) |
 | W62 | Not reached |  |
-| W63 | Partly fixed, and has no expected failure | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
+| W63 | Partly fixed | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
 | W64 | Fixed | [predict-subtracts-clock-times](bugs/predict-subtracts-clock-times.md) |
-| W65 | Partly fixed, and has no expected failure | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
-| W66 | Not reached, and has no expected failure |  |
-| W67 | Not reached | [subgroup-tied-to-covariate-stays-confounded](bugs/subgroup-tied-to-covariate-stays-confounded.md) |
-| W68 | Not reached, and has no expected failure |  |
+| W65 | Partly fixed | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
+| W66 | Not reached |  |
+| W67 | Not reached | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
+| W68 | Not reached |  |
 | W69 | Not reached |  |
 | W70 | Not reached |  |
 | K1 | Partly fixed | [fitting-rounds-are-free](bugs/fitting-rounds-are-free.md) |
@@ -183,9 +196,9 @@ The ids come first, then the outside cases, and then the testers' finds.
 | R4 | Fixed | [rare-sibling-taken-for-a-slip](bugs/rare-sibling-taken-for-a-slip.md) |
 | R5 | Not reached | [waits-left-open](waits-left-open.md) |
 | R6 | Not reached |  |
-| R7 | Fixed for a standby |  |
+| R7 | Fixed for a standby | [standby-charges-the-most](bugs/standby-charges-the-most.md) |
 | R8 | Partly fixed | [washout-singles-out-a-patient](bugs/washout-singles-out-a-patient.md) |
-| R9 | Partly fixed, and has no expected failure |  |
+| R9 | Partly fixed | [idle-site-registers-half-reload](bugs/idle-site-registers-half-reload.md) |
 | R10 | Open. A sound table can have the same values | [flags-that-end-in-zeros](bugs/flags-that-end-in-zeros.md) |
 | R11 | Not reached | [waits-left-open](waits-left-open.md) |
 | R12 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
@@ -199,7 +212,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | R20 | Partly fixed | [high-hazard-taken-for-other-units](bugs/high-hazard-taken-for-other-units.md) |
 | R21 | Fixed | [impossible-sums-fail-study](bugs/impossible-sums-fail-study.md) |
 | R22 | Fixed | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
-| R23 | Not reached, and has no expected failure |  |
+| R23 | Not reached |  |
 | P1 | Partly fixed | [site-moves-to-narrow-link](bugs/site-moves-to-narrow-link.md) |
 | P2 | Not reached |  |
 | P3 | Not reached, and has no expected failure |  |
@@ -419,14 +432,16 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `clustered_deaths_count_as_independent` | Fixed | [clustered-deaths-counted-as-independent](bugs/clustered-deaths-counted-as-independent.md) |
 | `competing_event_narrows_intervals` | Fixed | [competing-event-narrowed-intervals](bugs/competing-event-narrowed-intervals.md) |
 | `confirm_overrules_missing_revocation` | Fixed | [confirm-overrules-missing-revocation](bugs/confirm-overrules-missing-revocation.md) |
+| `contrast_with_rarely_treated_rest_misses` | Partly fixed | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
 | `emptied_criterion_reads_one_patient` | Fixed | [emptied-criterion-reads-one-patient](bugs/emptied-criterion-reads-one-patient.md) |
 | `end_of_time_moves_all_midnights` | Fixed | [end-of-time-moves-all-midnights](bugs/end-of-time-moves-all-midnights.md) |
 | `exposure_end_filler_never_stops` | Fixed | [exposure-end-filler-never-stops](bugs/exposure-end-filler-never-stops.md) |
 | `flat_table_ignores_time_zone` | Fixed | [flat-table-ignores-time-zone](bugs/flat-table-ignores-time-zone.md) |
 | `frequent_patients_drown_subgroups` | Partly fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
+| `frequent_patients_widen_binary_headline` | Open | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
 | `future_dated_policy_reverts_edit` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
 | `high_risk_skews_hazard_ratio` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
-| `idle_site_registers_half_reload` | Open |  |
+| `idle_site_registers_half_reload` | Partly fixed | [idle-site-registers-half-reload](bugs/idle-site-registers-half-reload.md) |
 | `landmark_variant_runs_without_landmark` | Fixed | [landmark-variant-runs-without-landmark](bugs/landmark-variant-runs-without-landmark.md) |
 | `large_second_export_passes` | Fixed | [large-second-export-passes](bugs/large-second-export-passes.md) |
 | `large_subgroup_fails_study` | Fixed | [large-subgroup-fails-study](bugs/large-subgroup-fails-study.md) |
@@ -458,6 +473,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `steep_risk_unbalances_secondary_outcomes` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
 | `subgroup_column_is_not_adjusted` | Fixed | [subgroup-column-is-not-adjusted](bugs/subgroup-column-is-not-adjusted.md) |
 | `subgroup_tied_to_covariate_stays_confounded` | Fixed | [subgroup-tied-to-covariate-stays-confounded](bugs/subgroup-tied-to-covariate-stays-confounded.md) |
+| `subgroup_with_own_confounder_misses` | Partly fixed | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
 | `survival_variant_loses_follow_up` | Fixed | [landmark-variant-runs-without-landmark](bugs/landmark-variant-runs-without-landmark.md) |
 | `time_zone_hides_zero_dates` | Fixed | [time-zone-hides-zero-dates](bugs/time-zone-hides-zero-dates.md) |
 | `time_zone_moves_plain_dates` | Fixed | [time-zone-moves-plain-dates](bugs/time-zone-moves-plain-dates.md) |

@@ -758,6 +758,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [home-vouches-for-itself](home-vouches-for-itself.md) | A home that was put back vouched for itself, and a withdrawal was lost |
 | [identifier-beside-long-text-crashed](identifier-beside-long-text-crashed.md) | An identifier beside text of many values crashed the site |
 | [identifier-missed-among-changing-columns](identifier-missed-among-changing-columns.md) | An identifier was missed where a patient's rows differed in most columns |
+| [idle-site-registers-half-reload](idle-site-registers-half-reload.md) | An idle site registered a half reloaded table |
 | [impossible-sums-fail-study](impossible-sums-fail-study.md) | One site's impossible sealed sums failed the study |
 | [infinite-dates-became-blanks](infinite-dates-became-blanks.md) | Infinite dates became blanks |
 | [lacking-bias-stays-in-the-estimate](lacking-bias-stays-in-the-estimate.md) | The bias from a lacking covariate stayed in the estimate |
@@ -925,6 +926,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [subgroup-by-a-secondary-outcome](subgroup-by-a-secondary-outcome.md) | A subgroup could be defined by a secondary outcome (W44) |
 | [subgroup-column-is-not-adjusted](subgroup-column-is-not-adjusted.md) | A subgroup had the wrong sign if its column was no covariate |
 | [subgroup-tied-to-covariate-stays-confounded](subgroup-tied-to-covariate-stays-confounded.md) | A subgroup that went with a covariate stayed confounded |
+| [subgroup-with-own-confounder-misses](subgroup-with-own-confounder-misses.md) | Two gaps in a subgroup's own weights |
 | [swapped-omop-site-test-drew-it-turned](swapped-omop-site-test-drew-it-turned.md) | The test of a swapped OMOP site drew it as already turned round |
 | [table-one-mean-of-rare-count](table-one-mean-of-rare-count.md) | Table 1 missed the mean of a count that is nearly always 0 |
 | [terminal-drops-a-labels-sign](terminal-drops-a-labels-sign.md) | The terminal dropped the sign that began an arm's label |
