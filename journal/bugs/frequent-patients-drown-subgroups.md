@@ -9,8 +9,8 @@
 | One denominator for both arms | 2.5 | 17 | 8.7 |
 | And each subgroup's own swing | 3.2 | 25 | 2.0 |
 
-Both stay, with a subgroup's swing held to the cohort's. That last form was not measured.
+Both stay, with a subgroup's swing held to the cohort's. On a second seed, that gives 2.5, 11 and 2.2.
 
 **What is left.** A subgroup's sums are centred on the cohort's mean, so where its own mean is far off, every row adds to a swing. It needs a centre of its own, and swings that leave out what both arms' predictions share.
 
-**Test.** It has none of its own. P39's expected failure shows the kind.
+**Test.** `test_nor_a_subgroup_whose_mean_is_far_from_the_cohorts`, an expected failure.

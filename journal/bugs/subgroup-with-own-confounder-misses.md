@@ -8,4 +8,4 @@ The script passes, but at -0.43 and -0.42, which is still over two standard erro
 **The contrast with a seldom treated rest** averaged 0.24 for 0, and covered 10 of 16 (`contrast_with_rarely_treated_rest_misses`). By reading, the correction falls short because each patient's part in it is limited.
 The bias stays, and the interval allows for a quarter of the correction. That share is a judgement: the whole of it gave intervals of ±3. The rest needs sums of its own.
 
-**Test.** `test_a_covariate_may_confound_only_inside_it`. The contrast has only its script.
+**Tests.** `test_a_covariate_may_confound_only_inside_it`, `test_its_contrast_with_a_seldom_treated_rest_is_covered`.

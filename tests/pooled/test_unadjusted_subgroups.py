@@ -63,6 +63,17 @@ def test_a_covariate_may_confound_only_inside_it():
     assert errors(Hospitals({"only": site}).run(study).estimate.subgroups["weak"], -1) < 3
 
 
+def test_its_contrast_with_a_seldom_treated_rest_is_covered():
+    found = []
+    for rng in map(np.random.default_rng, range(12)):
+        age, ckd = rng.normal(size=6000), rng.random(6000) < 0.1
+        treated = rng.random(6000) < expit(age / 2 - 3 * ckd)
+        site = {"age": age, "ckd": ckd, "treated": treated, "stay": age + 3 * ckd + rng.normal(size=6000)}
+        estimate = Hospitals({"only": site}).run(STUDY | {"subgroups": {"sound": "ckd = 0"}}).estimate
+        found += [errors(each.difference, 0) for each in estimate.contrasts]  # none, if too few are treated
+    assert len(found) >= 8 and sorted(found)[-2] < 1.96
+
+
 def test_a_profile_that_gives_its_column_is_covered():
     finished = studied([6000] * 2, 1.5, modifiers=["age"])
     outside, inside = finished.predict(MemoryTable.of({"age": [0.0, 0.0], "icu": [0.0, 1.0]}))

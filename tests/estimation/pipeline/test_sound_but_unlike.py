@@ -99,6 +99,18 @@ def test_a_practices_own_covariates_do_not_destroy_overlap():
     assert width(adjusted.effect) < 2 * width(estimated(sites, cluster="practice").effect)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="P39: a subgroup's sums are centred on the cohort's mean")
+def test_nor_a_subgroup_whose_mean_is_far_from_the_cohorts():
+    random = np.random.default_rng(0)
+    site = admissions(random, random.zipf(2.5, 30_000).clip(max=150), random.normal(65, 12, 30_000))
+    site["y"] = site["age"] + random.normal(0, 6, len(site["age"]))
+    noisy, exact = (
+        estimated([site], limits, outcome_type="continuous", subgroups={"old": "age > 70"}).subgroups["old"]
+        for limits in (None, Limits(mu=math.inf))
+    )
+    assert width(noisy) < 4 * width(exact)
+
+
 def test_a_practices_grade_serves_as_well_in_numbers_as_in_words():
     random = np.random.default_rng(0)
     practice, grade = random.integers(300, size=30_000), random.integers(3, size=300)
