@@ -1,3 +1,5 @@
+import gc
+
 import pytest
 
 _EXPECTED_FAILURES = pytest.StashKey[set]()
@@ -8,6 +10,11 @@ def pytest_collection_modifyitems(config, items):
     config.stash[_EXPECTED_FAILURES] = {
         each.originalname for each in items if each.get_closest_marker("xfail")
     }
+
+
+def pytest_collection_finish():
+    """Clients and relays run in this process, and would stand still while the collector walked every test."""
+    gc.freeze()
 
 
 @pytest.fixture
