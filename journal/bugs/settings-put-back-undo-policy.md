@@ -13,3 +13,5 @@ The tester's other scripts showed it before it landed. `test_a_file_that_needs_n
 
 **A second kept the last time, and not the latest.** A tester's `policy_put_back_still_undoes` got past it in three ways, and `future_dated_policy_reverts_edit` had it undo a true edit.
 The book now keeps the latest time that is not in the future: `test_a_file_is_put_back_if_it_is_older_than_any_that_was_seen_unless_that_was_dated_ahead`.
+
+**A third lost bars too,** and all three gave way to [another design](../policy-in-force.md).

@@ -4,6 +4,6 @@
 
 **The cause.** A standby took over for any trouble, and for nothing else. But a policy with a mistake may be a restriction, and a machine of an older release reports no trouble.
 
-**The fix.** It takes over from an outdated machine, and not from one whose policy has a mistake. It still does if that machine is stopped (`policy_typo_and_restart_hands_over`, an expected failure). To silence the site for any machine's mistake would go against `test_an_unable_standby_hides_no_sound_machine_until_that_is_offline`, and was not built.
+**The fix.** It takes over from an outdated machine, and not from one whose policy has a mistake. It still did if that machine was stopped, until [a mistake became an entry of the log](policy-typo-and-restart-hands-over.md).
 
 **Tests:** two rows of `test_a_standby_takes_over_only_from_a_machine_that_cannot_work`.

@@ -6,7 +6,6 @@ from contextlib import suppress
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.ledger import Unavailable
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
-from fedeffect.wire.site_api import Poll
 from tests.coordinator.scheduling.test_changing_sites import statuses
 from tests.coordinator.test_presence import poll, started
 from tests.coordinator.test_sealed_rounds import SOME, SomeSeal, StopgapSite, start, version
@@ -69,15 +68,3 @@ def test_a_study_with_no_rule_ends_though_the_large_hospitals_never_accept_the_c
         study = await net.analyst.submit("key")
         await asyncio.sleep(30)
         assert (await net.analyst.status(study)).state != "pending"
-
-
-@known("policy_typo_and_restart_hands_over: a mistake holds back only the machine that has it")
-def test_a_site_gets_no_task_while_a_machine_that_has_lost_the_lease_has_a_mistyped_policy(simulated):
-    @simulated
-    async def _(net):
-        await start(net)
-        (site := net.sites["s1"]).stop()
-        await net.analyst.submit("key")
-        await asyncio.sleep(30)
-        await site.work(Poll(node="main.2", trouble="policy", stands_by=True))
-        assert not (await site.work(Poll(node="standby.1"))).tasks

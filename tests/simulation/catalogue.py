@@ -28,6 +28,7 @@ SCENARIOS = {
     "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),
     "changing-studies": (study_scenario.changing_studies, (5,)),
     "decisions": (decision_scenario.decisions, (1, 1, 3)),
+    "policies": (decision_scenario.policies, (1,)),
     "sealed": (sealed_scenario.sealed_studies, (1, 3, 3, 3, 3, 5)),
     "revised": (sealed_scenario.revised_studies, (1, 3, 3, 5)),
     "changing-sealed": (sealed_scenario.changing_sealed_studies, (5,)),

@@ -6,16 +6,17 @@ never read a log.
 
 import asyncio
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.identity import pki
-from fedeffect.site.access.policy import ColumnRules, Policy
+from fedeffect.site.access.policy import ColumnRules, Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.decisions.machine import Machine
+from fedeffect.site.decisions.policies import Policies, PolicyFile
 from fedeffect.wire import api, site_api
 from tests.coordinator.toy import COLUMNS, Caller, HomeInMemory, install
 from tests.simulation.loop import now
@@ -24,6 +25,7 @@ from tests.simulation.restore_scenario import relabelled, restart
 SITE, SENSITIVE = "county", ("hiv", "ward", "postcode")
 SEAL = Seal(b"the hospital's secret")
 STUDIES = ("s1", "s2", "s3")
+MISTAKE = "mistake"
 PATIENCE_S = 4
 
 
@@ -34,6 +36,8 @@ def signer(name=SITE, root_key=pki.new_key()):  # noqa: B008 (all are of one net
 
 
 SIGNER = signer()
+POLICIES = Policies(SIGNER, SEAL)
+HOUR_NS = 3600 * 10**9
 
 
 def policy_denying(columns):
@@ -47,15 +51,17 @@ def denied_by(policy):
 @dataclass(frozen=True)
 class Disk:
     book: Book = field(default_factory=Book)
-    policy: Policy = field(default_factory=lambda: policy_denying(()))
-    saved_at: int = 0
+    file: PolicyFile = field(default_factory=lambda: PolicyFile(policy_denying(()), 0, 0))
+    is_mistyped: bool = False
+    seen: tuple = ()
+    """For the checkers: the versions of the file that a node has read here."""
     unsent: tuple = ()
     """For the checkers: the restrictions that this disk holds, and no exchange of its own has carried."""
 
 
 @dataclass
 class Restriction:
-    """A withdrawal, the denial of a column, or the rejection of a study."""
+    """A withdrawal, the denial of a column, the rejection of a study, or a mistake in a machine's policy."""
 
     of: str
     made_at: float
@@ -65,7 +71,7 @@ class Restriction:
 class History:
     def __init__(self, world):
         self.world, self.restrictions = world, []
-        self.lifted_at = dict.fromkeys((SITE, *SENSITIVE, *STUDIES), -1.0)
+        self.lifted_at = defaultdict(lambda: -1.0)
         """When a person last rejoined, or allowed each column."""
         self.answers, self.restored_at = [], -1.0
         """No machine can learn of an answer that a restore has lost."""
@@ -111,7 +117,7 @@ class HospitalMachine(Caller):
     def __init__(self, world, name, history):
         super().__init__(world, name)
         self.history, self.disk, self.is_cut_off = history, Disk(), False
-        self.machine, self._task = None, None
+        self.machine, self._task, self._looks = None, None, 0
 
     def start(self):
         if self._task is None:
@@ -151,8 +157,8 @@ class HospitalMachine(Caller):
         while True:
             try:
                 disk = self.disk
-                book = disk.book.enter_policy(SIGNER, SEAL, disk.policy, disk.saved_at)
-                self.disk = replace(disk, book=book)
+                book = self._look()
+                self.disk = replace(self.disk, book=book)
                 if machine.is_behind(book, now()):
                     await self.reconcile(machine, disk.unsent)
                 if terms != machine.terms:
@@ -162,17 +168,35 @@ class HospitalMachine(Caller):
                     await asyncio.sleep(2)
                     machine.lost_contact()
                     continue
-                if standing == "answering" and self.disk.book.policy == SEAL.fingerprint(self.disk.policy):
-                    book, policy = self.disk.book.cut_policy(SEAL, self.disk.policy)
-                    self.disk = replace(self.disk, book=book, policy=policy)
-                    with suppress(Denied):
-                        await self._answer(machine, policy, term_began_at)
+                if standing == "answering":
+                    with suppress(Denied, PolicyError):
+                        await self._answer(machine, self._settled_policy(), term_began_at)
                 poll = site_api.Poll(cursor=cursor, protocol=api.PROTOCOL, node=machine.node)
                 work = await self.ask(lambda sites, poll=poll: sites.poll(SITE, poll))
                 machine.polled(work, now())
                 cursor = work.cursor
             except TimeoutError:
                 machine.lost_contact()
+
+    def _look(self):
+        self._looks += 1
+        disk, nonce = self.disk, f"{self.name}-{self._looks}"
+        if disk.is_mistyped:
+            return POLICIES.enter_mistake(disk.book, nonce)
+        if disk.seen[-1:] != (disk.file,):
+            self.disk = replace(disk, seen=(*disk.seen, disk.file))
+        return POLICIES.enter(disk.book, disk.file, nonce)
+
+    def _settled_policy(self):
+        book, own = self.disk.book, self.disk.file.policy
+        if self.disk.is_mistyped or not POLICIES.has_entered(book, own):
+            raise PolicyError
+        self.disk = replace(self.disk, book=POLICIES.adopt(book, own))
+        return self.policy
+
+    @property
+    def policy(self):
+        return POLICIES.in_force(self.disk.book, self.disk.file.policy)
 
     async def _answer(self, machine, policy, term_began_at):
         """A registration stands for any answer, since the same check of the lease lets both in."""
@@ -210,17 +234,43 @@ class HospitalMachine(Caller):
             if is_current:
                 self.history.rejoined_at = began
 
-    def toggle(self, column):
-        denied, unsent = denied_by(self.disk.policy) ^ {column}, self.disk.unsent
-        if column in denied:
+    def toggle(self, column, dated_ahead=0):
+        denied = denied_by(self.disk.file.policy) ^ {column}
+        self.lift_all_but(denied)
+        self.place(policy_denying(denied), round(now() * 1e9) + dated_ahead)
+
+    def lift_all_but(self, denied):
+        """Changes that no node saw apart are one edit."""
+        for file in (*self.disk.seen[-1:], self.disk.file):
+            for column in denied_by(file.policy) - denied:
+                self.history.lifted_at[column] = now()
+
+    def place(self, policy, written_at):
+        """Whatever a file newly denies is a restriction, however it came, once a node has read it."""
+        unread = {*SENSITIVE}.difference(*(denied_by(file.policy) for file in self.disk.seen[-1:]))
+        unsent = tuple(each for each in self.disk.unsent if each.of not in unread - denied_by(policy))
+        for column in sorted(denied_by(policy) - denied_by(self.disk.file.policy)):
             self.history.restrictions.append(made := Restriction(column, now()))
             unsent = *unsent, made
-        else:
-            self.history.lifted_at[column] = now()
-        if SEAL.fingerprint(policy_denying(denied)) == self.disk.book.policy:  # the edits have cancelled out
+        if POLICIES.has_entered(self.disk.book, policy):  # the edits have cancelled out
             unsent = tuple(each for each in unsent if each.of not in SENSITIVE)
-        saved_at = round(now() * 1e9)
-        self.disk = replace(self.disk, policy=policy_denying(denied), saved_at=saved_at, unsent=unsent)
+        self.disk = replace(self.disk, file=PolicyFile(policy, written_at, round(now() * 1e9)), unsent=unsent)
+
+    def mistype_or_mend(self):
+        unsent = tuple(each for each in self.disk.unsent if each.of != MISTAKE)
+        if self.disk.is_mistyped:
+            self.history.lifted_at[MISTAKE] = now()
+        else:
+            self.history.restrictions.append(made := Restriction(MISTAKE, now()))
+            unsent = *unsent, made
+        self.disk = replace(self.disk, is_mistyped=not self.disk.is_mistyped, unsent=unsent)
+
+    async def accept(self):
+        with suppress(TimeoutError):
+            await self.reconcile(Machine("", self.name))
+        for lifted in {MISTAKE, *SENSITIVE} - denied_by(self.disk.file.policy):
+            self.history.lifted_at[lifted] = now()
+        self.disk = replace(self.disk, book=POLICIES.accept(self.disk.book, self.disk.file, self._nonce()))
 
     def _nonce(self):
         return str(self.world.random.getrandbits(64))
@@ -254,6 +304,7 @@ class Bystander(Caller):
 class Events:
     """Each schedule draws its own mix, so that rare kinds are not always drowned by the rest."""
 
+    ALWAYS = "start", "restore"
     KINDS = (
         "withdraw",
         "rejoin",
@@ -274,7 +325,7 @@ class Events:
         self.operator, self.bystander = Caller(world, "operator"), Bystander(world)
 
     async def run(self, count):
-        mix = ["start", "restore", *self.random.sample(self.KINDS, self.random.randint(4, 8))]
+        mix = [*self.ALWAYS, *self.random.sample(self.KINDS, self.random.randint(4, 8))]
         for _ in range(count):
             machine = self.random.choice(self.machines)
             self.disks.append(machine.disk)
@@ -356,7 +407,70 @@ class Events:
             await asyncio.sleep(0.1)
 
 
-async def decisions(world):
+class PolicyEvents(Events):
+    """Policy files are edited, mistyped, dated wrongly, and put back with or without their dates."""
+
+    ALWAYS = "start", "edit", "put_back"
+    KINDS = "misdate", "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_book", "cut_off", "wait"
+
+    async def put_back(self, machine):
+        """Any machine's file, perhaps from an archive that keeps only whole seconds.
+
+        It is an edit if it was made since this machine's own file, or has new words and no true date.
+        """
+        file, unit = self.random.choice(self.disks).file, self.random.choice([1, 10**9])
+        seen = machine.disk.seen
+        if file.written_at > file.arrived_at:
+            is_edit = all(each.policy != file.policy for each in seen)
+        else:
+            own = (each for each in seen if each.written_at == seen[-1].written_at)
+            is_edit = any(file.written_at >= each.arrived_at for each in own)
+        if is_edit:
+            machine.lift_all_but(denied_by(file.policy))
+        machine.place(file.policy, file.written_at // unit * unit)
+
+    async def misdate(self, machine):
+        machine.toggle(self.random.choice(SENSITIVE), self.random.choice([HOUR_NS, -HOUR_NS]))
+
+    async def mistype(self, machine):
+        machine.mistype_or_mend()
+
+    async def accept(self, machine):
+        if not machine.disk.is_mistyped:
+            await machine.accept()
+
+    async def copied_disk(self, machine):
+        """The files of a disk that its node had looked at, each with a new date."""
+        machine.stop()
+        seen = [disk for disk in self.disks if POLICIES.has_entered(disk.book, disk.file.policy)]
+        machine.disk = self.random.choice([Disk(), *seen])
+        machine.place(machine.disk.file.policy, round(now() * 1e9))
+        machine.start()
+
+    async def lost_book(self, machine):
+        machine.stop()
+        machine.disk = replace(machine.disk, book=Book(), seen=(), unsent=())
+        machine.start()
+
+
+async def mend_everywhere(machines):
+    """A mistake whose disk is gone needs a person's word."""
+    for machine in machines:
+        machine.is_cut_off = False
+        if machine.disk.is_mistyped:
+            machine.mistype_or_mend()
+        machine.start()
+    await asyncio.sleep(20)
+    tally = machines[0].world.tally
+    if tally["old_disk"] or tally["copied_disk"] or tally["lost_book"]:
+        await machines[0].accept()
+
+
+async def policies(world):
+    await decisions(world, PolicyEvents)
+
+
+async def decisions(world, kind=Events):
     install(world)
     world.boot_all()
     await world.all_serving(10)
@@ -364,10 +478,12 @@ async def decisions(world):
     history = History(world)
     machines = [HospitalMachine(world, f"m{number}", history) for number in range(3)]
     machines[0].start()
-    events = Events(world, machines, history)
+    events = kind(world, machines, history)
     while not events.bystander.era:
         await asyncio.sleep(0.01)
     await events.run(30)
+    if any(each.of == MISTAKE for each in history.restrictions):
+        await mend_everywhere(machines)
 
     async def answers_again():
         for machine in machines:

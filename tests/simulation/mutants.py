@@ -3,7 +3,7 @@
 import asyncio
 import json
 from contextlib import ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from unittest.mock import patch
 
 from fedeffect.coordinator.cluster.restores import Restores, _Restored
@@ -24,6 +24,7 @@ from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Signer
+from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire.decisions import names
 from tests.coordinator.toy import HomeInMemory
 from tests.simulation.machine import Files, Run
@@ -111,9 +112,8 @@ async def last_view(ledger_cache, sync=LedgerCache.sync):
     return ledger_cache._view
 
 
-def end_all_policies(book, *arguments, enter=Book.enter_policy):
-    entered = enter(replace(book, applied=names(book.log.standing("policy"))), *arguments)
-    return book if entered.entries == book.entries else entered
+def end_all_policies(_, book, *arguments):
+    return book, names(book.log.standing("policy"))
 
 
 def ignore_lease(service, site, _, check=DecisionService.check_lease):
@@ -153,8 +153,10 @@ MUTANTS = {
     "rejection-stays-local": Mutant(
         "decisions", "rejection holds", [(Book, "reject", lambda book, *_: book)]
     ),
-    "edit-ends-unseen-policies": Mutant(
-        "decisions", "denial holds", [(Book, "enter_policy", end_all_policies)]
+    "edit-ends-unseen-policies": Mutant("decisions", "denial holds", [(Policies, "_lift", end_all_policies)]),
+    "any-file-is-an-edit": Mutant("policies", "denial holds", [(Policies, "_is_edit", lambda *_: True)]),
+    "mistake-stays-local": Mutant(
+        "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, nonce: book)]
     ),
     "rejoining-ends-nothing": Mutant(
         "decisions", "rejoining holds", [(Signer, "is_hospitals", lambda *_: False)]

@@ -64,7 +64,7 @@ def test_a_backup_from_before_a_site_joined_keeps_the_denial_that_it_made_while_
         await show(main, standby.disk)
         standby.start()
         await asyncio.sleep(30)
-        assert history.answers[-1][0].startswith("standby") and denied_by(standby.disk.policy) == {"hiv"}
+        assert history.answers[-1][0].startswith("standby") and denied_by(standby.policy) == {"hiv"}
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -99,7 +99,7 @@ def test_a_policy_that_is_tightened_on_a_machine_with_no_log_binds_an_upgraded_s
         await main.ask(lambda sites: getattr(sites, call)(SITE, message))
         standby.start()
         await asyncio.sleep(15)
-        assert history.answers and denied_by(standby.disk.policy) == {"hiv"}
+        assert history.answers and denied_by(standby.policy) == {"hiv"}
 
     simulate(scenario, 0, sizes=(3,))
 

@@ -31,6 +31,11 @@ def test_a_hospitals_decisions_hold_through_standbys_old_disks_and_restores(seed
     assert run_schedule("decisions", seed)["answers"] > 0
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_hospitals_bars_hold_through_files_that_are_put_back_misdated_or_mistyped(seed):
+    assert run_schedule("policies", seed)["answers"] > 0
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("scenario", ["sealed", "changing-sealed"])
 def test_the_promises_hold_when_sums_are_sealed_and_keys_are_lost(scenario, seed):

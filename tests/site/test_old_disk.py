@@ -26,6 +26,10 @@ def is_withdrawn(home):
     return BookStore(SiteHome(home)).is_withdrawn()
 
 
+def bars_early(home):
+    return not BookStore(SiteHome(home)).policy().columns.roles("early")
+
+
 def exchange(home):
     """Returns once the running node and the network have reconciled their logs."""
     (site := SiteHome(home)).exchange_asked_file.touch()
@@ -156,7 +160,11 @@ def test_an_old_disk_does_not_allow_a_column_that_has_since_been_denied(network,
     later = [each for each in operator.release_log(home)[logged:] if each.kind == "registration"]
     assert not any(b'"early"' in operator.released_bytes(home, each.sha256) for each in later)
 
-    (home / "policy.toml").write_bytes((home / "policy.old.toml").read_bytes())
+    assert (home / "policy.toml").read_bytes() == (image / "policy.toml").read_bytes()
+    assert "site policy" in (home / "node.log").read_text()
+    assert "early" in fedeffect("site", "policy", "--home", home).stdout
+    assert "site policy" in operator.check_table(home)[0].message
+    assert "early" not in fedeffect("site", "policy", "--accept", "--home", home).stdout
     network.kill("county")
     network.restart("county")
     assert status(3) == "included"
@@ -178,7 +186,7 @@ def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(ne
     network.kill("county")
     away.rename(table)
     go_back_to(network, image)
-    eventually(lambda: "early" in (home / "policy.toml").read_text())
+    eventually(lambda: bars_early(home))
 
 
 def state_of_county(network):
@@ -228,7 +236,7 @@ def test_a_standby_with_a_secret_of_its_own_does_not_erase_the_kept_policy(netwo
         (standby / name).unlink()
     for each in (strict, standby, image):
         starts_from(each)
-    assert "early" in (home / "policy.toml").read_text()
+    assert bars_early(home)
 
 
 def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network, tmp_path):
@@ -240,15 +248,13 @@ def test_a_column_that_is_denied_while_the_site_is_removed_stays_denied(network,
     until_policy_is_kept(home)
     assert state_of_county(network) == "withdrawn"
     go_back_to(network, image)
-    eventually(lambda: "early" in (home / "policy.toml").read_text())
+    eventually(lambda: bars_early(home))
 
 
 def is_denied(network, tmp_path):
     study = write_study(tmp_path / "s.toml", seed=9, coverage={"min_patient_share": 0.5})
     sites = {site["site"]: site["status"] for site in network.json("submit", study, "--wait")["sites"]}
-    return (
-        sites["county"] == "declined" and "early" in (network.home_of("county") / "policy.toml").read_text()
-    )
+    return sites["county"] == "declined" and bars_early(network.home_of("county"))
 
 
 def withdraw_county(network):

@@ -55,6 +55,29 @@ def test_a_standby_answers_nothing_until_the_main_machine_has_gone(tmp_path):
         assert summaries() == {(first, True), (second, False)}
 
 
+def test_a_policy_that_is_mistyped_on_a_machine_without_the_lease_stops_the_one_that_has_it(tmp_path):
+    def state():
+        return next(site["state"] for site in network.json("status")["sites"] if site["site"] == "county")
+
+    def kinds():
+        return {entry.kind for entry in operator.release_log(standby)}
+
+    with Network(write_sites(tmp_path / "sites"), tmp_path / "home") as network:
+        home = network.home_of("county")
+        standby = shutil.copytree(home, tmp_path / "standby", ignore=shutil.ignore_patterns("data", "record"))
+        network.kill("county")
+        with running("site", standby):
+            eventually(lambda: "registration" in kinds())
+            (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = "early"')
+            network.restart("county")
+            eventually(lambda: state() == "stuck")
+            study = write_study(tmp_path / "s.toml", coverage={"min_patient_share": 0.5})
+            network.json("submit", study, "--wait")
+            assert not kinds() & {"summary", "refusal"}
+            (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+            eventually(lambda: state() == "online")
+
+
 async def test_nobody_is_asked_to_approve_a_study_whose_table_is_gone(tmp_path):
     async with Hospital(tmp_path) as site:
         site.home.policy_file.write_text('[columns]\nany = ["*"]\n[approval]\nhold = true')

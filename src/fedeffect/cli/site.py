@@ -46,6 +46,19 @@ def check(home: Path, as_json: bool) -> None:
 
 @site.command()
 @options.node_home
+@click.option("--accept", is_flag=True, help="Lift every restriction that this machine's policy.toml lacks.")
+def policy(home: Path, accept: bool) -> None:
+    """Print the policy in force: what policy.toml and the hospital's log of decisions both allow."""
+    if accept and not operator.accept_policy(home):
+        note(_NOT_TOLD)
+    in_force = operator.policy_in_force(home)
+    click.echo(tomli_w.dumps(msgspec.to_builtins(in_force)), nl=False)
+    if in_force != SiteHome(home).policy():
+        note("policy.toml allows more. Copy these restrictions into it, or lift them with --accept.")
+
+
+@site.command()
+@options.node_home
 @click.option("--study", metavar="ID", help="Only what left for this study.")
 @click.option(
     "--show", "sha256", metavar="SHA256", help="Write this message's exact bytes to standard output."

@@ -17,6 +17,8 @@ from fedeffect.identity.addresses import HomeError
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
+from fedeffect.site.decisions.policies import NARROWED
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables import repeats
@@ -35,16 +37,18 @@ def check_table(path: Path) -> list[Finding]:
     """Reads the source afresh into a scratch folder, so it is safe beside a running node."""
     home = SiteHome(path)
     try:
-        source, policy = home.source(), home.policy()
+        source, policy = home.source(), BookStore(home).coming_policy()
+        narrowed = [Finding("warning", None, NARROWED)] * (policy != home.policy())
         if home.secret_file.exists():
             home.pin_secret()
         with check_folder(home) as scratch:
             if is_omop(source):
                 from fedeffect.site.omop.check import check_omop  # which loads DuckDB
 
-                return check_omop(source, policy, scratch)
+                return [*narrowed, *check_omop(source, policy, scratch)]
             table = Snapshots(scratch, source, threads(policy.resources)).current()
-            return [*(Finding("note", None, note) for note in table.notes), *findings(table, policy)]
+            notes = (Finding("note", None, note) for note in table.notes)
+            return [*narrowed, *notes, *findings(table, policy)]
     except TableError as error:
         return [Finding("error", None, error.in_full)]
     except (HomeError, PolicyError) as error:

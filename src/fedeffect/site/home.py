@@ -18,7 +18,7 @@ from fedeffect.study.strict import read_settings
 from fedeffect.support.caching import cached_property
 from fedeffect.support.disk import sync_path
 
-_SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
+SAVING_S = 1.0  # by judgement, longer than an editor takes to save a file
 _LEAST_SECRET_BYTES = 16  # fewer could be guessed
 
 
@@ -146,7 +146,7 @@ class SiteHome(Home):
 
     def policy_is_fresh(self) -> bool:
         """Whether the policy file has just changed. One being saved reads as empty, and so denies all."""
-        return abs(time.time() - self.policy_file.stat().st_mtime) < _SAVING_S
+        return abs(time.time() - self.policy_file.stat().st_mtime) < SAVING_S
 
     def configure(self, source: Source, policy: Policy) -> None:
         write_toml(self.settings_file, SiteSettings(source))

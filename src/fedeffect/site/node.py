@@ -113,6 +113,7 @@ class SiteNode:
         self._dialler, self._catch_up = Dialler(home), LogCatchUp(gate, database)
         self._membership = Membership(home, events, self._exchange, self._note_standing)
         self._machine, self._is_withdrawn = self._membership.machine, self._membership.store.is_withdrawn
+        self._in_force = self._membership.store.policy
         watch = self._machine.watch
         self._dialler.on_turned_away = lambda by, among: watch.turned_away(by, among, time.time())
         self._membership.store.reject(*self._responder.approvals.rejected_here())
@@ -126,6 +127,7 @@ class SiteNode:
             self._link,
             events,
             self._is_withdrawn,
+            self._in_force,
             self._may_answer,
             self._declare,
         )
@@ -264,7 +266,7 @@ class SiteNode:
             return
         if self._told == (offer := (self._offer, self._policy)):
             return
-        if self._home.policy() != self._policy:  # the offer is made afresh
+        if self._in_force() != self._policy:  # the offer is made afresh
             self._must_tidy.set()
             return
         try:
@@ -286,7 +288,7 @@ class SiteNode:
 
     async def _declare(self) -> None:
         """Registers a table or a policy that has changed, before the first answer that rests on it."""
-        if self._responder.table_is_new or self._home.policy() != self._policy:
+        if self._responder.table_is_new or self._in_force() != self._policy:
             await self._worker.call(self._make_offer)
         await self._register()
 
@@ -347,7 +349,7 @@ class SiteNode:
     async def _look_for_decisions(self) -> None:
         if held := self._scheduler.in_state("held"):
             waiting = await asyncio.to_thread(self._responder.approvals.waiting)
-            before, self._approval = self._approval, self._home.policy().approval
+            before, self._approval = self._approval, self._in_force().approval
             for job in held:
                 if job.task.study not in waiting or self._approval != before:
                     job.state = "queued"
@@ -413,5 +415,5 @@ class SiteNode:
 
     def _make_offer(self) -> None:
         if not self._is_withdrawn():
-            policy = self._home.policy()
+            policy = self._in_force()
             self._policy, self._offer = policy, self._responder.registration(policy)

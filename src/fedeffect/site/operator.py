@@ -12,7 +12,7 @@ from typing import Any
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, HeldStudy
 from fedeffect.site.access.coordinators import Coordinators
-from fedeffect.site.access.policy import Policy, PolicyError
+from fedeffect.site.access.policy import Policy
 from fedeffect.site.check import check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -40,11 +40,13 @@ __all__ = [
     "NodeSilent",
     "NotFound",
     "accept_coordinators",
+    "accept_policy",
     "approve",
     "check_table",
     "held_studies",
     "in_words",
     "is_unheard_of",
+    "policy_in_force",
     "reject",
     "rejoin",
     "release_log",
@@ -154,6 +156,17 @@ def accept_coordinators(home: Path, committee: Committee, names: Collection[str]
     return _decide_in_step(site, lambda: Coordinators(site).accept(committee, names))
 
 
+def policy_in_force(home: Path) -> Policy:
+    """As far as this machine knows the log."""
+    return BookStore(_site(home)).coming_policy()
+
+
+def accept_policy(home: Path) -> bool:
+    """Lifts every restriction that this machine's file lacks. Returns whether the network has been told."""
+    site = _site(home)
+    return _decide_in_step(site, BookStore(site).accept_policy)
+
+
 def withdraw(home: Path) -> bool:
     """Stop answering, delete the copies of the table, and tell the network. What was released stays released.
 
@@ -196,8 +209,7 @@ def withdraw(home: Path) -> bool:
 def rejoin(home: Path) -> bool:
     """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told."""
     site = _site(home)
-    with suppress(PolicyError):  # an edit that no node has seen must bind whichever machine answers
-        BookStore(site).enter_policy()
+    BookStore(site).enter_policy()  # an edit that no node has seen must bind whichever machine answers
     return _decide_in_step(site, BookStore(site).rejoin)
 
 

@@ -32,8 +32,9 @@ Kind = Literal[
     "era",
 ]
 """A hospital makes the first four. A `seating` holds the coordinators that it seals its sums to. A `policy`
-with no key, named `rejection/STUDY`, rejects that study for good. A `removal` is an operator's. A `return`
-only ends other entries: a removal, as the site registers, or what was ended under an earlier authority.
+with no key, named `rejection/STUDY`, rejects that study for good. One named `mistake/...` says that a machine
+cannot read its policy. A `removal` is an operator's. A `return` only ends other entries: a mistake, once it
+is mended; a removal, as the site registers; or what was ended under an earlier authority.
 A `doubt` says that entries may have been lost. It stands until a rejoining, or, if a restore raised it, until
 the `return` by which the coordinators say that none was.
 The last two are the coordinators' notes of where a log has been, and are kept beside it.

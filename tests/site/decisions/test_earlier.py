@@ -95,8 +95,7 @@ def test_the_later_of_the_disks_policy_and_the_ledgers_holds(home, on_disk, deni
         (home.path / "policy.seen").write_bytes(msgspec.msgpack.encode(seen))
     (store := BookStore(home)).enter_policy()
     store.learn(from_ledger({"policies": [sealed(home, 2, "ward")]}))
-    store.cut_policy()
-    assert denied_by(home.policy()) == denied
+    assert denied_by(store.policy()) == denied
 
 
 def test_a_damaged_log_keeps_the_site_silent_until_a_person_confirms(home):

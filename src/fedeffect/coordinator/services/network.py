@@ -34,7 +34,7 @@ TROUBLES: dict[api.Trouble | None, str] = {
     "disk_full": "Its disk is full.",
     "disk": "It cannot use its disk. Its own log says why.",
     "machine": "Its machine keeps failing a task, as when it is out of threads. Its own log says where.",
-    "policy": "Its policy file has a mistake. `fedeffect site check` at the hospital says where.",
+    "policy": "Its policy file has a mistake. `fedeffect site check` on each of its machines says where.",
     "unconfirmed": "A restore may have lost one of its decisions. If this lasts, the hospital must run "
     "`fedeffect site rejoin`.",
 }

@@ -180,6 +180,9 @@ class Policy(_Section, frozen=True):
     def _denies_columns(self) -> bool:
         return not {*self.columns.never} <= {IDENTIFIER}
 
+    def is_within(self, other: "Policy") -> bool:
+        return self.within(other) == self
+
     def within(self, other: "Policy") -> "Policy":
         """This policy, less all that the other does not allow."""
         mine, theirs = self.omop_access(), other.omop_access()

@@ -4,14 +4,12 @@ An entry ends only what its machine knew when a person decided. So a decision th
 that an old disk has forgotten, is never undone by one who had not seen it.
 """
 
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import msgspec
 
-from fedeffect.site.access.policy import Policy
-from fedeffect.site.decisions.keys import Seal, Signer
+from fedeffect.site.decisions.keys import Signer
 from fedeffect.support.caching import cached_property
 from fedeffect.wire.decisions import Decision, Exchanged, Log, names, place_of, rejection
 
@@ -22,9 +20,11 @@ class Book:
     unproved: tuple[str, ...] = ()
     """The ids of the entries that came without the hospital's signature."""
     policy: str = ""
-    """The fingerprint of the policy file, as it was when last entered or cut."""
+    """The fingerprint of the policy file, as it was when last entered."""
     applied: tuple[str, ...] = ()
-    """The names of the policies that the file has been kept within. A change to it replaces just these."""
+    """The names of the policies that an edit of the file may change, and of any mistake that it has."""
+    looser: tuple[tuple[str, bytes], ...] = ()
+    """Each of those names, with each version of the file that allowed more than that policy does."""
     answering: str = ""
     """The place of the machine that had the lease, as of the last exchange."""
     place: str = ""
@@ -34,8 +34,9 @@ class Book:
     withdrawal that the network never heard of."""
     root: str = ""
     """The authority's certificate, against which the entries were last checked."""
-    saved_at: int = 0
-    """The latest time that the policy file has had, but for any in the future."""
+    written_at: int = 0
+    arrived_at: int = 0
+    """These two are those of the `PolicyFile` that was last seen."""
 
     @cached_property
     def log(self) -> Log:
@@ -109,41 +110,3 @@ class Book:
         if stays_out and node and answering == place_of(node):
             book, stays_out = book.withdraw(signer, book.log.digest), False
         return replace(book, stays_out=stays_out, answering=answering, place=place_of(node) or self.place)
-
-    def enter_policy(
-        self, signer: Signer, seal: Seal, policy: Policy, saved_at: int, now: float = math.inf
-    ) -> "Book":
-        """Enters the policy file, if it has changed. Copies of one file give entries of one name.
-
-        A file that is older than one seen before has been put back, and not edited, so it ends nothing.
-        """
-        newest = max(time for time in (0, self.saved_at, saved_at) if time <= now)
-        if self.policy == seal.fingerprint(policy):
-            return self if newest == self.saved_at else replace(self, saved_at=newest)
-        replaced = () if 0 < saved_at < newest else self.applied
-        ends = tuple(name for name in replaced if name.startswith(f"policy/{seal.key}/"))
-        name = f"policy/{seal.key}/{seal.fingerprint(policy, saved_at, ends)}"
-        entry = Decision(
-            kind="policy",
-            name=name,
-            number=self.log.next_number,
-            ends=ends,
-            key=seal.key,
-            content=seal.sealed(policy, name),
-        )
-        entered = self.learn(signer, [signer.signed(entry)])
-        return replace(entered, policy=seal.fingerprint(policy), applied=(name,), saved_at=newest)
-
-    def unapplied(self, seal: Seal) -> list[Decision]:
-        standing = self.log.standing("policy")
-        return [entry for entry in standing if entry.key == seal.key and entry.name not in self.applied]
-
-    def cut_policy(self, seal: Seal, policy: Policy) -> tuple["Book", Policy]:
-        """The entered policy, less whatever a standing one denies."""
-        if not self.unapplied(seal):
-            return self, policy
-        standing = [entry for entry in self.log.standing("policy") if entry.key == seal.key]
-        for other in filter(None, map(seal.opened, standing)):
-            if (kept := policy.within(other)) != policy:  # an equal one may have another fingerprint
-                policy = kept
-        return replace(self, policy=seal.fingerprint(policy), applied=names(standing)), policy

@@ -51,11 +51,11 @@ class Seal:
         return hmac.digest(self.secret, b"policy's key", "sha256")[:8].hex()
 
     def fingerprint(self, policy: Policy, *context: object) -> str:
-        said = msgspec.msgpack.encode((_shared(policy), context))
+        said = msgspec.msgpack.encode((shared(policy), context))
         return hmac.digest(self.secret, b"policy's fingerprint" + said, "sha256")[:12].hex()
 
     def sealed(self, policy: Policy, name: str) -> bytes:
-        packed = zlib.compress(msgspec.msgpack.encode(_Sealed(_shared(policy))))  # JSON has no infinity
+        packed = zlib.compress(msgspec.msgpack.encode(_Sealed(shared(policy))))  # JSON has no infinity
         return self._cipher().encrypt(packed + bytes(-len(packed) % _PADDED_TO), _bound_to(name))
 
     def opened(self, entry: Decision) -> Policy | None:
@@ -74,6 +74,6 @@ def _bound_to(name: str) -> list[bytes]:
     return [name.rpartition("/")[2].encode()]
 
 
-def _shared(policy: Policy) -> Policy:
+def shared(policy: Policy) -> Policy:
     """Resources are each machine's own affair."""
     return replace(policy, resources=Resources())

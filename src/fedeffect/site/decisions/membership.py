@@ -11,6 +11,7 @@ from contextlib import suppress
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine, Standing
+from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
@@ -44,6 +45,8 @@ class Membership:
         self._home, self._events, self._send, self._changed = home, events, send, changed
         self._turn = asyncio.Lock()
         self._book = self.store.read()
+        self._compared: tuple[Book, Standing] | None = None
+        self._policies: tuple[Policy, Policy] | None = None
 
     @property
     def standing(self) -> Standing:
@@ -73,15 +76,20 @@ class Membership:
             await reconcile(self.store, self.machine, self._send)
             self._book = self.store.read()
             self._home.exchange_begun_file.unlink(missing_ok=True)
-        if self.standing == "answering" and self.store.has_unapplied(self._book):
-            with suppress(PolicyError):
-                if await asyncio.to_thread(self.store.cut_policy):
-                    self._events.log("policy_restored", file=str(self._home.policy_file))
+        with suppress(PolicyError):
+            if self._compared != (state := (self._book, self.standing)):
+                await asyncio.to_thread(self._compare_policies)
+                self._compared = state
+
+    def _compare_policies(self) -> None:
+        if self.standing == "answering":
+            self.store.adopt_policies()
+        own, in_force = self._home.policy(), self.store.coming_policy()
+        if own != in_force and (own, in_force) != self._policies:
+            self._events.log("policy_restored", file=str(self._home.policy_file), cause=NARROWED)
+        self._policies = own, in_force
 
     def _look(self) -> Book:
         with suppress(FileNotFoundError):
             self._home.exchange_asked_file.replace(self._home.exchange_begun_file)
-        try:
-            return self.store.enter_policy()
-        except PolicyError:  # which keeps the site from answering, but not from withdrawing
-            return self.store.carry_over()
+        return self.store.enter_policy()

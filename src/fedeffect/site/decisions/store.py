@@ -12,12 +12,15 @@ import msgspec
 
 from fedeffect.exact.message import sha256
 from fedeffect.identity.home import read_certificate, read_key, write_file
-from fedeffect.site.access.policy import Policy, write_policy
+from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions import earlier
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
-from fedeffect.site.home import SiteHome
+from fedeffect.site.decisions.policies import Policies, PolicyFile
+from fedeffect.site.home import SAVING_S, SiteHome
 from fedeffect.wire.decisions import Decision, Exchanged
+
+_COPYING_S = 0.05  # by judgement, longer than a copy takes to get its date once it is written
 
 
 def _decoded(content: bytes) -> Book:
@@ -32,6 +35,7 @@ class BookStore:
     def __init__(self, home: SiteHome) -> None:
         self._home = home
         self._last: tuple[bytes, Book] | None = None
+        self._in_force: tuple[Book, Policy, Policy] | None = None
         self._known_signer: tuple[list[bytes], Signer] | None = None
 
     @property
@@ -97,39 +101,51 @@ class BookStore:
         return self._change(lambda book: book)
 
     def enter_policy(self) -> Book:
-        """A file that is being saved reads as empty for a moment, which is no decision."""
+        return self._change(self._with_file)
 
-        def enter(book: Book) -> Book:
-            policy = self._home.policy()
-            if policy == Policy() and self._home.policy_is_fresh():
-                return book
-            return book.enter_policy(
-                self._signer, self._seal(), policy, self._home.policy_saved_at(), time.time_ns()
-            )
+    def accept_policy(self) -> None:
+        self._change(lambda book: self._policies.accept(book, self._policy_file(), secrets.token_hex(8)))
 
-        return self._change(enter)
+    def adopt_policies(self) -> None:
+        self._change(lambda book: self._policies.adopt(book, self._home.policy()))
 
-    def cut_policy(self) -> bool:
-        """Returns whether the policy file had to be made stricter."""
-        with self._turn():
-            book, own = self.read(), self._home.policy()
-            if book.policy != self._seal().fingerprint(own):
-                return False
-            later, kept = book.cut_policy(self._seal(), own)
-            if kept != own:
-                write_file(old := self._home.path / "policy.old.toml", self._home.policy_file.read_bytes())
-                write_policy(self._home.policy_file, kept)
-                old.touch()  # so that a person who moves it back is heeded
-            if later != book:
-                self._write(later)
-            return kept != own
+    def policy(self) -> Policy:
+        """The policy in force."""
+        book, own = self.read(), self._home.policy()
+        if (last := self._in_force) is None or last[0] is not book or last[1] != own:
+            last = self._in_force = book, own, self._policies.in_force(book, own)
+        return last[2]
+
+    def coming_policy(self) -> Policy:
+        """The policy that will be in force once a node has seen the file."""
+        own, book = self._home.policy(), self.read()
+        return self._policies.in_force(self._with_file(book), own) if book.entries else own
 
     def has_settled(self, book: Book, policy: Policy) -> bool:
-        """Whether this policy is in the log, and within all that stand there."""
-        return book.policy == self._seal().fingerprint(policy) and not self.has_unapplied(book)
+        """Whether this policy is in force, and the book has the file."""
+        return book.policy == self._seal().fingerprint(self._home.policy()) and policy == self.policy()
 
-    def has_unapplied(self, book: Book) -> bool:
-        return bool(book.unapplied(self._seal()))
+    def _with_file(self, book: Book) -> Book:
+        """A file that is being saved or copied is no decision, so a change counts once it has lain still."""
+        file, nonce = self._readable_file(), secrets.token_hex(8)
+        later = self._policies.enter(book, file, nonce) if file else self._policies.enter_mistake(book, nonce)
+        if later is book:
+            return book
+        time.sleep(_COPYING_S if file and file.policy != Policy() else SAVING_S)
+        return later if file == self._readable_file() else book
+
+    def _readable_file(self) -> PolicyFile | None:
+        with suppress(PolicyError, FileNotFoundError):
+            return self._policy_file()
+        return None
+
+    def _policy_file(self) -> PolicyFile:
+        policy, state = self._home.policy(), self._home.policy_file.stat()
+        return PolicyFile(policy, state.st_mtime_ns, state.st_ctime_ns)
+
+    @property
+    def _policies(self) -> Policies:
+        return Policies(self._signer, self._seal())
 
     def _seal(self) -> Seal:
         return Seal(self._home.pin_secret())

@@ -100,7 +100,7 @@ class Link:
         return await asyncio.to_thread(self._lease_to_tell, envelope) if envelope.policy else None
 
     def _lease_to_tell(self, envelope: Envelope) -> str:
-        policy = self._home.policy()
+        policy = self._membership.store.policy()
         if not self._gate.still_allows(envelope, policy):
             raise Recalled("recalled: the policy changed, or the study was rejected")
         if (lease := self._membership.lease_for(policy)) is None:

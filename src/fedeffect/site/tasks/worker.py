@@ -62,6 +62,7 @@ class Worker:
     link: Link
     events: Events
     is_withdrawn: Callable[[], bool]
+    policy: Callable[[], Policy]
     may_answer: asyncio.Event
     """No task starts while this is clear."""
     declare: Callable[[], Awaitable[None]]
@@ -191,7 +192,7 @@ class Worker:
     def _compute(self, job: Job, request: bytes, committee: Committee, watch: "_Watch") -> Envelope:
         if self.is_withdrawn():  # or the table would be copied again
             raise Abandoned
-        policy = self.home.policy()
+        policy = self.policy()
         watch.resources = resources = policy.resources
         if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
             self.responder.free_memory()
@@ -210,7 +211,7 @@ class Worker:
                 memory.give_back()
         if not watch.wanted():
             raise Abandoned
-        latest = self.home.policy()
+        latest = self.policy()
         if latest != policy or (isinstance(answer, ProposedRefusal) and self.home.policy_is_fresh()):
             raise Abandoned
         if isinstance(answer, ProposedSummary):
@@ -296,7 +297,7 @@ class Worker:
             # The same bytes would be refused again, and a strict study would wait for this site for ever.
             reason = "The coordinators refused the site's summary; its own log says why."
             refusal = ProposedRefusal(job.task, job.task.pin, "declined", reason)
-            await self.link.send(await asyncio.to_thread(self.gate.release, refusal, self.home.policy()))
+            await self.link.send(await asyncio.to_thread(self.gate.release, refusal, self.policy()))
             return str(error)
 
 

@@ -1,0 +1,173 @@
+"""What real policy files do to the policy in force, on their own machine and on a standby."""
+
+import os
+import random
+import shutil
+import time
+
+import pytest
+
+from fedeffect.identity.addresses import Network, Replica
+from fedeffect.identity.authority import Authority
+from fedeffect.identity.pki import Identity
+from fedeffect.site.access.lifting import lifted
+from fedeffect.site.access.policy import Approval, ColumnRules, OmopRules, Policy, PolicyError, Release
+from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.home import SiteHome
+from fedeffect.wire.decisions import Exchanged
+from tests.simulation.decision_scenario import denied_by
+
+TYPO = '[columns]\nany = ["*"]\nnever = "hiv"\n'
+
+
+def barring(*columns):
+    return f'[columns]\nany = ["*"]\nnever = {list(columns)}\n'
+
+
+class Machine:
+    def __init__(self, authority, path):
+        self.home = SiteHome(authority.enrol(path, Identity("site", "county")).path)
+        self.home.secret_file.write_bytes(b"the secret of both machines")
+        self.store, self.file = BookStore(self.home), self.home.policy_file
+
+    def saves(self, text, hours_ahead=0):
+        self.file.write_text(text)
+        if hours_ahead:
+            os.utime(self.file, (time.time() + 3600 * hours_ahead,) * 2)
+        self.store.enter_policy()
+
+    def copy(self, name="saved"):
+        return shutil.copy2(self.file, self.home.path / name)
+
+    def gets_back(self, copy):
+        shutil.copy2(copy, self.file)
+        self.store.enter_policy()
+
+    def answers_after(self, *others):
+        """The columns that it bars."""
+        for other in others:
+            self.store.learn(Exchanged(entries=other.store.read().entries))
+        self.store.adopt_policies()
+        return denied_by(self.store.policy())
+
+
+@pytest.fixture
+def machines(tmp_path):
+    authority = Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "one.example"),)))
+    return Machine(authority, tmp_path / "main"), Machine(authority, tmp_path / "standby")
+
+
+def test_a_stricter_file_binds_the_standby_each_time_that_it_is_put_back(machines):
+    main, standby = machines
+    main.saves(barring("hiv"))
+    strict = main.copy()
+    standby.saves(barring())
+    for _ in range(3):
+        main.saves(barring())
+        assert standby.answers_after(main) == set()
+        main.gets_back(strict)
+        assert standby.answers_after(main) == {"hiv"}
+
+
+def test_a_policy_file_that_is_a_link_stays_one_when_its_target_is_rolled_back(machines, tmp_path):
+    main, _ = machines
+    main.file.symlink_to(managed := tmp_path / "managed.toml")
+    main.saves(barring())
+    first = main.copy()
+    main.saves(barring("ward"))
+    main.gets_back(first)
+    assert main.answers_after() == {"ward"} and managed.read_text() == barring()
+    managed.write_text(barring("hiv"))
+    main.store.enter_policy()
+    assert main.answers_after() == {"ward", "hiv"}
+
+
+@pytest.mark.parametrize("bar_ahead", [-1, 0, 1])
+@pytest.mark.parametrize("first_ahead", [-2, 0, 2])
+def test_a_file_that_is_put_back_lifts_no_bar_however_either_is_dated(machines, first_ahead, bar_ahead):
+    main, _ = machines
+    main.saves(barring(), first_ahead)
+    first = main.copy()
+    main.saves(barring("hiv"), bar_ahead)
+    main.gets_back(first)
+    assert main.answers_after() == {"hiv"}
+    main.store.accept_policy()
+    assert main.answers_after() == set()
+
+
+@pytest.mark.parametrize("bar_ahead", [-1, 0, 1])
+def test_an_edit_back_to_the_earlier_words_lifts_the_bar(machines, bar_ahead):
+    main, _ = machines
+    main.saves(barring())
+    main.saves(barring("hiv"), bar_ahead)
+    main.saves(barring())
+    assert main.answers_after() == set()
+
+
+def test_a_new_policy_from_a_machine_whose_clock_is_ahead_lifts_a_bar(machines):
+    main, _ = machines
+    main.saves(barring("hiv"))
+    main.saves(barring(), hours_ahead=1)
+    assert main.answers_after() == set()
+
+
+def test_an_edit_lifts_the_bars_that_its_file_showed_and_leaves_the_rest_to_their_machine(machines):
+    main, standby = machines
+    standby.saves(barring("ward"))
+    main.saves(barring("ward", "hiv"))
+    assert standby.answers_after(main) == {"ward", "hiv"}
+    standby.saves(barring())
+    assert standby.answers_after() == {"hiv"}
+    main.store.learn(Exchanged(entries=standby.store.read().entries))
+    main.saves(barring())
+    assert standby.answers_after(main) == set()
+
+
+def test_closing_every_column_for_a_while_lifts_no_bar_that_the_file_lacked(machines):
+    main, standby = machines
+    standby.saves(barring())
+    main.saves(barring("hiv"))
+    standby.answers_after(main)
+    standby.saves(barring("*"))
+    standby.saves(barring())
+    assert standby.answers_after() == {"hiv"}
+
+
+@pytest.mark.parametrize("remedy", ["mend", "accept"])
+def test_a_mistyped_policy_stops_every_machine_until_it_is_mended_or_another_is_accepted(machines, remedy):
+    main, standby = machines
+    for each in machines:
+        each.saves(barring("ward"))
+    main.saves(TYPO)
+    for text in (barring("ward"), barring()):
+        standby.saves(text)
+        with pytest.raises(PolicyError, match="site policy --accept"):
+            standby.answers_after(main)
+    if remedy == "mend":
+        main.saves(barring("hiv"))
+    else:
+        standby.store.accept_policy()
+    assert standby.answers_after(main) == ({"hiv"} if remedy == "mend" else set())
+
+
+def any_policy(draw):
+    def some(*values):
+        return tuple(value for value in values if draw.random() < 0.4)
+
+    flag, size = lambda: draw.random() < 0.5, lambda: draw.choice([11, 20, 50])
+    return Policy(
+        Release(size(), size(), size(), flag(), flag()),
+        ColumnRules(any=some("*", "a"), cohort=some("*", "a", "b"), outcome=some("b"), never=some("b")),
+        Approval(flag(), some("ann", "bob"), size()),
+        omop=OmopRules(draw.choice([None, some("drug", "visit")]), some(1, 2)),
+    )
+
+
+def test_an_edit_lifts_all_of_a_policy_that_it_showed_and_nothing_that_it_did_not():
+    draw = random.Random(0)
+    for _ in range(500):
+        policy, edited = any_policy(draw), any_policy(draw)
+        remainder = lifted(policy, [policy], edited)
+        assert edited.is_within(remainder) or remainder.columns.never == policy.columns.never == ("b",)
+        unchanged = lifted(policy, [edited], edited)
+        assert unchanged.is_within(policy) and policy.is_within(unchanged)
