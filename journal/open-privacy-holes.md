@@ -18,9 +18,7 @@ K20's small sums are read only by subtracting totals with and without the site. 
 For K1, we measured whether a site could cap what a request's directions give one row. Honest directions gave a row up to 9 and 20 times the usual, in two studies with a rare flag.
 So a cap that spared them would hide nobody.
 
-T12 and K11 need 9.5% more noise, for membership to cost 1.4. On 30 draws of a binary study, that took the mean width from 0.2153 to 0.2175 at one site of 300 rows,
-and from 0.0485 to 0.0480, within chance, at five of 1,000. So it is affordable. It was not made, since it redraws the noise of every study and test, and needs a full run to itself.
-T12's second test needs counts whose noise grows with the study, which was not measured.
+T12 and K11 [are fixed](bugs/sealed-study-told-more.md). Had they been given 9.5% more noise, the mean width over 30 draws would have gone from 0.2153 to 0.2175 at one site of 300 rows.
 
 ## Not tried
 

@@ -20,7 +20,7 @@ from fedeffect.messages.cohort import dry_run_summary
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import history_balance, sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
-from fedeffect.messages.score.traits import cost_of_traits, traits_layout
+from fedeffect.messages.score.traits import MEMBERSHIP_COST, cost_of_traits
 from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
@@ -152,10 +152,7 @@ def _of_small_study(kinds: tuple[OutcomeType, ...], subgroups: int, has_modifier
 
 
 def _of_traits(rows: int) -> Cost:
-    layout = traits_layout(rows)
-    told = {part.name: 1 / np.square(floats(part.noise)) for part in layout.parts}
-    member = told["patients"][0] + told["fingerprint"][0] + 1 / np.square(floats(layout.count_noise))
-    return Cost(outcome=cost_of_traits(rows), member=float(member), whole=float(member))
+    return Cost(outcome=cost_of_traits(rows), member=MEMBERSHIP_COST, whole=MEMBERSHIP_COST)
 
 
 def _outcome_step(question: Question, plan: ScorePlan) -> float:

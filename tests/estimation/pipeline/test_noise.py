@@ -20,7 +20,7 @@ from fedeffect.messages.request import question_of
 from fedeffect.messages.score import sealed
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, known, rows_of, run, ward
+from tests.estimation.pipeline.wards import BINARY, rows_of, run, ward
 
 SURVIVAL = {"outcome": "died", "outcome_type": "survival", "follow_up": {"time": "followed", "horizon": 30}}
 KINDS = {"continuous": {}, "binary": BINARY, "survival": SURVIVAL}
@@ -111,12 +111,10 @@ def test_a_study_costs_about_mu_squared_at_a_small_site_and_far_less_at_a_large_
     assert large.outcome - PLANNING.outcome < (small.outcome - PLANNING.outcome) / 2
 
 
-@known("sealed, her membership costs 1.66, and it cost 1.35 in 0.4.0")
 def test_no_fact_costs_much_more_than_mu_squared_at_a_small_site():
     assert cost_of("binary", 300).member < 1.4
 
 
-@known("counts keep their noise of 3, so the share is 0.41, and it was 0.30 in 0.4.0")
 def test_an_outcome_costs_a_large_site_under_a_third_of_what_it_costs_a_small_one():
     assert cost_of("binary", 60_000).outcome < cost_of("binary", 300).outcome / 3
 

@@ -43,6 +43,12 @@ class Pooled:
         return None if found is None else found[0]
 
     @cached_property
+    def rows(self) -> Floats:
+        """In each arm."""
+        counted = self.part("rows 0.0")
+        return np.maximum(floats(self.plan.populations[0].rows) if counted is None else counted.values, 1.0)
+
+    @cached_property
     def means(self) -> Callable[[Measure], TwoArms | None]:
         """Each arm's adjusted mean, or its risk by the horizon."""
         return once_for_measure(self._means)
@@ -158,10 +164,9 @@ class Pooled:
         return Clusters(np.maximum(effective, 1.0), len(part.sites))
 
     def _inflation(self) -> float:
-        parts = added(self.batches, "freedom", "rows 0.0")
-        assert parts is not None  # they open before any other
-        freedom, rows = parts
-        spent = freedom.values[0] / (rows.values[0] + rows.values[1]) / self.plan.outcomes[0].recorded
+        freedom = self.part("freedom")
+        assert freedom is not None  # it opens before any other
+        spent = freedom.values[0] / (self.rows[0] + self.rows[1]) / self.plan.outcomes[0].recorded
         return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))
 
 

@@ -91,12 +91,9 @@ class Reading:
     def headline(self) -> Contrast | None:
         return self.contrast(self.totals.plan.headline)
 
-    @cached_property
+    @property
     def rows(self) -> Floats:
-        """In each arm."""
-        counted = self.totals.part("rows 0.0")
-        rows = np.array(self.totals.plan.populations[0].rows) if counted is None else counted.values
-        return np.maximum(rows, 1.0)
+        return self.totals.rows
 
     @cached_property
     def bias(self) -> float:

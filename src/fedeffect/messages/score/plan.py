@@ -378,9 +378,15 @@ class Measure:
         return self.is_risk and not self.is_restated and not self.plan.is_own
 
     @property
-    def event_noise(self) -> Floats:
+    def count_noise(self) -> Floats:
         """That on each arm's unweighted counts."""
         return np.full(2, COUNT_NOISE * self.plan.rows_hidden * math.sqrt(self._alike))
+
+    @property
+    def event_noise(self) -> Floats:
+        """That on each arm's count of events. It widens a large study's crude rates by 0.2%."""
+        sampling = self.what.spread * math.sqrt(self.patients.min() * self.plan.rows_each)
+        return np.maximum(self.count_noise, SAMPLING_SHARE / 3 * sampling)
 
     @cached_property
     def furthest(self) -> Floats:

@@ -56,9 +56,11 @@ them who were in it all the same. The part "unrecorded" does so for the chance o
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
 _OWN_COUNT_NOISE = 20.0  # patients: a site applies the floor to its exact counts, so nothing reads these
+_OWN_MIX_NOISE = 7.5
+"""In patients. The sealed sums describe them too: journal/noise-on-what-is-told-twice.md."""
 _TAIL_NOISE = 4.0
 _GRAM_NOISE = 2.0  # a usual patient's triangle of products has length 0.7
-_PROFILE_SHARE = 0.06
+_PROFILE_SHARE, _OWN_PROFILE_SHARE = 0.06, 0.25  # a site's own regression has far fewer features
 _FOR_CENSORING = 20.0  # the noise is the headline's once half of an arm is censored
 _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 """Of a term's sampling error. More would show imbalances that are not there."""
@@ -220,17 +222,17 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.is_restated:
         yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.noise.max() / 2))
         return
-    count = measure.event_noise
+    if plan.is_own:  # whose rows the site has stated already
+        return
+    count = measure.count_noise
     if subgroup is not None:
         yield part(f"tails {measure.name}", np.tile(2 * count, (len(TAILS) - 1, 1)), needs)
     if measure.outcome == 0:
         yield part(f"rows {measure.name}", count, needs)
     elif plan.rows_each > 1:  # the rows that lack it, which its count of patients cannot give
         yield part(f"absent {measure.name}", count, needs)
-    if plan.is_own:
-        return
     if measure.counts_events:
-        yield part(f"events {measure.name}", count, needs)
+        yield part(f"events {measure.name}", measure.event_noise, needs)
     if measure.borrows_course:
         yield part(f"unseen {measure.name}", DETAIL * measure.score_noise, needs)
         yield part(f"lateness {measure.name}", floats([2 * count, 3 * count]), needs)
@@ -294,8 +296,8 @@ def _profiles(plan: ScorePlan) -> Iterator[Part]:
         return
     count = COUNT_NOISE * plan.rows_hidden
     if plan.is_own:
-        yield part("mix", np.full(every, count))
-        yield part("gram", np.full(math.comb(plain + 1, 2), count / 2))
+        yield part("mix", np.full(every, _OWN_MIX_NOISE * plan.rows_hidden))
+        yield part("gram", np.full(math.comb(plain + 1, 2), count))
         yield part("pull", np.full(plain, profile_noise(plan)))  # less what the shared models expect
         return
     noise = profile_noise(plan)
@@ -317,6 +319,7 @@ def profile_noise(plan: ScorePlan) -> float:
     least *= plan.rows_hidden / plan.rows_each
     followed = min((arm[-1] for arm in plan.uncensored), default=1.0)
     share = min(_PROFILE_SHARE * (1 + _FOR_CENSORING * (1 - min(followed, 1.0))), 1 / DETAIL)
+    share = max(share, _OWN_PROFILE_SHARE * plan.is_own)
     return DETAIL * float(np.maximum(least, share * headline.noise).max())
 
 

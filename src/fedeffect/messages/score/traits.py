@@ -6,6 +6,7 @@ each patient, so it is the same only where the patients are. journal/sites-from-
 """
 
 import math
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -27,6 +28,9 @@ _LEADING_NOISE = 5.0
 """In patients, for a label along its own predictor, and for the fingerprint."""
 _NOISE = 15.0
 _USUAL_SPREAD = 0.5  # of a label times a direction
+_COMMON_SHARE = 0.5  # of the variance of the noise on the two counts of patients
+MEMBERSHIP_COST = (1 + 2 / (1 + _COMMON_SHARE)) / (_LEADING_NOISE * _LEADING_NOISE)
+"""The mu squared that the fingerprint and those counts tell of a patient's being in the cohort."""
 
 
 def traits_layout(rows: int) -> Layout:
@@ -51,11 +55,10 @@ def _with_noise(sampling: int) -> Layout:
         "expected outcomes": [noise],
         "fingerprint": np.full(BUCKETS, _LEADING_NOISE),
     }
-    return Layout(
-        tuple(part(name, each, needs=(0,)) for name, each in noises.items()),
-        counts=1,
-        count_noise=_LEADING_NOISE,
-    )
+    patients, *others = (part(name, each, needs=(0,)) for name, each in noises.items())
+    common = math.sqrt(_COMMON_SHARE) * _LEADING_NOISE
+    parts = replace(patients, common=common), *others
+    return Layout(parts, counts=1, count_noise=_LEADING_NOISE, count_common=common)
 
 
 def cost_of_traits(rows: int) -> float:
