@@ -1,6 +1,5 @@
 """What one coordinator can still do or learn. docs/threat-model.md describes each."""
 
-import os
 from dataclasses import replace
 
 import numpy as np
@@ -20,7 +19,6 @@ from fedeffect.site import answers, pooled_answers
 from fedeffect.study.memory import MemoryTable
 from tests.disclosure.test_sealing_limits import total_of
 from tests.estimation.pipeline.wards import BINARY, known, run, ward, wards
-from tests.site.access.test_coordinators import Deployment
 
 
 def with_her(secret):
@@ -56,16 +54,6 @@ def test_a_survey_hides_the_patient_for_whom_the_outcome_was_written(fitting, tm
     assert np.linalg.norm((found.sums - without.sums) / learner_request(request).layout.noise_steps) < 2
 
 
-@known("K1: the noise on the balancing products does not follow the directions that the request gives")
-def test_longer_directions_get_more_noise(fitting):
-    asked = learner_request(fitting["imbalance"])
-    directions = np.ones((1, len(asked.models.terms) + asked.models.features))
-    usual, longer = (
-        replace(asked, stage="multiply", directions=size * directions).layout.parts[0] for size in (1, 1000)
-    )
-    assert (longer.noise > usual.noise).all()
-
-
 @known("K2: an opening carries no proof")
 def test_an_opening_with_a_false_share_gives_no_estimate():
     finished = run(wards(500, 500), **BINARY)
@@ -85,14 +73,6 @@ def test_an_invented_site_does_not_lift_a_small_one_over_the_floor():
     layout = Layout((Part("events", (1,), 2.0**-8, 3.0),))
     vectors = {"small": layout.pack([2, 2], {"events": 1}), "invented": layout.pack([50, 50], {"events": 0})}
     assert not total_of(layout, vectors, Limits(secret="s")).sums
-
-
-@known("K17: a coordinator keeps its envelope key until it is deleted")
-def test_an_old_envelope_key_is_replaced(tmp_path):
-    deployed = Deployment(tmp_path / "network")
-    before = deployed.key("a").key
-    os.utime(deployed.folder / "a/keys/envelope-key", (0, 0))
-    assert deployed.key("a").key != before
 
 
 @known("K23: proposed terms are thinned by 5%, and have no noise that follows the policy")

@@ -31,6 +31,8 @@ class Draft:
     """Every part that is not withheld."""
     sums: Vector | None = None
     """The exact vector, in a round that has a sealed layout. `summary` is then the open part."""
+    further_noise: float = 1.0
+    """The multiple of the layout's noise that the site finds its sums to need."""
 
 
 def fits(parts: Iterable[PartSize], limits: Limits) -> bool:

@@ -33,6 +33,9 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
     exact = draft.sums
     require(exact is not None and exact.shape == (layout.size,), "it lacks the sums that the round asks for")
     assert exact is not None
+    require(not exact[~(layout.noise_steps > 0)].any(), "the request gives some of its sums no noise")
+    require(draft.further_noise <= sealed.MOST_NOISE, "the request gives its sums far too little noise")
+    limits = structs.replace(limits, further_noise=limits.further_noise * draft.further_noise)
     if cost:
         limits = for_study(limits, header.question)
     context = canonical_json([site, essence(request) or sha256(encoded(request))])

@@ -125,13 +125,13 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     if isinstance(asked, sparse.Request):
         assert cohort.source is not None
         return Draft(Message(), sums=sparse_learning.answer(asked, cohort.source, site))
-    sums = learning.answer(asked, cohort)
+    summed = learning.answer(asked, cohort)
     arrays = layout.zeros(pooled.open_shapes(request, site))
     spoken = open_part(asked, site, cohort, limits)
     if spoken is None:
-        return Draft(Message({}, arrays), sums=sums)
+        return Draft(Message({}, arrays), sums=summed.sums, further_noise=summed.further_noise)
     arrays |= {**spoken.summary.arrays, "spoke": np.ones(1, np.uint8)}
-    return Draft(Message({}, arrays), spoken.cells, spoken.parts, sums)
+    return Draft(Message({}, arrays), spoken.cells, spoken.parts, summed.sums, summed.further_noise)
 
 
 def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:

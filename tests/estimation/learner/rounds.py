@@ -119,7 +119,9 @@ def learn(
     while isinstance(state, pipeline.State):
         state = from_message(Message.decode(to_message(state, "state").encode()), "state", pipeline.State)
         request = state.request
-        sent = {site: reply(request, site, answer(request, cohorts[site])) for site in state.asked or cohorts}
+        sent = {
+            site: reply(request, site, answer(request, cohorts[site]).sums) for site in state.asked or cohorts
+        }
         vectors = {site: vector for site, vector in sent.items() if vector is not None}
         drafts = {site: open_part(request, site, cohorts[site], limits) for site in vectors}
         open_parts = {site: draft.summary for site, draft in drafts.items() if draft}

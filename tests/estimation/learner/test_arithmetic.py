@@ -32,7 +32,7 @@ def rounds():
 
 
 def sums_of(request, cohort):
-    return request.layout.read(answer(request, cohort), (), 0, 0).sums
+    return request.layout.read(answer(request, cohort).sums, (), 0, 0).sums
 
 
 def values(basis, codes):
@@ -106,7 +106,9 @@ def test_the_solver_nears_the_exact_ridge_solution(rounds):
     state = pipeline.begin(models.problem, {name: site.rows for name, site in sites.items()})
     state = replace(state, request=requests["imbalance"], plan=("multiply",))
     request = state.request
-    totals = [request.layout.read(answer(request, cohort), (name,), 0, 0) for name, cohort in sites.items()]
+    totals = [
+        request.layout.read(answer(request, cohort).sums, (name,), 0, 0) for name, cohort in sites.items()
+    ]
     solver = pipeline.advance(state, totals, {}).solver
     every = replace(requests["multiply"], directions=np.eye(len(solver.ridge)))
     matrix = sum(sums_of(every, cohort)["products"] for cohort in sites.values()) + np.diag(solver.ridge)

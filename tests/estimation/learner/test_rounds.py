@@ -90,7 +90,9 @@ def test_the_order_of_the_totals_changes_no_bit():
     sites = studies.network([500, 400, 300, 200])
     state = pipeline.begin(studies.problem(), {name: cohort.rows for name, cohort in sites.items()})
     layout = state.request.layout
-    totals = [layout.read(answer(state.request, cohort), (name,), 0, 1) for name, cohort in sites.items()]
+    totals = [
+        layout.read(answer(state.request, cohort).sums, (name,), 0, 1) for name, cohort in sites.items()
+    ]
     forward, backward = (pipeline.advance(state, each, {}) for each in (totals, totals[::-1]))
     assert to_message(forward, "state").encode() == to_message(backward, "state").encode()
 

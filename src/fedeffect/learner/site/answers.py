@@ -6,11 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.model_rows import Cohort
+from fedeffect.disclosure.draft import Draft
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
 from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
 from fedeffect.learner.site.balancing import Balancing
+from fedeffect.learner.site.noise_floor import further_noise, squares
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own
 from fedeffect.learner.site.pages import Page, Sums, added, pages
 from fedeffect.learner.site.passes import Sample, rounded
@@ -18,49 +21,86 @@ from fedeffect.learner.site.predictions import Predictions
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
-from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT
 from fedeffect.messages.learner.request import Request, triangle
 from fedeffect.messages.learner.survey import Survey
-from fedeffect.messages.sums import Vector
 from fedeffect.support import checkpoints
 
 _LEAST_WEIGHT = 0.1  # of a row in the curvature, as a share of the mean
 _BYTES_PER_SUM = 48  # to work one out and seal it: journal/wide-studies.md
 
 
-def answer(request: Request, cohort: Cohort) -> Vector:
+def answer(request: Request, cohort: Cohort) -> Draft:
     """Exact sums in the request's layout. They still need the floor and the noise."""
     problem = request.models.problem
     checkpoints.claim(_BYTES_PER_SUM * request.layout.size)
 
-    def of_page(page: Page) -> Sums:
+    def of_page(page: Page) -> tuple[Sums, Sums]:
         sample = Sample.of(page, problem)
-        return _sums(request, sample) | {"arms": floats(sample.patients)}
+        sums, squared = _sums(request, sample)
+        return sums | {"arms": floats(sample.patients)}, squared
 
     read = pages(cohort, problem, request.rows)
-    sums = added(map(of_page, read))
+    sums, squared = map(added, zip(*map(of_page, read), strict=True))
     for name in sums.keys() & {"own squares", "own freedom"}:  # in which a site counts once
         sums[name] /= len(read)
-    return request.layout.pack(sums.pop("arms"), sums)
+    further = further_noise(request.layout, squared, read[-1].stop)
+    return Draft(Message(), sums=request.layout.pack(sums.pop("arms"), sums), further_noise=further)
 
 
-def _sums(request: Request, sample: Sample) -> Sums:
+def _sums(request: Request, sample: Sample) -> tuple[Sums, Sums]:
+    """The sums, and for each part that a request can magnify, the `squares` of what the rows add to it."""
     if not request.layout.parts:
-        return {}
+        return {}, {}
     models = request.models
     design = OwnDesign(models)
     if request.stage == "fit":
         fits = fit_own(sample, design, models.coefficients)
-        return _expansion(sample, models, fits) | _variation(sample, models, fits)
+        sums = _expansion(sample, models, fits) | _variation(sample, models, fits)
+        return sums, _in_expansion(sample, models, fits) | _in_variation(models, fits)
     if request.stage == "survey":
         fits = fit_own(sample, design, models.coefficients)
-        return _surveyed(sample, request.survey, fits[GUIDES]) | _variation(sample, models, fits)
+        sums = _surveyed(sample, request.survey, fits[GUIDES]) | _variation(sample, models, fits)
+        return sums, _in_survey(fits[GUIDES]) | _in_variation(models, fits)
     guides = models.coefficients[GUIDES]
     effects = np.array([fit.effects for fit in fit_own(sample, design, guides)])
     balancing = Balancing(sample, design, Predictions.of(sample, design, guides, effects))
+    shares = sample.worth[TREATMENT]  # of a patient, to which the request's scale refers
     if request.stage == "imbalance":
-        return _imbalance(balancing)
-    return {"products": balancing.multiply(request.directions) * _balanced(models)}
+        squared = {"imbalance": squares(balancing.gaps * shares), "curvature": squares(balancing.costs)}
+        return _imbalance(balancing), squared
+    pulls = balancing.pulls(request.directions)
+    return {"products": balancing.sums(pulls) * _balanced(models)}, {"products": squares(pulls * shares)}
+
+
+def _in_expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
+    shared = sample.predict(models.basis, models.coefficients)
+    shared -= total(shared)[:, None] / sample.rows
+    residuals = np.array([fit.residuals for fit in fits])
+    weights = np.array([_floored(fit.weights) for fit in fits])
+    multiples = np.array([fit.effects[-1:] for fit in fits])
+    own = np.vstack([fit.columns.predict(np.append(fit.effects[:-1], 0.0)[None]) for fit in fits])
+    return {
+        "gradient": squares(residuals + weights * shared * multiples),
+        "curvature": squares(weights),
+        "level": squares(residuals + weights * own),
+    }
+
+
+def _in_survey(fits: Sequence[OwnFit]) -> Sums:
+    return {
+        "waves": squares(np.array([fit.residuals for fit in fits])),
+        "cell information": squares(np.array([fit.weights for fit in fits])),
+    }
+
+
+def _in_variation(models: SharedModels, fits: Sequence[OwnFit]) -> Sums:
+    residuals = np.array([fit.residuals for fit in fits])
+    slopes = np.array([2 * fit.effects * (1 - fit.freedom) for fit in fits])
+    return {
+        "own squares": squares(residuals) * slopes * slopes,
+        "errors": squares(np.square(residuals * models.dispersions[:, None])),
+    }
 
 
 def _profiled(gram: Floats, own: Index, precisions: Floats) -> tuple[Floats, Floats]:
@@ -104,8 +144,8 @@ def _expansion(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> 
         sums["means"].append(gram[INTERCEPT] * shared)
         level = score[INTERCEPT] + linalg.dot(gram[INTERCEPT, models.varied], fit.effects[:-1])
         sums["level"].append(level * (fit.heed > 0))
-    squares = linalg.diagonal(grams[OUTCOME]) * models.shared[OUTCOME]
-    return {name: np.array(rows) for name, rows in sums.items()} | {"squares": squares}
+    diagonal = linalg.diagonal(grams[OUTCOME]) * models.shared[OUTCOME]
+    return {name: np.array(rows) for name, rows in sums.items()} | {"squares": diagonal}
 
 
 def _variation(sample: Sample, models: SharedModels, fits: Sequence[OwnFit]) -> Sums:

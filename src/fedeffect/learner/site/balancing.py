@@ -55,23 +55,32 @@ class Balancing:
         imbalance[-1] = treated - control
         return linalg.solve_factored(self._factor, imbalance - own.sums((self.costs * shared)[None])[0])
 
-    def imbalance(self) -> Floats:
-        """Of each term and Fourier feature, after the site has balanced its own columns."""
+    @cached_property
+    def gaps(self) -> Floats:
+        """(2, rows): each row's part in the imbalance, after the site has balanced its own columns."""
         nothing = np.zeros(self.sample.rows)
         weights = corrected(self.predictions, nothing, self.own_coefficients(nothing))
+        return self._gaps(self._shortfalls(weights))
+
+    def imbalance(self) -> Floats:
+        """Of each term and Fourier feature."""
         is_signed = np.concatenate([basis.is_signed for basis, _ in self._bases()])
-        signed, plain = self._sums(self._gaps(self._shortfalls(weights)))
+        signed, plain = self.sums(self.gaps)
         return np.where(is_signed, signed, plain)
 
-    def multiply(self, directions: Floats) -> Floats:
-        """The curvature of the terms and features times each direction, less the own columns' part."""
+    def pulls(self, directions: Floats) -> Floats:
+        """(directions, rows): their `sums` are the curvature times each, less the own columns' part."""
         own = self.predictions.own
         values = np.zeros((len(directions), self.sample.rows))
         parts = np.split(directions, [len(self.design.models.terms)], axis=1)
         for (basis, rows), part in zip(self._bases(), parts, strict=False):
             values += rows.predict(basis, part)
         explained = linalg.solve_factored(self._factor, own.sums(values * self.costs).T).T
-        return self._sums((values - own.predict(explained)) * self.costs)
+        return (values - own.predict(explained)) * self.costs
+
+    def sums(self, values: Floats) -> Floats:
+        """Each term and Fourier feature, times the values."""
+        return np.hstack([rows.sums(basis, values) for basis, rows in self._bases()])
 
     @cached_property
     def _worth(self) -> float:
@@ -107,6 +116,3 @@ class Balancing:
         yield models.basis, self.sample
         if models.features:
             yield models.fourier_basis, self.sample.with_codes(self.predictions.fourier_codes)
-
-    def _sums(self, values: Floats) -> Floats:
-        return np.hstack([rows.sums(basis, values) for basis, rows in self._bases()])
