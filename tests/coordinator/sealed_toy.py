@@ -12,7 +12,7 @@ from fedeffect.coordinator.cluster.seats import KeyPair
 from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import SealedSites
 from fedeffect.disclosure.sealing.batches import repeats
-from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address, public_key
+from fedeffect.disclosure.sealing.envelopes import Scope, address, public_key
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.shares import give
 from fedeffect.disclosure.sealing.totals import impossible_sites, totals
@@ -102,9 +102,9 @@ class SealedCompute(ToyCompute):
             labels, {site: site.startswith("odd") and site for site in summaries}, LAYOUT.words, LAYOUT
         )
 
-    async def shares(self, wanted, fixed, private_key):
+    async def shares(self, wanted, fixed, addressee):
         await asyncio.sleep(self.took_s / 5)
-        shares = give(LAYOUT, fixed, wanted, Addressee(private_key))
+        shares = give(LAYOUT, fixed, wanted, addressee)
         self._draws.note(wanted, fixed, shares)
         return shares
 

@@ -17,7 +17,7 @@ import uvloop
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
-from fedeffect.coordinator.cluster.envelope_key import key_pair_of
+from fedeffect.coordinator.cluster.envelope_key import keep_fresh, key_pair_of
 from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
@@ -117,6 +117,7 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
                 group.create_task(book.shut_out_predecessor(coordinator.components.seats)),
                 group.create_task(despite_shortages(renewer.run)),
                 group.create_task(despite_shortages(renewer.review_sites)),
+                group.create_task(despite_shortages(lambda: keep_fresh(home, coordinator.components))),
                 group.create_task(salvage(ledger_folder(home), coordinator)),
             ]
             if is_held:

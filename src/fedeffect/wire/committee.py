@@ -19,6 +19,8 @@ class EnvelopeKey(Wire, frozen=True):
     key: Annotated[bytes, Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
     certificate: bytes = b""
     signature: bytes = b""
+    earlier: bytes = b""
+    """The key that this one replaced. No site seals to it, but its envelopes can still be opened."""
 
     @property
     def signed(self) -> bytes:
@@ -64,6 +66,14 @@ class Parcel(Wire, frozen=True):
 
     committee: str
     envelopes: dict[bytes, bytes]
+
+    def for_committee(self, committee: Committee) -> dict[bytes, bytes]:
+        """The envelopes that its coordinators can open, by their present keys."""
+        return {
+            each.key: envelope
+            for each in committee.seats.values()
+            if (envelope := self.envelopes.get(each.key, self.envelopes.get(each.earlier))) is not None
+        }
 
     def encode(self) -> str:
         return base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()

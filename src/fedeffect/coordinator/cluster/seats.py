@@ -25,6 +25,8 @@ LOOK_S = 0.5  # a judgement
 class KeyPair(NamedTuple):
     private: bytes
     public: EnvelopeKey
+    earlier: bytes = b""
+    """The private key that this one replaced."""
 
 
 def seated(

@@ -13,6 +13,7 @@ from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question
 
 if TYPE_CHECKING:  # workers import this, and start sooner without the ciphers
+    from fedeffect.disclosure.sealing.envelopes import Addressee
     from fedeffect.disclosure.sealing.shares import Shares, Wanted
 
 T = TypeVar("T")
@@ -77,7 +78,7 @@ class Compute(Protocol):
 
     async def sealed_sites(self, round: Round, summaries: Mapping[str, str]) -> SealedSites: ...
 
-    async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], private_key: bytes) -> "Shares":
+    async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], addressee: "Addressee") -> "Shares":
         """This coordinator's part of an opening. Raises `Refused`."""
 
     async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:

@@ -90,10 +90,10 @@ class Workers:
         request = await self._ledger.file_path(round.request)
         return await self._run(jobs.sealed_sites, request, await self._ledger.file_paths(summaries))
 
-    async def shares(self, wanted: Wanted, fixed: Sequence[Batch], private_key: bytes) -> Shares:
+    async def shares(self, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
         """Runs in a thread, since another coordinator's study must not queue behind this one's planner."""
         request = await self._request(wanted.scope.request)
-        return await asyncio.to_thread(_shares, request, wanted, fixed, private_key)
+        return await asyncio.to_thread(_shares, request, wanted, fixed, addressee)
 
     async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:
         request, paths = await self._ledger.file_path(round.request), await self._ledger.file_paths(summaries)
@@ -191,11 +191,11 @@ class Workers:
             raise Unavailable(f"a worker could not finish: {error!r}") from error
 
 
-def _shares(request: Message, wanted: Wanted, fixed: Sequence[Batch], private_key: bytes) -> Shares:
+def _shares(request: Message, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
     layout = sealed_layout(request)
     if layout is None:
         raise Refused("This request asks for no sealed sums.")
-    return give(layout, fixed, wanted, Addressee(private_key))
+    return give(layout, fixed, wanted, addressee)
 
 
 def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:

@@ -25,7 +25,7 @@ from fedeffect.coordinator.state.records import Participants, Round
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.coordinator.waiting import now
 from fedeffect.disclosure.sealing.batches import Batch, alike, partition, repeats
-from fedeffect.disclosure.sealing.envelopes import Scope
+from fedeffect.disclosure.sealing.envelopes import Addressee, Scope
 from fedeffect.disclosure.sealing.merging import Merging
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted
@@ -266,7 +266,9 @@ class Opener:
             raise Unavailable("it has no key for these envelopes")
         (fixed, _), _ = await asyncio.gather(self._fixed(scope), self._check_consent(ask.wanted))
         try:
-            return await self._compute.shares(ask.wanted, fixed, key_pair.private)
+            return await self._compute.shares(
+                ask.wanted, fixed, Addressee(key_pair.private, key_pair.earlier)
+            )
         except (Refused, MissingFile) as error:
             log.warning("shares refused", extra={"study": scope.study, "cause": str(error)})
             raise Unavailable(str(error)) from error
@@ -359,8 +361,8 @@ class Opener:
         parcels: Parcels,
         probes: bool,
     ) -> dict[Batch, Vector]:
-        envelopes = {site: parcel.envelopes for site, parcel in parcels.items()}
         committee = self._seats.committee
+        envelopes = {site: parcel.for_committee(committee) for site, parcel in parcels.items()}
         holders = {each.name: each.key for each in committee.seats.values()}
         opening = Opening(scope, batches, sealed.labels, envelopes, holders, sealed.words, probes)
         try:
@@ -423,7 +425,9 @@ class Opener:
         stale = {site for site in sites if site not in parcels or parcels[site].committee != committee.digest}
         faulty = stale | opening.broken
         unheard = {each.key for each in committee.seats.values() if each.name not in opening.answered}
-        usable = unheard.intersection(*(parcels[site].envelopes if site in parcels else () for site in sites))
+        usable = unheard.intersection(
+            *(parcels[site].for_committee(committee) if site in parcels else () for site in sites)
+        )
         if faulty and faulty <= active.counted and not usable:
             _give_up(active)
         for site in sorted(faulty):

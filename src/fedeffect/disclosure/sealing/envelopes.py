@@ -73,14 +73,15 @@ def address(scope: Scope, label: Label, secret: str, keys: Keys) -> Envelopes:
 class Addressee:
     """A coordinator, as the one who can open its envelopes."""
 
-    def __init__(self, private: bytes) -> None:
-        self._private = private
+    def __init__(self, private: bytes, earlier: bytes = b"") -> None:
+        """`earlier` is the key that `private` replaced."""
+        self._private, self._earlier = private, earlier
         self.public = public_key(private)
 
     def seeds(self, scope: Scope, label: Label, envelope: bytes) -> dict[int, bytes]:
         """The keys of the seeds that it was dealt, by their numbers."""
         try:
-            cipher = _unwrapped(label.site, self._private, envelope[_WRAPPED])
+            cipher = _unwrapped(label.site, self._private, self._earlier, envelope[_WRAPPED])
             letter = cipher.decrypt(envelope[_IV], envelope[_LETTER], msgspec.msgpack.encode((scope, label)))
         except (InvalidTag, ValueError):
             raise BadEnvelope(f"The envelope of {label.site} does not fit its summary.") from None
@@ -103,6 +104,11 @@ def _new_cipher(site: str, public: bytes) -> tuple[AESGCM, bytes]:
 
 
 @lru_cache(_KEYS_KEPT)
-def _unwrapped(site: str, private: bytes, wrapped: bytes) -> AESGCM:
+def _unwrapped(site: str, private: bytes, earlier: bytes, wrapped: bytes) -> AESGCM:
     key = X25519PrivateKey.from_private_bytes(private)
-    return AESGCM(_SUITE.decrypt(wrapped, key, _PURPOSE + site.encode()))
+    try:
+        return AESGCM(_SUITE.decrypt(wrapped, key, _PURPOSE + site.encode()))
+    except InvalidTag:
+        if not earlier:
+            raise
+        return _unwrapped(site, earlier, b"", wrapped)
