@@ -10,10 +10,12 @@ different counts must never share one, or their answers could be compared exactl
 """
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedeffect.disclosure import lasting
 from fedeffect.disclosure.noise import Noise
 from fedeffect.exact.message import canonical_json
 from fedeffect.messages.protocol import Limits
@@ -97,9 +99,16 @@ def noise_room(limits: Limits) -> int:
     return 0 if Noise(limits).is_off else 3 * limits.min_cell
 
 
-def raised(counts: NDArray[np.int64], limits: Limits, *about: object) -> NDArray[np.int64]:
-    """The counts with noise that is never negative, so that each is still an upper bound."""
+def raised(
+    counts: NDArray[np.int64], limits: Limits, *about: object, names: Iterable[object] | None = None
+) -> NDArray[np.int64]:
+    """The counts with noise that is never negative, so that each is still an upper bound.
+
+    Counts that are sent for every extract need `names`, which say what each is of.
+    """
     draws = Noise(limits, canonical_json(about), counts.tobytes()).normal(counts.shape)
+    if names is not None and limits.lasting_secret:
+        draws += lasting.offsets(limits, about, names)
     return counts + np.rint(noise_room(limits) * np.clip(0.5 + draws / 6, 0, 1)).astype(np.int64)
 
 

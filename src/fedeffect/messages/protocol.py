@@ -19,6 +19,8 @@ class Limits(Struct, frozen=True, kw_only=True):
     """One usual patient moves a summary by at most this many standard deviations of its noise."""
     secret: str = ""
     """The key of the noise. It identifies the version of the whole table, and never leaves the site."""
+    lasting_secret: str = ""
+    """A key that is the same for every version of the table, at a site with a secret of its own."""
     seals: bool = True
     """The site seals its additive sums, so the floor and the noise apply to a total of sites. If not, it
     applies them to its own."""

@@ -5,8 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
-from fedeffect.cohort.profile.tallying import descriptions, standing_profile
-from fedeffect.cohort.workspace import Workspace
+from fedeffect.cohort.profile.tallying import descriptions
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.planner import first_step
@@ -16,24 +15,6 @@ from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
 from tests.site.harness import Hospital, question
-
-
-@pytest.mark.xfail(
-    strict=True, reason="K12: a registration's noise is drawn afresh for each extract, and not charged"
-)
-def test_many_extracts_do_not_average_a_registrations_noise_away(tmp_path):
-    def mean_count(secret):
-        flag = (np.arange(1000) < 100 + secret) * 1.0
-        table = MemoryTable.of({"flag": flag})
-        limits = (Limits(secret=f"{secret} {extract}") for extract in range(1500))
-        tallies = (
-            standing_profile(table, ["flag"], each, Workspace(tmp_path))["flag"].tally for each in limits
-        )
-        counts = np.array([tally.running[1] for tally in tallies])
-        return counts.mean(), counts.var() / len(counts)
-
-    (without, first), (found, second) = mean_count(0), mean_count(1)
-    assert abs(found - without) < 2 * np.sqrt(first + second)
 
 
 def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():

@@ -50,7 +50,9 @@ def count_pairs(table: Table, profile: StandingProfile, limits: Limits, workspac
     for block in blocks.each_block(count, spans, workspace):
         counts += block
     step, lower = limits.min_cell, np.tril_indices(len(indicators))
-    counts[lower] = raised(counts[lower], limits, "")
+    tests = [(each.column, each.test, each.value) for each in indicators]
+    names = (sorted((high, low)) for at, high in enumerate(tests) for low in tests[: at + 1])
+    counts[lower] = raised(counts[lower], limits, "", names=names)
     indicators = [
         replace(each, steps=rows // step)
         for each, rows in zip(indicators, counts.diagonal().tolist(), strict=True)

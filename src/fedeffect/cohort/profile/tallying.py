@@ -1,7 +1,7 @@
 """Computes a site's standing profile: a description and coarse tallies of each column of its table."""
 
 from collections.abc import Collection, Iterable, Iterator
-from itertools import count, pairwise
+from itertools import count, pairwise, product
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from fedeffect.cohort.table.distinct import Distinct
 from fedeffect.cohort.table.masks import stored_flag
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.decisions import always_enough, noise_room, raised
+from fedeffect.disclosure.lasting import is_described
 from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.rows import count_bits
@@ -34,11 +35,11 @@ _MOST_KEPT = 128  # a table with more columns than this, flags aside, is not cac
 
 def _sample(table: Table, limits: Limits) -> PatientSample:
     """It leaves out a secret share of the patients, so that two extracts' descriptions differ in many."""
-    picks = tuple(
-        (start, stop, rows[is_kept(start + rows, IN_SHAPES, limits, "registration")])
-        for start, stop, rows in PatientSample.of_table(table).picks
-    )
-    return PatientSample(table, picks, np.zeros(0), np.zeros(0, bool))
+    picks = []
+    for start, stop, rows in PatientSample.of_table(table).picks:
+        kept = rows[is_kept(start + rows, IN_SHAPES, limits, "registration")]
+        picks.append((start, stop, kept[is_described(table.keys(start, stop)[kept], limits)]))
+    return PatientSample(table, tuple(picks), np.zeros(0), np.zeros(0, bool))
 
 
 def descriptions(table: Table, columns: Iterable[str], limits: Limits) -> dict[str, Description]:
@@ -149,7 +150,7 @@ def _tally_blanks(table: Table, column: str, limits: Limits) -> Tally:
     read = (table.read(column, start, start + _BLOCK_ROWS) for start in range(0, table.rows, _BLOCK_ROWS))
     blank = np.array([sum(np.count_nonzero(is_blank(values)) for values in read)], np.int64)
     step = limits.min_cell
-    steps = int(raised(blank, limits, column)[0]) // step
+    steps = int(raised(blank, limits, column, names=[None])[0]) // step
     return Tally(step, table.rows // step, steps, noise=noise_room(limits))
 
 
@@ -163,7 +164,8 @@ def _tally_numbers(table: Table, column: str, cuts: Floats, limits: Limits) -> T
         ]
     temporal = kind if (kind := table.kinds[column]) in ("date", "time") else None
     step = limits.min_cell
-    noisy = raised(np.append(blank, running), limits, column) // step
+    names = [None, *product(cuts.tolist(), ("<", "<="))]
+    noisy = raised(np.append(blank, running), limits, column, names=names) // step
     steps = tuple(np.maximum.accumulate(noisy[1:]).tolist())
     return Tally(
         step,
@@ -187,7 +189,8 @@ def _tally_text(
     of_named = [rows.pop(level) for level in described.levels]
     # The unnamed levels get one draw, whether there are none or many.
     exact = np.array([counts[0], max(rows.values(), default=0), *of_named], np.int64)
-    blank, rarer, *steps = (raised(exact, limits, column) // step).tolist()
+    names = [None, ["rarer"], *described.levels]
+    blank, rarer, *steps = (raised(exact, limits, column, names=names) // step).tolist()
     return Tally(
         step,
         table.rows // step,

@@ -57,6 +57,7 @@ class Release(_Section, frozen=True):
             rows_per_entry=self.rows_per_entry,
             mu=self.mu,
             secret=secret,
+            lasting_secret=secret_key("every version", site_secret) if self.site_secret else "",
             seals=self.seal,
         )
 

@@ -64,7 +64,7 @@ class Offer:
 def concept_counts(inventory: "Inventory", limits: Limits) -> ConceptCounts:
     """Those that enough patients have, as far as the room goes: drugs' ingredients, then the commonest."""
     exact = np.array([each.patients for each in inventory.concepts], np.int64)
-    noisy = raised(exact, limits, "concepts").tolist()
+    noisy = raised(exact, limits, "concepts", names=(each.id for each in inventory.concepts)).tolist()
     common = np.flatnonzero(are_enough(exact, limits, "concepts")).tolist()
     common.sort(key=lambda at: (not inventory.concepts[at].is_ingredient, -noisy[at]))
     listed = []
