@@ -43,7 +43,7 @@ def hide(rows, curvature):
 
 def reverse_labels():
     """Randomised response. A share of 0.31 lets a label be guessed as often as a mu of 1 does."""
-    read = Thinned.read
+    read, normal = Thinned.read, np.random.default_rng(0).normal(size=1 << 20)
 
     def reversing(self, start, stop):
         rows = read(self, start, stop)
@@ -52,6 +52,8 @@ def reverse_labels():
             if model.link == "logistic":
                 kept = is_kept(start + np.arange(labels.shape[1]), 0.69, self.limits, ["reversed", m])
                 labels[m] = np.where(kept, labels[m], 1 - labels[m])
+            else:
+                labels[m] += normal[(start + np.arange(labels.shape[1])) % len(normal)]
         return replace(rows, labels=labels)
 
     Thinned.read = reversing

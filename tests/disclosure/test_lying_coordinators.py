@@ -1,11 +1,14 @@
 """What one coordinator can still do or learn. docs/threat-model.md describes each."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.sealing.shares import Refused
 from fedeffect.disclosure.sealing.totals import packed, unpacked
 from fedeffect.learner.site.open_parts import open_part
 from fedeffect.local import inprocess
@@ -14,9 +17,10 @@ from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.sealed import NUMERATORS
 from fedeffect.messages.summaries import sealed_layout
-from fedeffect.messages.sums import Layout, Part
+from fedeffect.messages.sums import COUNT_UNIT, Layout, Part
 from fedeffect.site import answers, pooled_answers
 from fedeffect.study.memory import MemoryTable
+from tests.disclosure.test_sealing import EVERY_SEED, Network, held_by, summary_of, sums_of
 from tests.disclosure.test_sealing_limits import total_of
 from tests.estimation.pipeline.wards import BINARY, known, run, ward, wards
 
@@ -73,6 +77,28 @@ def test_an_invented_site_does_not_lift_a_small_one_over_the_floor():
     layout = Layout((Part("events", (1,), 2.0**-8, 3.0),))
     vectors = {"small": layout.pack([2, 2], {"events": 1}), "invented": layout.pack([50, 50], {"events": 0})}
     assert not total_of(layout, vectors, Limits(secret="s")).sums
+
+
+@known("K16: a holder takes the asker's word for the shares of the counts that it cannot work out")
+def test_a_false_share_of_the_counts_does_not_open_a_small_total():
+    network = Network(3)
+    opening = network.begin("a")
+    for holder, wanted in opening.wanted().items():
+        opening.hear(holder, wanted, network.give(holder, wanted))
+    wanted = opening.wanted()["c1"]
+    (counts,), unheld = map(list, wanted.count_shares), min(EVERY_SEED - held_by((0, 1, 2), [1]))
+    counts[unheld] = (np.frombuffer(counts[unheld], "<i8") - round(100 / COUNT_UNIT)).tobytes()
+    with suppress(Refused):
+        false = structs.replace(wanted, count_shares=(tuple(counts),))
+        assert network.give("c1", false) == network.give("c1", wanted)
+
+
+@known("K16: a batch may be opened again without one site, as its withdrawal needs")
+def test_two_totals_do_not_differ_by_a_site_that_is_under_the_floor():
+    patients = {"a": (50, 50, 50), "b": (2, 2, 1)}
+    network = Network(3, {site: summary_of(site, patients=each) for site, each in patients.items()})
+    (both,), (without,) = network.totals("ab"), network.totals("a")
+    assert not both.sums or np.corrcoef(both.sums["all"] - without.sums["all"], sums_of("b"))[0, 1] < 0.5
 
 
 @known("K23: proposed terms are thinned by 5%, and have no noise that follows the policy")
