@@ -21,6 +21,9 @@ from fedeffect.study.table import fold
 REMOVED = ""
 """The value by which a change takes a key away, since TOML has no null."""
 
+CHOOSING = {"landmark", "treatment_time"}
+"""The keys of [follow_up] that choose the patients and their arms. No change drops them unasked."""
+
 _ID_KEYS = {"include", "include_only"}
 _STUDY = inspect.type_info(Study)
 
@@ -43,6 +46,12 @@ def _changed(base: Document, changes: Document) -> dict[str, Any]:
     edits = {key: value for key, value in changes.items() if key in Edits.__struct_fields__}
     study = _merged(base, {key: value for key, value in changes.items() if key not in edits}, _STUDY)
     if changes.get("outcome_type", "survival") != "survival" and "follow_up" not in changes:
+        if CHOOSING & table_in(base, "follow_up").keys():
+            raise StudyError(
+                "An outcome that is not timed cannot keep the landmark, which chooses the patients and their "
+                'arms. Give it a time, with `outcome_type = "survival"`. Or write `follow_up = ""` to do '
+                "without the landmark, which can bring in immortal time."
+            )
         study.pop("follow_up", None)
     whole = convert(with_implied_keys(study), Study, StudyError)
     _check_ids_are_restated(whole, changes)
@@ -138,6 +147,8 @@ def _merged(base: Document, changes: Document, kind: inspect.Type) -> dict[str, 
             merged.pop(key, None)
         elif table and isinstance(value, dict):
             old = base.get(key) or {}
+            if old and not value:
+                raise StudyError(f'`{key} = {{}}` changes nothing. To take it away, write `{key} = ""`.')
             merged[key] = _merged(old if isinstance(old, dict) else {"include": old}, value, table)
         else:
             merged[key] = value

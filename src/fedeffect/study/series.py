@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 from msgspec import UNSET, UnsetType, structs
 
-from fedeffect.study.changes import REMOVED, Edits, changed, with_its_time, with_outcome
+from fedeffect.study.changes import CHOOSING, REMOVED, Edits, changed, with_its_time, with_outcome
 from fedeffect.study.differences import differences
 from fedeffect.study.grammar import as_term
 from fedeffect.study.meanings import Meanings, meanings, outdated, subjects, table_in
@@ -49,8 +49,8 @@ _OUTCOME_KEYS = (
 )
 _TIMED = {"horizon", "landmark", "treatment_time", "times", "on_treatment"}
 """The keys of [follow_up] that are in the unit of its `time`."""
-_CHOOSING = {"landmark", "treatment_time"}
-"""Those that choose the patients and their arms, so that a variant means nothing without them."""
+_MEASURING = {"outcome", "outcome_type", "outcome_bounds", "derived"}
+"""The keys by which another outcome can be on a scale of its own."""
 _VARIANTS_PER_NOISE = 8
 """Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
 
@@ -117,9 +117,11 @@ def _members(
             name = ", ".join(filter(None, (pair.name if pair else "", outcome, variant))) or MAIN
             has_follow_up = {**of_outcome, **of_variant}.get("outcome_type", main.outcome_type) == "survival"
             is_partial = is_followed and not has_follow_up and table_in(of_variant, "follow_up")
-            if is_partial and of_variant.pop("follow_up").keys() & _CHOOSING:
+            if is_partial and of_variant.pop("follow_up").keys() & CHOOSING:
                 continue
             if outcome and "outcome" in of_variant:  # it would not be a study of this outcome
+                continue
+            if "outcome_bounds" in of_variant and of_outcome.keys() & _MEASURING:
                 continue
             timed = _TIMED & table_in(of_variant, "follow_up").keys()
             if timed and _in_other_units(main, firsts[outcome]):  # its times are in the main study's unit

@@ -18,6 +18,8 @@ class Field(Struct, frozen=True):
     label: str
     hint: str = ""
     is_required: bool = False
+    adds_to_main: bool = False
+    """In a variant, its names come on top of those in the main study's field of the same key."""
     is_formula: bool = False
     has_search: bool = False
     among: Among | None = None

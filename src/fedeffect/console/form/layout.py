@@ -280,7 +280,7 @@ def _variants(design: str) -> Field:
         Field("trim", "Propensities to keep", "Such as 0.05 to 0.95."),
         Field("add_covariates", "Also adjust for", among=offered),
         Field("drop_covariates", "Drop these covariates", among="adjusted"),
-        _WITHOUT_SITES,
+        Field(_WITHOUT_SITES.key, "Also leave out these hospitals", among="sites", adds_to_main=True),
     ]
     if design == "new_users":
         changes.append(Field(_ON_TREATMENT.key, _ON_TREATMENT.label))

@@ -103,7 +103,9 @@ def _as_value(text: str, kind: inspect.Type) -> Any:
         raise ValueError(f"“{text.strip()[:100]}” is not {expected}.") from None
 
 
-def _value(field: Field, text: str) -> Any:
+def _value(field: Field, text: str, texts: Texts) -> Any:
+    if field.adds_to_main:
+        return lines(text) + [name for name in lines(texts.get(field.key, "")) if name not in lines(text)]
     if field.kind == "choice":
         return field.choices.get(text, text)
     return _as_value(text, field.type)
@@ -121,7 +123,7 @@ def _fill(fields: Sequence[Field], rest: Document, texts: Texts, prefix: str) ->
             _fill_table(field, value, texts)
             if not value:
                 _remove(rest, field.key)
-        elif field.kind not in ("switch", "table") and _survives(value, field):
+        elif field.kind not in ("switch", "table") and _survives(value, field, texts):
             texts[prefix + field.key] = as_text(value, field.type)
             _remove(rest, field.key)
 
@@ -131,7 +133,7 @@ def _fill_table(field: Field, table: Document, texts: Texts) -> None:
     first = field.within[0]
     for place, (name, entry) in enumerate(list(table.items())):
         prefix = f"{field.key}.{place}."
-        has_fields = isinstance(entry, dict) or _survives(entry, first)
+        has_fields = isinstance(entry, dict) or _survives(entry, first, texts)
         if not (has_fields and name.strip() and name.isprintable()):
             continue
         texts[f"{prefix}name"] = name
@@ -145,11 +147,11 @@ def _fill_table(field: Field, table: Document, texts: Texts) -> None:
         del table[name]
 
 
-def _survives(value: Any, field: Field) -> bool:
+def _survives(value: Any, field: Field, texts: Texts) -> bool:
     text = as_text(value, field.type)
     if text.strip() and not re.search("[\0\r]", text):  # a browser would alter those two
         with suppress(ValueError):
-            return _plain(_value(field, text)) == _plain(value)
+            return _plain(_value(field, text, texts)) == _plain(value)
     return False
 
 
@@ -184,7 +186,7 @@ class _Reader:
         else:
             if field.is_formula:
                 parse_formula(text)
-            _table_at(document, parents)[last] = _value(field, text)
+            _table_at(document, parents)[last] = _value(field, text, self._texts)
 
     def _read_table(self, field: Field, document: Document) -> None:
         first, names = field.within[0].key, set()
