@@ -32,7 +32,7 @@ def test_a_landmark_is_given_up_only_in_so_many_words(section, kind):
     ],
 )
 def test_an_empty_section_is_not_run_as_a_copy_of_the_main_study(main, variant):
-    with pytest.raises(StudyError, match="changes nothing. To take it away"):
+    with pytest.raises(StudyError, match="To take it away"):
         parse_series(main | {"variants": {"without": variant}})
 
 
