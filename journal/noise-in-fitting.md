@@ -29,7 +29,7 @@ median of 60 patients in `curved` at 4,500 rows, with the request held fixed. Si
 
 **So a coordinator that knew every other record, or could repeat a request on a cohort one patient apart, could find her in a survey.** The
 distances of a study's rounds also add in quadrature. Release 0.4.0 sent such sums with no noise, for each site, but on a secret 80% of its patients.
-A site does not check the scales in a request, so a lying coordinator could also lower the curvature's noise.
+A site puts [a floor](noise-floor.md) under the scales in a request.
 
 ## What it costs
 

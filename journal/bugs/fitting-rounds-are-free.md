@@ -9,6 +9,6 @@ The site counts a question's distinct rounds, under whatever ids they come, and 
 
 **Cost.** One more synced write for each study at each site.
 
-**What is left.** The request still sets some of the noise: `test_longer_directions_get_more_noise` is its expected failure. See [open holes](../open-privacy-holes.md).
+**What is left.** The request also set the noise, which is [a bug of its own](a-request-sets-its-own-noise.md).
 
 **Tests.** `test_fitting_rounds_that_are_aimed_at_one_patient_are_held` and `test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged`.
