@@ -139,7 +139,7 @@ class SiteNode:
         self._entry, self._exchange_at = site_api.Entry(), 0.0
         self._standing: Standing = "behind"  # only until it has had any other
         self._cursor, self._ahead, self._term = "", False, 0
-        self._is_behind, self._must_tidy = asyncio.Event(), asyncio.Event()
+        self._must_tidy = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
@@ -217,9 +217,10 @@ class SiteNode:
             raise
         self._machine.polled(work, time.time())
         self._note_standing()
-        if self._may_answer.is_set() and term == self._term:
-            self._catch_up.heard(work.horizon)
+        answered = [key for key, job in self._scheduler.jobs.items() if job.state in ("sending", "answered")]
         self._take(work, asked_at)
+        if self._membership.standing == "answering" and term == self._term:
+            self._catch_up.heard(work.horizon, self._scheduler.jobs, answered)
         await self._look_for_decisions()
         self._worker.waiting_to_seal.intersection_update(self._open_studies)
         await self._worker.note_waits_to_seal()
@@ -240,7 +241,6 @@ class SiteNode:
         if standing == "answering" and self._term != self._machine.terms:
             self._term = self._machine.terms
             self._catch_up.contact_broke()
-            self._is_behind.set()
         if standing == "answering" and self._catch_up.done.is_set():
             self._may_answer.set()
         else:
@@ -315,11 +315,9 @@ class SiteNode:
         return next(filter(None, troubles), self._scheduler.trouble)
 
     async def _account(self) -> None:
-        await self._is_behind.wait()
+        await self._catch_up.due.wait()
         if missing := await self._catch_up.run(self._tell, self._policy):
             self._events.log("record_lost", recovered=missing)
-        if self._catch_up.done.is_set():
-            self._is_behind.clear()
         self._note_standing()
 
     def _take(self, work: site_api.Work, asked_at: float) -> None:
@@ -361,7 +359,7 @@ class SiteNode:
         self._open_studies.clear()
         self._offer = self._told = None
         self._cursor, self._term = "", 0
-        self._is_behind.clear()
+        self._catch_up.due.clear()
 
     async def _stay_withdrawn(self) -> None:
         if not self._home.copies_gone_file.exists():

@@ -3,10 +3,13 @@
 The site cannot tell by itself that its disk is an old copy, or that another machine has answered in its
 place. So it asks whenever it gets the lease, before it answers anything. To keep that short it notes a study
 before which nothing is missing. The note names the log's last line then, so it is void beside another log.
+
+The other machine's last answers may still be on their way. Each is to a task that was open at the takeover,
+so the site asks again whenever such a task ends without its own answer.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Hashable
 
 from msgspec.structs import replace
 
@@ -24,23 +27,30 @@ class LogCatchUp:
         self._gate, self._database = gate, database
         self._horizon: str | None = None
         self._noted: str | None = None
-        self._breaks = 0
-        self.done = asyncio.Event()
+        self._breaks = self._calls = 0
+        self._inherited: set[Hashable] | None = None
+        self.due, self.done = asyncio.Event(), asyncio.Event()
 
     def contact_broke(self) -> None:
         """Requires another catch-up, since a copy of this site may have answered in its place meanwhile."""
         self._breaks += 1
-        self._horizon = None
+        self._horizon = self._inherited = None
         self.done.clear()
 
-    def heard(self, horizon: str | None) -> None:
+    def heard(
+        self, horizon: str | None, listed: Collection[Hashable], answered: Collection[Hashable]
+    ) -> None:
         """Call it only for a poll that this machine began and ended with the lease."""
-        if self.done.is_set():
+        if self._inherited is None or self._inherited.difference(listed, answered):
+            self._calls += 1
+            self.due.set()
+        self._inherited = {*listed} if self._inherited is None else self._inherited.intersection(listed)
+        if not self.due.is_set():
             self._horizon = horizon
 
     async def run(self, ask: Ask, policy: Policy) -> int:
         """Adds the answers that the log lacks, and returns their number."""
-        breaks, missing = self._breaks, 0
+        breaks, calls, missing = self._breaks, self._calls, 0
         since = await asyncio.to_thread(self._whole_before)
         while True:
             received = await self._with_costs(await ask(site_api.Enquiry(since=since)), ask)
@@ -49,6 +59,8 @@ class LogCatchUp:
                 break
         if breaks == self._breaks:
             self.done.set()
+        if calls == self._calls:
+            self.due.clear()
         return missing
 
     async def _with_costs(self, received: site_api.Received, ask: Ask) -> site_api.Received:
