@@ -238,7 +238,7 @@ def _is_running(site: SiteHome) -> bool:
 
 def _another_answers(site: SiteHome) -> bool:
     book = BookStore(site).read()
-    return book.answering not in ("", book.place if _is_running(site) else place_of(node_name(site)))
+    return book.stands_by if _is_running(site) else book.answering not in ("", place_of(node_name(site)))
 
 
 def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lambda: None) -> bool:

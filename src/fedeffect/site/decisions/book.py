@@ -27,8 +27,9 @@ class Book:
     """Each of those names, with each version of the file that allowed more than that policy does."""
     answering: str = ""
     """The place of the machine that had the lease, as of the last exchange."""
-    place: str = ""
-    """That of the node that last ran here. A command may see another host name or path than the node does."""
+    stands_by: bool = False
+    """Whether the node that last ran here found that another had the lease. A place cannot tell: a command
+    may see another host name than the node does, and a clone may have the same."""
     stays_out: bool = False
     """It had withdrawn, and found a rejoining as it started. This disk may be old, and have lost a later
     withdrawal that the network never heard of."""
@@ -109,4 +110,8 @@ class Book:
         answering = (self.stays_out and self.answering) or place_of(reply.lease.node)
         if stays_out and node and answering == place_of(node):
             book, stays_out = book.withdraw(signer, book.log.digest), False
-        return replace(book, stays_out=stays_out, answering=answering, place=place_of(node) or self.place)
+        book = replace(book, stays_out=stays_out, answering=answering)
+        if not node:
+            return book
+        is_outbid = not book.is_withdrawn and reply.lease.node not in ("", node)
+        return replace(book, stands_by=is_outbid or answering not in ("", place_of(node)))

@@ -1,0 +1,34 @@
+"""What a machine knows as the lease passes between it and another."""
+
+import pytest
+
+from fedeffect.site import operator
+from fedeffect.wire import site_api
+from fedeffect.wire.decisions import place_of
+from tests.site.harness import Hospital, until
+from tests.site.test_final_word import HOLD
+from tests.site.test_node import PROFILE
+
+
+async def test_a_machine_logs_an_answer_that_was_counted_after_it_took_over(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text(HOLD)
+        site.script.post("s", PROFILE)
+        site.start()
+        await until(lambda: operator.held_studies(site.home.path))
+        answer = site_api.ReceivedAnswer(study="s", round=0, analyst="ann", summary="0" * 64, note="profile")
+        site.script.received, site.script.tasks = site_api.Received(answers=(answer,)), []
+        await until(lambda: "record_lost" in site.events)
+        assert [e.study for e in operator.release_log(site.home.path) if e.recovered] == ["s"]
+
+
+async def test_no_study_is_approved_on_a_machine_whose_clone_has_taken_the_lease(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.home.policy_file.write_text(HOLD)
+        site.script.post("s", PROFILE)
+        site.start()
+        await until(lambda: operator.held_studies(site.home.path))
+        vars(site.script).update(node=f"{place_of(site.script.node)}.clone", turn=2, is_taken=True)
+        await until(lambda: '"standby"' in site.events)
+        with pytest.raises(operator.NotFound, match="Another of this hospital's machines"):
+            operator.approve(site.home.path, "s")
