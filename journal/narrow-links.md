@@ -36,8 +36,6 @@ The study before the fault, which was each network's first, took 7 to 11 s. The 
 
 It needs five sites at the coordinator, and three coordinators running. Sites try the link again after five minutes, so one study in that time can be slow. It has not been run with 1,000 sites.
 
-Sites that are starved of processors are slow to poll again, and the gauge counts that too. If it raises the other coordinators' readings to a quarter of the narrow one's, that one is not told from them, and its sites go back to it.
-
 ## With many studies at once
 
 The figures above are for one study at a time. The loaded test (`tests/promises/test_hospital_life.py`) had never passed: polls still reached the narrow link, or healthy sites were marked absent.
@@ -52,7 +50,7 @@ We found these causes by logging each reading and each site's moves, and by read
 | A slow disk took one coordinator out of the median, so the narrow one was the median | Links are compared first, and a narrow one stays so while it is above the median |
 | The last sites got 3 s once the rule was met, whatever the link's delay | The delay is added |
 
-The test then passed in four runs of five, and every promise held in all. In the other, on cores so crowded that the median write took 1.7 s, one poll reached the narrow link, though no site was absent. So that goal alone is still marked as an expected failure.
+The test then passed in four runs of five, and every promise held in all. In the other, on cores so crowded that the median write took 1.7 s, one poll reached the narrow link, though no site was absent. So it was marked as an expected failure.
 
 ## A site that holds a study
 
@@ -62,4 +60,4 @@ and a study with `wait_s = 0` can publish without one. An analyst could no more 
 ## A further cause
 
 A site that left a slow disk could [move to the narrow link](bugs/site-moves-to-narrow-link.md). Before that was mended, one run of the loaded test marked three healthy sites absent.
-After it, two runs of three met both goals, and the third marked four sites absent, all at a load of 75 to 85 on 32 cores. So the test is still an expected failure, with its eased timing.
+After it, two runs of three met both goals, and the third marked four sites absent, all at a load of 75 to 85 on 32 cores. [The last cause that we found](bugs/slow-sites-hide-a-narrow-link.md) was in the gauge, and the test now passes with its first limits.

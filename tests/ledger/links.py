@@ -48,8 +48,11 @@ class Links:
             self.faulty[name] = Link(max(one_way_s * step / 30, self.usual.one_way_s))
             await asyncio.sleep(0.1)
 
-    def backlog_s(self):
-        return max(max(self._free_at.values()) - monotonic(), 0)
+    async def delivered_to(self, name):
+        """Waits until what has been sent to this machine has arrived, and returns that time."""
+        at = max(self._free_at[name, True], monotonic())
+        await asyncio.sleep(at - monotonic())
+        return at
 
     def _caller(self, writer):
         link = f"socket:[{_inode(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"

@@ -7,18 +7,19 @@ import subprocess
 import sys
 from contextlib import AsyncExitStack
 from pathlib import Path
+from statistics import mode
 
 import aiohttp
 import pytest
 
 from fedeffect.coordinator.cluster.address_book import LINGER_S
-from fedeffect.coordinator.cluster.presence import hold_among
 from fedeffect.identity.home import Home
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
 from tests.end_to_end.network import COMMAND, fedeffect
 from tests.ledger.links import BEHIND, FRONT, Link, leader_among, relayed
 from tests.machine import needs_etcd
+from tests.promises.as_if_large import ARRIVALS
 from tests.promises.scripted import absent, longest_pause_s, recorded, until
 from tests.wire.tinyproxy import needs_tinyproxy, tinyproxy
 
@@ -59,7 +60,6 @@ class GoalMissed(Exception):
     """Every promise was kept, but not as promptly as was hoped."""
 
 
-@pytest.mark.xfail(raises=GoalMissed, reason="P1, T9: journal/narrow-links.md has the limits")
 async def test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent(tmp_path):
     made, late_polls, sites = [], [], 13  # so that one coordinator has five
 
@@ -71,31 +71,24 @@ async def test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_abs
         for node in nodes[:3]:
             node._launcher = [sys.executable, Path(__file__).with_name("as_if_large.py")]
 
+    def polls(node):
+        return [
+            (float(at), site) for at, site in re.findall(r"(.*) (.*)\n", (node.home / ARRIVALS).read_text())
+        ]
+
     async def narrow(fleet, nodes):
-        operator = fleet.home("operator")
-        async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=operator.client_context())
-        ) as session:
-
-            async def polls(replica):
-                text = await (await session.get(replica.url + routes.METRICS.path)).text()
-                return sum(map(float, re.findall(r'calls_total{route="poll".*} (.*)', text)))
-
-            await asyncio.sleep(15)
-            counts = {replica: await polls(replica) for replica in operator.network().coordinators}
-            busiest = max(counts, key=counts.get)
-            made[0].faulty[busiest.name] = Link(bytes_a_second=5e6 / 8 * sites / 1000)
-            await asyncio.sleep(20)
-            backlog_s = made[0].backlog_s()
-            await asyncio.sleep(backlog_s + hold_among(1000))  # polls that were sent earlier still arrive
-            before = await polls(busiest)
-            await asyncio.sleep(20)
-            late_polls.append(await polls(busiest) - before)
+        await asyncio.sleep(15)
+        in_order = sorted((*poll, number) for number in range(3) for poll in polls(nodes[number]))
+        busiest = nodes[mode({site: number for _, site, number in in_order}.values())]
+        made[0].faulty[busiest.name] = Link(bytes_a_second=5e6 / 8 * sites / 1000)
+        await asyncio.sleep(20)
+        sent_later = await made[0].delivered_to(busiest.name)
+        await asyncio.sleep(20)
+        late_polls.extend(at - sent_later for at, _ in polls(busiest) if at > sent_later)
 
     async with AsyncExitStack() as stack:
         record = await recorded(tmp_path, narrow, prepare=prepare, sites=sites)
-    if late_polls != [0] or absent(record):
-        raise GoalMissed(late_polls, absent(record))
+    assert (late_polls, absent(record)) == ([], set())
 
 
 async def under_bad_links(tmp_path, **options):

@@ -31,12 +31,12 @@ from fedeffect.identity.pki import credential
 from fedeffect.identity.tls import trust_only
 from fedeffect.support.disk import replacing
 from fedeffect.support.http import client_session
-from fedeffect.wire.api import BEAT_S, MARK_HEADER
+from fedeffect.wire.api import BEAT_S, MARK_HEADER, SECONDS_STEP
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
 from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
 from fedeffect.wire.proxy import Proxy
-from fedeffect.wire.routes import NETWORK, PING, RENEW, Route
+from fedeffect.wire.routes import NETWORK, PING, POLL, RENEW, Route
 
 __all__ = ["Body", "Dialler", "Expired", "Query", "Rejected", "Unreachable"]
 
@@ -101,6 +101,7 @@ class Dialler:
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, dict[Endpoint, float]()
         self._usual_s = SECOND_OPINION_S[1]
+        self._polled_at = math.inf
         self._homing: asyncio.Task[None] | None = None
         self._lingering: set[_Race[Any]] = set()
         self._is_site = self._held.identity.role == "site"
@@ -229,8 +230,14 @@ class Dialler:
             is_arriving = True
             if not wait_s:
                 self._usual_s = min(clock() - began, 2 * self._usual_s)  # one slow call says little
-            return await response.read()
+            content = await response.read()
+            if route is POLL:
+                self._polled_at = clock()
+            return content
 
+        if route is POLL:
+            kept_s, self._polled_at = max(began - self._polled_at, 0.0), math.inf
+            query = {**(query or {}), "kept_s": kept_s - kept_s % SECONDS_STEP or None}
         path = route.url(**parts)
         return await self._race(route.method, path, body, query, read, None if self._is_site else due_at)
 

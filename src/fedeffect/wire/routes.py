@@ -70,7 +70,7 @@ DECISIONS = Route("decisions", "POST", "/v1/site/decisions", _SITE,
                   "Reconcile the hospital's log of decisions, and ask for the lease.", Exchange, Exchanged)
 ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
                 "What the network holds from this site, to compare with its release log.", Enquiry, Received)
-POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
+POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work, ("kept_s",))
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 COMMITTEE = Route("committee", "GET", "/v1/committee", (*_SITE, "operator", "auditor"),
@@ -160,6 +160,7 @@ QUERY: dict[str, tuple[Any, str]] = {
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
+    "kept_s": (Seconds, "How long after reading its last poll's answer the site sent this one."),
     "parcel": (str, "A sealed summary's envelopes, one for each coordinator: MessagePack, in base 64."),
     "stopgap": (
         Annotated[str, Meta(max_length=64)],

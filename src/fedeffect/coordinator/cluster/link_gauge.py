@@ -1,6 +1,7 @@
 """How long a coordinator's link keeps its sites waiting. A ping is too small to show a narrow link.
 
-A site polls again as soon as it has read an answer, so the gap is the time that the link took over both.
+The gap between an answer and the site's next poll, less the time that the site says it kept the answer,
+is the time that the link took over both.
 The constants are judgements; journal/narrow-links.md measures the rule.
 """
 

@@ -62,6 +62,8 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     machine: str = ""
     lacking: tuple[str, ...] = ()
     stands_by: bool = False
+    kept_s: float = 0.0
+    """How much of the gap before its poll was the site's own doing."""
     beside: tuple[tuple[float, "Workload"], ...] = ()
     """Only between coordinators: the sightings of the site's other machines."""
 
@@ -145,6 +147,8 @@ class Presence:
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
         self.link = LinkGauge()
+        self._gaps = LinkGauge()
+        """It counts the sites' own delays too. One that most of them share excuses each."""
         self._started = self._first_served = now
         self._deaf = (now, now)
 
@@ -172,7 +176,7 @@ class Presence:
             await asyncio.sleep(step_s - waiting.now() % step_s)
 
     @contextmanager
-    def polled(self, site: str, poll: Poll, now: float) -> Iterator[None]:
+    def polled(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> Iterator[None]:
         """Wraps a poll. The site can send no other heartbeat until this ends."""
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
@@ -180,8 +184,8 @@ class Presence:
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
         workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
-        lacking = tuple(tasks["lacking"])
-        self._hear(site, now, replace(workload, machine=poll.node, lacking=lacking, stands_by=poll.stands_by))
+        workload = replace(workload, machine=poll.node, lacking=tuple(tasks["lacking"]))
+        self._hear(site, now, replace(workload, stands_by=poll.stands_by, kept_s=kept_s))
         with self.attending(site, now + self.hold_s):
             yield
         if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
@@ -193,7 +197,8 @@ class Presence:
         self._heard[site] = latest
         self._beside[site] = [each for each in rest if latest[0] - each[0] < ABANDONED_S]
         if latest[0] == at and site in self._awaited:
-            self.link.note(site, max(at - self._awaited.pop(site), 0.0), at)
+            self._gaps.note(site, gap_s := max(at - self._awaited.pop(site), 0.0), at)
+            self.link.note(site, max(gap_s - workload.kept_s, 0.0), at)
         self._order.pop(site, None)
         self._order[site] = self.position = self.position + 1
 
@@ -230,7 +235,7 @@ class Presence:
             del self._calls[call]
 
     def account(self, now: float) -> Account:
-        lag_s = max(self.own_lag_s(), self.link.delay_s(now), self._stalled_s(now))
+        lag_s = max(self.own_lag_s(), self._gaps.delay_s(now), self._stalled_s(now))
         overdue = [*takewhile(lambda site: now - lag_s - self._awaited[site] >= RETURN_S, self._awaited)]
         for site in overdue:
             if now - self.lag_s - self._awaited[site] >= self._offline_s:

@@ -17,6 +17,8 @@ if TYPE_CHECKING:  # workers import this, and start sooner without the ciphers
     from fedeffect.disclosure.sealing.shares import Shares, Wanted
 
 T = TypeVar("T")
+Summaries = Mapping[str, str]
+"""Each site's file in the ledger."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +57,7 @@ class WorkersKeepDying(ComputeError):
 
 
 class Compute(Protocol):
-    """`summaries` maps sites to files in the ledger, and `opening` is the file that opens any sealed ones.
+    """`opening` is the file that opens any sealed summaries.
 
     Any call may raise `MissingFile` or `Unavailable`.
     """
@@ -76,37 +78,32 @@ class Compute(Protocol):
     ) -> EncodedStep:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
-    async def sealed_sites(self, round: Round, summaries: Mapping[str, str]) -> SealedSites: ...
+    async def sealed_sites(self, round: Round, summaries: Summaries) -> SealedSites: ...
 
     async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], addressee: "Addressee") -> "Shares":
         """This coordinator's part of an opening. Raises `Refused`."""
 
-    async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:
+    async def impossible_sites(self, round: Round, summaries: Summaries, probes: str) -> list[str]:
         """Those of the probed sites whose sealed sums are out of range."""
 
-    async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep: ...
+    async def next(self, round: Round, summaries: Summaries, opening: str | None) -> EncodedStep: ...
 
     async def combine(
         self,
         round: Round,
-        summaries: Mapping[str, str],
+        summaries: Summaries,
         non_contributors: Sequence[NonContributor],
         opening: str | None,
     ) -> bytes:
         """The estimate's canonical bytes."""
 
     async def misfits(
-        self,
-        round: Round,
-        summaries: Mapping[str, str],
-        opening: str | None,
-        estimate: bytes,
-        missed: Sequence[str],
+        self, round: Round, summaries: Summaries, opening: str | None, estimate: bytes, missed: Sequence[str]
     ) -> list[str]:
         """What the plan behind this estimate has wrong, for the sites that `missed` the planning."""
 
     async def count(
-        self, round: Round, summaries: Mapping[str, str], opening: str | None
+        self, round: Round, summaries: Summaries, opening: str | None
     ) -> tuple[dict[str, Any], Any]:
         """For a dry run: the fields of each site's `SiteCount`, and the network's totals."""
 

@@ -6,7 +6,7 @@ The caches' sizes and the other limits are judgements, which trade memory agains
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,7 +15,13 @@ from cachetools import TTLCache
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute import jobs
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites, WorkersKeepDying
+from fedeffect.coordinator.compute.interface import (
+    ComputeError,
+    EncodedStep,
+    SealedSites,
+    Summaries,
+    WorkersKeepDying,
+)
 from fedeffect.coordinator.compute.pool import ProcessPool, WorkerDied
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import Batch
@@ -86,7 +92,7 @@ class Workers:
         """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
         return await self.aside(analyst, partial(jobs.first, question, registered, dry_run))
 
-    async def sealed_sites(self, round: Round, summaries: Mapping[str, str]) -> SealedSites:
+    async def sealed_sites(self, round: Round, summaries: Summaries) -> SealedSites:
         request = await self._ledger.file_path(round.request)
         return await self._run(jobs.sealed_sites, request, await self._ledger.file_paths(summaries))
 
@@ -95,11 +101,11 @@ class Workers:
         request = await self._request(wanted.scope.request)
         return await asyncio.to_thread(_shares, request, wanted, fixed, addressee)
 
-    async def impossible_sites(self, round: Round, summaries: Mapping[str, str], probes: str) -> list[str]:
+    async def impossible_sites(self, round: Round, summaries: Summaries, probes: str) -> list[str]:
         request, paths = await self._ledger.file_path(round.request), await self._ledger.file_paths(summaries)
         return await self._run(jobs.impossible, request, paths, await self._path(probes))
 
-    async def next(self, round: Round, summaries: Mapping[str, str], opening: str | None) -> EncodedStep:
+    async def next(self, round: Round, summaries: Summaries, opening: str | None) -> EncodedStep:
         async def plan() -> EncodedStep:
             request, memo = (
                 await self._ledger.file_path(round.request),
@@ -113,7 +119,7 @@ class Workers:
     async def combine(
         self,
         round: Round,
-        summaries: Mapping[str, str],
+        summaries: Summaries,
         non_contributors: Sequence[NonContributor],
         opening: str | None,
     ) -> bytes:
@@ -128,19 +134,14 @@ class Workers:
         )
 
     async def misfits(
-        self,
-        round: Round,
-        summaries: Mapping[str, str],
-        opening: str | None,
-        estimate: bytes,
-        missed: Sequence[str],
+        self, round: Round, summaries: Summaries, opening: str | None, estimate: bytes, missed: Sequence[str]
     ) -> list[str]:
         request = await self._ledger.file_path(round.request)
         paths = await self._ledger.file_paths(summaries)
         return await self._run(jobs.misfits, request, paths, await self._path(opening), estimate, missed)
 
     async def count(
-        self, round: Round, summaries: Mapping[str, str], opening: str | None
+        self, round: Round, summaries: Summaries, opening: str | None
     ) -> tuple[dict[str, Any], Any]:
         request = await self._ledger.file_path(round.request)
         paths = await self._ledger.file_paths(summaries)

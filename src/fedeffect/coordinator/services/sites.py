@@ -93,9 +93,9 @@ class SiteService:
             log.info("registered", extra={"site": site})
         return site_api.Registered(entry=roster.entry(site))
 
-    async def poll(self, site: str, poll: site_api.Poll) -> site_api.Work:
+    async def poll(self, site: str, poll: site_api.Poll, kept_s: float = 0.0) -> site_api.Work:
         """A long poll, held until the site's work changes. The removal of an answered task is no change."""
-        with self._components.presence.polled(site, poll, now()):
+        with self._components.presence.polled(site, poll, now(), kept_s):
             return await self._news(site, poll)
 
     async def _news(self, site: str, poll: site_api.Poll) -> site_api.Work:

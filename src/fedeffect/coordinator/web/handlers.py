@@ -135,7 +135,7 @@ class Handlers:
         poll = await call.body(site_api.Poll)
         with suppress(Unavailable):
             await self._network.note_certificate(call.held)
-        work = await self._sites.poll(call.caller.name, poll)
+        work = await self._sites.poll(call.caller.name, poll, call.query("kept_s", 0.0))
         if self._components.gossip.name in self._components.gossip.lagging():
             return work  # the site is about to move, and will fetch them elsewhere
         known, room = {(each.study, each.round) for each in poll.activity}, CARRIED_BYTES

@@ -1,0 +1,23 @@
+"""A coordinator's link is blamed only for the delay that is its own."""
+
+import pytest
+
+from fedeffect.coordinator import waiting
+from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.wire.site_api import Poll
+
+
+@pytest.mark.parametrize("is_heard_elsewhere", [False, True])
+@pytest.mark.parametrize(("kept_s", "link_s"), [(0, 3), (2.75, 0.25)])
+def test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow(
+    monkeypatch, kept_s, link_s, is_heard_elsewhere
+):
+    monkeypatch.setattr(waiting, "now", lambda: 1.0)
+    own, other = Presence(lambda: 5, 0), Presence(lambda: 5, 0)
+    for at, heard_by, its_s in ((1, own, 0), (4, other if is_heard_elsewhere else own, kept_s)):
+        for site in "abcde":
+            with heard_by.polled(site, Poll(), at, its_s):
+                pass
+    own.merge(other.sightings(0, 4), 4)
+    assert own.link.worst_s(4) == pytest.approx(link_s, abs=0.02)
+    assert own.account(4).lag_s == pytest.approx(6, abs=0.05)
