@@ -80,7 +80,6 @@ def test_a_profile_that_gives_its_column_is_covered():
     assert outside.low < 0 < outside.high and inside.low < -1 < inside.high
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W67: the models of censoring do not see it")
 def test_its_column_may_predict_censoring():
     rng = np.random.default_rng(3)
     age, (frail, treated) = rng.normal(size=40_000), rng.random((2, 40_000)) < 0.4

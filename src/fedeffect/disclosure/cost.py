@@ -25,6 +25,7 @@ from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes
+from fedeffect.study.roles import unadjusted_subgroups
 
 _HALF = 0.5
 """The share of her follow-up that an event takes away, and about what weighting adds to a usual patient."""
@@ -99,7 +100,13 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
     cost += _of_traits(int(summary.arrays["rows"][0]))
     if own := request.own_plan(summary):
         cost += _Reading(own, sealed.score_layout(own), step).cost()
-    return cost + _PROXIES * bool(request.question.proxies)
+    return cost + _of_further_models(request.question)
+
+
+def _of_further_models(question: Question) -> Cost:
+    """Beyond `PLANNING`."""
+    bridges = _PROXIES * bool(question.proxies)
+    return bridges + (PLANNING + bridges) * bool(unadjusted_subgroups(question))
 
 
 def charged(question: Question, cost: Cost) -> Cost:
@@ -128,15 +135,18 @@ def expected_cost(question: Question) -> Cost:
     """The cost of a small study of this question, before it is planned. A larger one has more noise."""
     others = sorted(other.kind for other in other_outcomes(question))
     kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
-    cost = _of_small_study(kinds, len(question.subgroups), bool(question.modifiers))
-    return cost + _PROXIES * bool(question.proxies)
+    has_indicators = bool(unadjusted_subgroups(question))
+    cost = _of_small_study(kinds, len(question.subgroups), has_indicators, bool(question.modifiers))
+    return cost + _of_further_models(question)
 
 
 @lru_cache(maxsize=64)
-def _of_small_study(kinds: tuple[OutcomeType, ...], subgroups: int, has_modifiers: bool) -> Cost:
+def _of_small_study(
+    kinds: tuple[OutcomeType, ...], subgroups: int, has_indicators: bool, has_modifiers: bool
+) -> Cost:
     rows = (50.0, 50.0)
     populations = [PopulationPlan(rows, "ate"), PopulationPlan(rows, "att"), PopulationPlan(rows, "overlap")]
-    populations += [PopulationPlan(rows, "ate", subgroup) for subgroup in range(subgroups)]
+    populations += [PopulationPlan(rows, "ate", subgroup, has_indicators) for subgroup in range(subgroups)]
     plan = ScorePlan(
         tuple(populations),
         tuple(OutcomePlan(kind, 0.0, 0.0) for kind in kinds),
@@ -239,7 +249,6 @@ class _Reading:
         )
         return (
             means
-            + self._told(f"sizes {name}", weight, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"leaving {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
@@ -267,7 +276,8 @@ class _Reading:
         if part not in self._noise:
             return 0.0
         noise: Floats = self._noise[part][entries]  # type: ignore[call-overload]
-        return float(np.square(floats(move) / noise).max(initial=0.0))
+        times_sent = 1 + (sealed.GIVEN_SUBGROUPS.get(part) in self._noise)
+        return times_sent * float(np.square(floats(move) / noise).max(initial=0.0))
 
 
 def _with_common_noise(costs: Iterable[float]) -> float:

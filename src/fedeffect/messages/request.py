@@ -44,6 +44,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Likewise: the domains in which sites find many records of each concept set's descendants."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
+    reads_subgroups: bool = False
+    """Whether the request's models are those of `learner/subgroup_models.py`."""
     swings_from: float | None = None
     """In a second Census, where some patients have many rows: the main outcome's mean."""
     totals: ScorePlan | None = None
@@ -85,11 +87,13 @@ def essence(request: Message) -> str | None:
 def core_of(request: Message) -> Message:
     """The request, less all that the cohort's rows and the models must not depend on.
 
-    Studies that differ only in subgroups, modifiers or choice of sites have one core, and so share work.
+    Studies that differ only in subgroups, modifiers or choice of sites have one core, and so share work,
+    except for the models that read the subgroups.
     Conventions can turn an answer into a refusal, so a site vets the whole request before it uses the core.
     """
     header = header_of(request)
-    question = replace(header.question, subgroups={}, modifiers=(), sites=msgspec.UNSET)
+    subgroups = header.question.subgroups if header.reads_subgroups else {}
+    question = replace(header.question, subgroups=subgroups, modifiers=(), sites=msgspec.UNSET)
     if not header.dry_run:
         question = replace(question, noise=msgspec.UNSET)
     question = without_unused(question) if header.step == "profile" else modelled(question)

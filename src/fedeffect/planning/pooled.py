@@ -1,6 +1,7 @@
 """The rounds after Profile, for a study that is estimated from totals: the learner's, Census and Score.
 
 For OMOP tables, the learner begins with the sparse stage, whose model every later request carries.
+If the covariates do not decide every subgroup, the learner runs twice: first with their indicators.
 """
 
 import dataclasses
@@ -17,10 +18,12 @@ from fedeffect.learner.planning.sparse import pipeline as sparse
 from fedeffect.learner.planning.sparse.naming import named
 from fedeffect.messages import pooled
 from fedeffect.messages.cohort.concept_counts import ConceptName
+from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
 from fedeffect.messages.methods import METHOD
+from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.planning.groups import groups_of
@@ -30,6 +33,7 @@ from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_width
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.other_outcomes import modelled
+from fedeffect.study.roles import unadjusted_subgroups
 
 _MEMO = "pooled"
 _MANY_SITES = 256  # journal/score-bytes.md
@@ -50,6 +54,8 @@ class _Memory:
     screening: sparse.State | None = None
     learning: pipeline.State | None = None
     models: SharedModels | None = None
+    subgroup_models: SharedModels | None = None
+    subgroup_moments: Moments | None = None  # of the proxies, under those models
 
     def groups(self, sites: Iterable[str]) -> tuple[tuple[str, ...], ...]:
         smaller_share = min(self.treated_share, 1 - self.treated_share)
@@ -71,7 +77,7 @@ def begin(
     check_width(_problem(header), header.encoding)
     memory = _Memory(dict(sizes), unheard_rows, treated_share, concept_names)
     if not header.question.is_omop:
-        return _step(header, memory, pipeline.begin(_problem(header), sizes, treated_share))
+        return _first_learning(header, memory)
     windows = len(design_of(header.question).index.covariate_days)
     return _sparse_step(header, memory, sparse.begin(_problem(header), windows, sizes))
 
@@ -94,6 +100,10 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         following = pipeline.advance(memory.learning, step.totals, spoken)
         return _step(header, memory, following)
 
+    if header.reads_subgroups:
+        moments = network_moments(step.request, step.totals)
+        return _first_learning(header, dataclasses.replace(memory, subgroup_moments=moments))
+
     assert header.encoding is not None and memory.models is not None
     counted = sum(memory.sizes.get(site, 0) for total in step.totals if total.sums for site in total.sites)
     expected = sum(memory.sizes.values()) + memory.unheard_rows
@@ -112,6 +122,11 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     models = memory.with_sparse_model(memory.models.message())
     if header.question.proxies:
         models = network_moments(step.request, step.totals).beside(models)
+    if memory.subgroup_models:
+        second, moments_of_second = memory.subgroup_models.message(), memory.subgroup_moments
+        models = subgroup_models.joined(
+            models, moments_of_second.beside(second) if moments_of_second else second
+        )
     header = replace(header, step="score", totals=plan, features=memory.models.features, method=METHOD)
     return Step("score", header.request(models), final=True)
 
@@ -135,14 +150,29 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
         header = replace(header, step="learn", groups=state.batches(memory.groups(memory.sizes)))
         return Step("learn", header.request(state.request.message()), memo=memo)
     model = named(state, memory.concept_names) if len(state.checked) else None
-    problem = with_scores(_problem(header), model) if model else _problem(header)
     memory = dataclasses.replace(memory, concept_names=(), sparse_model=model, screening=None)
+    return _first_learning(header, memory)
+
+
+def _first_learning(header: Header, memory: _Memory) -> Step:
+    """The first round of the subgroups' models, if they are still to be learned, or else of the study's."""
+    indicators = 0 if memory.subgroup_models else len(unadjusted_subgroups(header.question))
+    problem = subgroup_models.with_indicators(_problem(header), indicators)
+    if memory.sparse_model:
+        problem = with_scores(problem, memory.sparse_model)
+    header = replace(header, reads_subgroups=indicators > 0)
     return _step(header, memory, pipeline.begin(problem, memory.sizes, memory.treated_share))
 
 
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
-        memo = to_message(dataclasses.replace(memory, learning=None, models=state), _MEMO)
+        if header.reads_subgroups:
+            memory = dataclasses.replace(memory, learning=None, subgroup_models=state)
+            if not header.question.proxies:  # whose bridges need a Census under each set of models
+                return _first_learning(header, memory)
+        else:
+            memory = dataclasses.replace(memory, learning=None, models=state)
+        memo = to_message(memory, _MEMO)
         needs_models = bool(header.question.proxies or header.question.follow_up)
         needs_models = needs_models or is_well_predicted(header.question, state)
         models = memory.with_sparse_model(state.message()) if needs_models else None

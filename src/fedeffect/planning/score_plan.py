@@ -80,7 +80,7 @@ def score_plan(
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
     for at in unadjusted_subgroups(question):
         place = at - len(question.subgroups)
-        populations[place] = replace(populations[place], is_normalised=True)
+        populations[place] = replace(populations[place], has_indicator=True)
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]

@@ -1,5 +1,6 @@
 """A site's answer to each round after Profile, in a study that is estimated from the network's totals."""
 
+import dataclasses
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,11 +31,12 @@ from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
-from fedeffect.messages.protocol import Limits
+from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import core_of, header_of, with_header
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
@@ -42,13 +44,14 @@ from fedeffect.scoring.totals.census import census_sums, squared_residuals, swin
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording, linear_basis
-from fedeffect.scoring.totals.site_sums import Losses, score_vectors
+from fedeffect.scoring.totals.site_sums import Losses, SubgroupModels, score_vectors
 from fedeffect.scoring.totals.tails import left_after
 from fedeffect.scoring.totals.traits import traits_vector
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
+from fedeffect.study.roles import unadjusted_subgroups
 from fedeffect.study.table import Table
 
 
@@ -58,9 +61,14 @@ class _Rows(WithOtherOutcomes):
 
     source: CohortHistory | None
     learned_from: Cohort
+    reads_subgroups: bool
 
     def read(self, start: int, stop: int) -> ModelRows:
-        return self.learned_from.read(start, stop)
+        rows = self.learned_from.read(start, stop)
+        if not self.reads_subgroups:
+            return rows
+        inside = self.encoded.block(start, stop, ()).subgroups[unadjusted_subgroups(self.question)]
+        return dataclasses.replace(rows, codes=np.vstack([inside, rows.codes]))
 
 
 def answer(
@@ -81,7 +89,14 @@ def answer(
         model = SparseModel.of(request)
         learned_from = Scored.of(model, source) if model and source else encoded
         cohort = _Rows(
-            encoded, header.question, header.encoding, table, source, learned_from, compiled=compiled
+            encoded,
+            header.question,
+            header.encoding,
+            table,
+            source,
+            learned_from,
+            header.reads_subgroups,
+            compiled=compiled,
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
@@ -137,6 +152,7 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
 def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
     asked = pooled.PooledScore.read(request)
+    request, given_subgroups = subgroup_models.separated(request)
     question = asked.question
     encoded = cohort.encoded
     census = encoded.census
@@ -151,6 +167,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
     arrays["lacks"][:] = _lacks(question, cohort)
+    for_subgroups = _subgroup_models(given_subgroups, cohort) if given_subgroups else None
+    arrays["lacks"][unadjusted_subgroups(question)] |= for_subgroups is None
     own_plan = asked.own_plan(Message({}, arrays))
 
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
@@ -161,7 +179,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         cut,
         np.flatnonzero(arrays["odd"]).tolist(),
         concurrent=concurrent_events(question, cohort.table, cohort.workspace),
-        unknown_traits=_unknown_traits(asked, cohort),
+        unknown_traits=_unknown_traits(asked, cohort, arrays["lacks"].tolist()),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     basis = linear_basis(SharedModels.of(request).problem)
@@ -179,6 +197,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         asked.features,
         bridges,
         basis,
+        for_subgroups,
     )
     if own_plan:
         arrays["own"] = vectors[1]
@@ -192,10 +211,20 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     return Draft(Message({}, arrays), cells, sums=sums)
 
 
-def _unknown_traits(asked: pooled.PooledScore, cohort: _Rows) -> list[Trait]:
+def _subgroup_models(request: Message, cohort: _Rows) -> SubgroupModels | None:
+    """None if the proxies are too weak once the subgroups are known, as where one of them is a proxy."""
+    cohort = dataclasses.replace(cohort, reads_subgroups=True)
+    models = _site_models(request, cohort)
+    try:
+        bridges = SiteBridges.fit(request, cohort, models) if cohort.question.proxies else None
+    except NotEstimable:
+        return None
+    return SubgroupModels(cohort, models, bridges)
+
+
+def _unknown_traits(asked: pooled.PooledScore, cohort: _Rows, lacks: list[int]) -> list[Trait]:
     """The modifiers and subgroups for which the site has no column that means what the network's does."""
     encoded = cohort.encoded
-    lacks = _lacks(asked.question, cohort)
 
     def is_unknown(trait: Trait) -> bool:
         if trait.column is None:

@@ -133,6 +133,7 @@ def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], st
             yield "treatment", [plan.treatment_time], "follow_up.treatment_time"
 
 
+@_remembered
 def unadjusted_subgroups(question: Question) -> list[int]:
     """The places, by name, of the subgroups that the covariates do not decide."""
     derived = formulas(question)

@@ -13,15 +13,12 @@ from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.outcomes import omitted, subgroup_measures
-from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.exact.maths import Floats, t_quantile, total
+from fedeffect.exact.maths import t_quantile, total
 from fedeffect.messages.score.plan import Measure
 from fedeffect.study.grammar import parse_condition
 
 _SURE = 4.0  # standard deviations of the noise
-_SHORTFALL = 0.25
-"""The rest's weights are limited and not scaled to its size, so what they move may fall so much short."""
 
 
 def contrasts(network: Network) -> tuple[Contrast, ...]:
@@ -69,15 +66,13 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     if len(batches) < len(reading.totals.batches):
         reading = replace(reading, totals=replace(reading.totals, batches=batches))
     inside = reading.contrast(first)
-    other = reading.contrast(second or first.plan.headline)
+    other = reading.contrast(second) if second else reading.whole_of(first).headline
     if inside is None or other is None:
         return None
     share = 0.0  # of the other side, that is the subgroup itself
     if second is None:
         share = float(inside.arms.denominators[0] / other.arms.denominators[0])
         covariance = share * _sampling(inside)
-        if first.whom.is_normalised:
-            other = _given_the_subgroup(other, inside, share, reading.totals.moved(first))
     else:
         covariance = _shared(reading, first, second) / (
             inside.arms.denominators[0] * other.arms.denominators[0]
@@ -91,17 +86,6 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
     reach = with_bias(critical, error, max(inside.allowance, other.allowance))
     gap = (inside.estimate - other.estimate) / (1 - share)
     return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
-
-
-def _given_the_subgroup(
-    everyone: stating.Contrast, inside: stating.Contrast, share: float, moved: Floats
-) -> stating.Contrast:
-    """Everyone's effect as the mean of the subgroup's and the rest's, each with its own weights."""
-    move = share * moved[0] + (1 - share) * moved[1]
-    arms = replace(everyone.arms, values=everyone.arms.values + DIFFERENCE * move / 2)
-    apart = replace(arms, sampling=share * share * inside.arms.sampling + (1 - share) * arms.sampling)
-    below, above = (each + _SHORTFALL * abs(float(moved[1])) for each in everyone.allowances)
-    return replace(everyone, arms=max(arms, apart, key=TwoArms.standard_error), allowances=(below, above))
 
 
 def _sampling(effect: stating.Contrast) -> float:

@@ -1,6 +1,6 @@
 """What some batches of sites together say of each measure."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 from typing import TypeVar
@@ -11,7 +11,6 @@ from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
-from fedeffect.combining.totals.normalising import beyond_chance, normalised
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
@@ -97,19 +96,18 @@ class Pooled:
         if measure.outcome == 0:
             known = replace(known, inflation=self.repeats * self._inflation())
             known = replace(known, shares_denominator=self.plan.has_frequent_patients)
-        arms = two_arms(part, known)
-        sizes = added(self.batches, f"means {measure.name}", f"sizes {measure.name}")
-        return normalised(arms, *sizes) if arms and sizes else arms
+        return two_arms(part, known)
 
-    def moved(self, subgroup: Measure) -> Floats:
-        """What the subgroup's own weights surely add to the effect inside it, and outside."""
-        parts = added(self.batches, f"moved {subgroup.name}", f"means {subgroup.name}", "means 0.0")
-        if parts is None:
-            return np.zeros(2)
-        moved, inside, everyone = parts
-        sizes = np.maximum([inside.values[0], everyone.values[0] - inside.values[0]], 1.0)
-        squares = inside.values[sealed.DIFFERENCE], everyone.values[sealed.DIFFERENCE]
-        return beyond_chance(moved.values, moved.variances + np.abs(squares) / 4) / sizes
+    def given_subgroups(self) -> "Pooled":
+        """With the whole cohort's sums under the subgroups' models in place of the headline's."""
+
+        def renamed(parts: Mapping[str, Floats]) -> dict[str, Floats]:
+            return {name: parts[sealed.GIVEN_SUBGROUPS.get(name, name)] for name in parts}
+
+        batches = [
+            replace(each, sums=renamed(each.sums), variances=renamed(each.variances)) for each in self.batches
+        ]
+        return replace(self, batches=batches)
 
     def _course(self, measure: Measure) -> Course | None:
         parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")

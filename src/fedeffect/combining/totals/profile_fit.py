@@ -44,7 +44,7 @@ class ProfileSums:
     @classmethod
     def of(cls, reading: Reading, features: EffectFeatures) -> "ProfileSums | None":
         parts = added(reading.totals.batches, "gram", "pull", "bins")
-        headline = reading.headline
+        headline = reading.given_subgroups.headline
         if parts is None or headline is None:
             return None
         upper, pull, counts = parts
@@ -158,10 +158,8 @@ class ProfileFit:
         return self.function.cautious.variance(values) * ratios + self._too_fine() + self._probed()
 
     def beyond_usual_allowance(self) -> Floats:
-        barred = beyond_usual_allowance(self.sums.reading, self.sums.scores, self.places, self.values)
-        totals = self.sums.reading.totals
-        moves = [totals.moved(totals.plan.subgroups()[each.source]) for each in self.bins if not each.column]
-        return barred + float(np.abs(moves).max(initial=0.0))
+        reading = self.sums.reading.given_subgroups
+        return beyond_usual_allowance(reading, self.sums.scores, self.places, self.values)
 
     def _too_fine(self) -> Floats:
         """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""

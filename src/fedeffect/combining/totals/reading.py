@@ -66,15 +66,27 @@ class Reading:
             return None
         cut = self.cut(measure.outcome)
         either_way = cut.allowance(self.rows) if cut else 0.0
-        either_way += self.extrapolated(measure)
+        whole = self.whole_of(measure)
+        either_way += whole.extrapolated(measure)
         if measure.outcome:
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
             bias = self._unlearned_bias(measure)
         else:
             scaling = self.encoding.outcome
-            bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else self.bias
+            bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
         allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
+
+    def whole_of(self, measure: Measure) -> "Reading":
+        """The reading whose headline has the same models as this measure."""
+        return self.given_subgroups if measure.whom.has_indicator else self
+
+    @cached_property
+    def given_subgroups(self) -> "Reading":
+        """Under the models that know every subgroup."""
+        if not self.totals.plan.has_subgroup_models:
+            return self
+        return replace(self, totals=self.totals.given_subgroups())
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""
@@ -181,9 +193,9 @@ class Reading:
         return float(is_short.any())
 
     def _own_shortness(self, measure: Measure) -> float:
-        """The same, for a further outcome whose follow-up runs out while the main one's plainly goes on."""
+        """The same, for an outcome or subgroup whose follow-up runs out while the headline's goes on."""
         own, main = self.course(measure), self.course(self.totals.plan.headline)
-        if not (measure.outcome and own and main):
+        if measure.is_headline or not (own and main):
             return 0.0
         noise = np.sqrt(own.exposed_noise[:, -1]) + 1e-6
         if_alike = main.exposed[:, -1] * own.exposed[:, 0] / main.exposed[:, 0] * own.unseen()

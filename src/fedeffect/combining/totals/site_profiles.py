@@ -18,7 +18,6 @@ from fedeffect.exact import linalg
 from fedeffect.exact.maths import Z_95, Floats, floats, total
 from fedeffect.messages.score.effect_traits import Bins, Trait
 from fedeffect.messages.sums import COUNT_NOISE
-from fedeffect.study.roles import unadjusted_subgroups
 
 _CLEAR_OF_NOISE = 100.0  # times its variance, for a direction in which sites' own patients vary
 
@@ -48,10 +47,8 @@ def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[
 
     effect = site.effect or site.borrowed
     assert effect is not None
-    # A subgroup that the models cannot see may confound the site's own slopes, or may not.
-    believed = own_shape * (not unadjusted_subgroups(network.request.question))
-    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + believed + shift)
-    readings = [shape + moved for shape in (believed, own_shape) for moved in (shift, untied)]
+    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + own_shape + shift)
+    readings = [own_shape + moved for moved in (shift, untied)]
     cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + floats(readings))
     low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
     high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further

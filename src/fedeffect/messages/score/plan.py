@@ -73,8 +73,8 @@ class PopulationPlan(Struct, frozen=True):
     rows: tuple[float, float]  # control, treated
     estimand: Estimand
     subgroup: int | None = None
-    is_normalised: bool | UnsetType = UNSET
-    """Whether it is a subgroup that the covariates do not decide, and so has weights of its own."""
+    has_indicator: bool | UnsetType = UNSET
+    """Whether it is a subgroup that the covariates do not decide, which the second set of models scores."""
 
 
 class OutcomePlan(Struct, frozen=True):
@@ -181,6 +181,10 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     @property
     def is_survival(self) -> bool:
         return bool(self.time_scale)
+
+    @property
+    def has_subgroup_models(self) -> bool:
+        return any(each.has_indicator for each in self.populations)
 
     def subgroups(self) -> list["Measure"]:
         return [each for each in self.measures()[: len(self.populations)] if each.whom.subgroup is not None]

@@ -53,6 +53,11 @@ UNLIKELY, AGAINST_ODDS = range(2)
 """The part "tails" counts, for each of those and each arm, who had less chance of the arm; and then those of
 them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
+GIVEN_SUBGROUPS = {
+    name: f"{name} given subgroups" for name in ("means 0.0", "evidence", "tails", "unrecorded")
+}
+"""The whole cohort's parts that are sent again under the subgroups' models, and their names then."""
+
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
 _OWN_COUNT_NOISE = 20.0  # patients: a site applies the floor to its exact counts, so nothing reads these
@@ -129,6 +134,10 @@ def score_layout(plan: ScorePlan) -> Layout:
     if continuous and not plan.is_own:
         parts.append(part("cut", np.full((continuous, CUT_COUNTS), _CHECK_NOISE)))
     parts += _checks(plan)
+    if plan.has_subgroup_models:
+        parts += [
+            replace(each, name=GIVEN_SUBGROUPS[each.name]) for each in parts if each.name in GIVEN_SUBGROUPS
+        ]
     parts += _tails(plan)
     parts += _shared(plan)
     parts += _profiles(plan)
@@ -213,10 +222,6 @@ def _parts(measure: Measure) -> Iterator[Part]:
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
         yield part(f"competing {measure.name}", measure.noise, needs)  # in all, with less noise
-    if measure.whom.is_normalised:  # each arm's weights, and its centred predictions
-        of_scores = _ratio_noise(measure, has_model=True)[NUMERATORS]
-        yield part(f"sizes {measure.name}", 2 * floats([measure.rows_noise, of_scores]), needs)
-        yield part(f"moved {measure.name}", [measure.noise.max() / 2, plan.headline.noise.max() / 2], needs)
     if measure.has_shared_endings:  # the rate of either kind of event
         yield part(f"leaving {measure.name}", _ratio_noise(measure) * _FOR_VARIANCE_ALONE, needs)
     if measure.is_restated:

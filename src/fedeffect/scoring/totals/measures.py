@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
+from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
 from fedeffect.messages.sums import COUNT_NOISE
@@ -57,11 +57,7 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> N
         weights *= np.minimum(rows.room(weights * outcome.residual, measure.score_furthest), 1.0)
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
-    sums = {"means": ratio_sums(rows, own, (members, outcome.means))}
-    if measure.whom.is_normalised:
-        predicted = summed(rounded(members * (outcome.means - measure.what.mean)))
-        sums["sizes"] = np.append(masked_sums(rows.arms, described), predicted)
-    return sums
+    return {"means": ratio_sums(rows, own, (members, outcome.means))}
 
 
 def weighted_means(rows: WeightedRows, values: Floats) -> Whole:

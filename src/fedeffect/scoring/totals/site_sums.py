@@ -1,6 +1,6 @@
 """One pass over a site's cohort, which gives its sums for the Score round."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain
 
@@ -39,7 +39,6 @@ from fedeffect.scoring.totals.other_risks import OtherRisks
 from fedeffect.scoring.totals.profiles import bins_of, profile_parts, profile_sums
 from fedeffect.scoring.totals.ratios import ratio_part
 from fedeffect.scoring.totals.retention import Weighting, weightings
-from fedeffect.scoring.totals.subgroup_weights import SubgroupPropensities, reweighted
 from fedeffect.scoring.totals.subgroups import shared_parts, shared_sums
 from fedeffect.scoring.totals.tails import tail_sums
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows, added
@@ -76,8 +75,15 @@ class _Scored:
     """The same, unless the study has proxies."""
     retentions: Mapping[Alike, Retention] = field(default_factory=dict)
     """For the further outcomes that do not share the main one's."""
-    propensities: Mapping[int, Floats] = field(default_factory=dict)
-    """For the subgroups that the covariates do not decide."""
+
+
+@dataclass(frozen=True)
+class SubgroupModels:
+    """The models that also read the subgroups' indicators, and the cohort as they read it."""
+
+    cohort: Cohort
+    models: SiteFit
+    bridges: SiteBridges | None
 
 
 def score_vectors(
@@ -90,10 +96,11 @@ def score_vectors(
     features: EffectFeatures | None = None,
     bridges: SiteBridges | None = None,
     covariates: Basis | None = None,
+    for_subgroups: SubgroupModels | None = None,
 ) -> list[Vector]:
     """The exact sums in each plan's layout. They are the network's, and then perhaps the site's own.
 
-    `covariates` are for the models of further outcomes and of subgroups.
+    `covariates` are for the models of further outcomes.
     """
     censoring = Censoring.fit(cohort, models, plans[0]) if plans[0].is_survival else None
     apart = censoring.of_others(cohort, models) if censoring else {}
@@ -101,38 +108,33 @@ def score_vectors(
     other_risks = None
     if censoring and covariates and any(each.outcome and each.has_model for each in plans[0].measures()):
         other_risks = OtherRisks.fit(plans[0], cohort, models, covariates, {(): censoring, **apart})
-    unadjusted = [at for at, each in enumerate(plans[0].subgroups()) if each.whom.is_normalised]
-    by_subgroup = None
-    if unadjusted and covariates and not bridges:
-        by_subgroup = SubgroupPropensities.fit(unadjusted, cohort, models, covariates)
+    given_subgroups = _subgroup_scorer(plans[0], for_subgroups) if for_subgroups else None
+    is_modelled = np.array(
+        [for_subgroups or not each.whom.has_indicator for each in plans[0].subgroups()], bool
+    )
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
+        block = replace(block, subgroups=block.subgroups & is_modelled[:, None])
         read = cohort.read(start, stop)
         fitted = models.predict(read)
         needed = {end: apart[end].retention(block, fitted.means, leaving) for end, leaving in block.leaving}
-        if censoring is None:
-            checked = _uncensored(plans[0], block, fitted)
-        else:
-            checked, needed[()] = censoring.scores(block, fitted)
-        outcome = checked
-        if bridges:
-            fitted, outcome = bridges.scores(plans[0].outcomes[0], block, fitted, checked)
-        scored = _scored(plans[0], block, fitted, checked, outcome)
-        if by_subgroup:
-            scored = replace(scored, propensities=by_subgroup(block, read, fitted))
+        scored, main_needs = _scored(plans[0], block, fitted, censoring, bridges)
+        needed |= main_needs
+        given = given_subgroups(scored, start, stop) if given_subgroups else None
         sums = []
         for plan in plans:
             its = _retained(scored, censoring, weighting[plan], needed) if censoring else scored
-            sums.append(added(_block_sums(plan, encoding, its)))
+            sums.append(added(_block_sums(plan, encoding, its, given or its)))
         for measure, by_kind in other_risks.sums(block, read, fitted, scored.whole) if other_risks else ():
             sums[0] |= _named(measure, by_kind)
         of_profiles: Named = {}
         if features:
             bins = bins_of(features, block, losses.unknown_traits)
-            of_profiles = added(
-                profile_sums(plans, features, bins, scored.rows, scored.fitted, scored.outcome)
-            )
+            its = given or scored
+            # Sites are compared by what the headline's models expect of them.
+            fitted = replace(its.fitted, expected=scored.fitted.expected)
+            of_profiles = added(profile_sums(plans, features, bins, its.rows, fitted, its.outcome))
         return [*sums, of_profiles]
 
     sums: list[Named] = [{}] * (len(plans) + 1)
@@ -157,11 +159,40 @@ def score_vectors(
     return vectors
 
 
-def _scored(plan: ScorePlan, block: Block, fitted: Fitted, checked: Modelled, outcome: Modelled) -> _Scored:
+def _scored(
+    plan: ScorePlan,
+    block: Block,
+    fitted: Fitted,
+    censoring: Censoring | None,
+    bridges: SiteBridges | None,
+    kept: Mask | None = None,
+) -> tuple[_Scored, dict[Alike, Floats]]:
+    """It comes with the weights for censoring that the main outcome needs. `kept` overrides the trimming."""
+    needed: dict[Alike, Floats] = {}
+    if censoring is None:
+        checked = _uncensored(plan, block, fitted)
+    else:
+        checked, needed[()] = censoring.scores(block, fitted)
+    outcome = checked
+    if bridges:
+        fitted, outcome = bridges.scores(plan.outcomes[0], block, fitted, checked)
     untrimmed = WeightedRows.of(block, fitted, plan.populations[0].estimand)
-    whole = untrimmed.only(is_kept(plan.trim, fitted.described))
+    whole = untrimmed.only(is_kept(plan.trim, fitted.described) if kept is None else kept)
     rows = whole if block.excluded is None else whole.only(~block.excluded)
-    return _Scored(block, fitted, untrimmed, whole, rows, checked, outcome)
+    return _Scored(block, fitted, untrimmed, whole, rows, checked, outcome), needed
+
+
+def _subgroup_scorer(plan: ScorePlan, given: SubgroupModels) -> Callable[[_Scored, int, int], _Scored]:
+    """Scores the same patients of a block again, under the subgroups' models."""
+    censoring = Censoring.fit(given.cohort, given.models, plan) if plan.is_survival else None
+    weighting: dict[Alike, Weighting] = {(): Weighting.of(plan.headline, censoring)} if censoring else {}
+
+    def again(first: _Scored, start: int, stop: int) -> _Scored:
+        fitted = given.models.predict(given.cohort.read(start, stop))
+        scored, needed = _scored(plan, first.block, fitted, censoring, given.bridges, first.whole.inside)
+        return _retained(scored, censoring, weighting, needed) if censoring else scored
+
+    return again
 
 
 def _retained(
@@ -200,29 +231,32 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     return Modelled(means, residual * block.known, block.known / chance)
 
 
-def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterator[Named]:
+def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Scored) -> Iterator[Named]:
+    """`given` is under the models that know every subgroup."""
     block = scored.block
     rows = scored.rows
     fitted = scored.fitted
     measures = plan.measures()
     populations = len(plan.populations)
     for measure in measures[:populations]:
-        yield _named(measure, _main_sums(measure, scored))
+        yield _named(measure, _main_sums(measure, given if measure.whom.has_indicator else scored))
     for other, sums in other_sums(
         measures[populations:], scored.whole, block.others, block.at_risk, scored.retentions
     ):
         yield _named(other, sums)
 
-    yield check_sums(plan, block, rows, fitted.described, scored.checked)
+    yield _model_checks(plan, scored)
     yield tail_sums(plan, encoding, block, scored.untrimmed, fitted.described)
-    yield {"evidence": _evidence(plan.headline, rows, fitted.evidence[: plan.evidence])}
-    yield {"unrecorded": unrecorded_sums(plan, block, rows, fitted.means.get("observed"))}
+    if plan.has_subgroup_models:
+        again = _model_checks(plan, given)
+        again |= _named(plan.headline, modelled_means(plan.headline, given.rows, given.outcome))
+        yield {renamed: again[name] for name, renamed in sealed.GIVEN_SUBGROUPS.items()}
     if plan.is_own:
         members = rows.members * rows.share_within(plan.headline.most_rows)
         yield {"expected": masked_sums(rows.inside[None], members * fitted.expected)}
         return
     if len(plan.subgroups()) > 1:
-        yield {"shared": shared_sums(plan, block, rows, scored.outcome)}
+        yield {"shared": shared_sums(plan, block, (rows, scored.outcome), (given.rows, given.outcome))}
     if plan.is_survival:
         yield {"time at risk": crude_sum(plan, rows, block.outcome)}
         yield {"last seen": _last_seen(plan, rows, block.outcome)}
@@ -231,6 +265,14 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored) -> Iterato
     if plan.shares:
         terms = table.Terms.of(plan, encoding)
         yield {"table": terms.sums(block.codes, rows.treated, table.table_weights(plan, rows), rows.shares)}
+
+
+def _model_checks(plan: ScorePlan, scored: _Scored) -> Named:
+    block, rows, fitted = scored.block, scored.rows, scored.fitted
+    return check_sums(plan, block, rows, fitted.described, scored.checked) | {
+        "evidence": _evidence(plan.headline, rows, fitted.evidence[: plan.evidence]),
+        "unrecorded": unrecorded_sums(plan, block, rows, fitted.means.get("observed")),
+    }
 
 
 def _named(measure: Measure, by_kind: Named) -> Named:
@@ -250,9 +292,6 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     elif measure.whom.subgroup is not None:
         inside = block.subgroups[measure.whom.subgroup]
         sums["outside"] = rows.patients(~inside & rows.inside & block.known)
-        if measure.whom.is_normalised:
-            rows = reweighted(rows, scored.propensities.get(measure.whom.subgroup, rows.propensity))
-            sums["moved"] = _moved(measure, scored, rows, inside)
         places = np.flatnonzero(inside)
         rows = rows.take(places)
         tails = in_tails(plan, scored.fitted.described[places])[:-1] & rows.inside
@@ -271,14 +310,6 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     elif measure.counts_events:
         sums["events"] = crude_sum(plan, rows, block.outcome[places] != 0)
     return sums
-
-
-def _moved(measure: Measure, scored: _Scored, refitted: WeightedRows, inside: Mask) -> Whole:
-    """What a subgroup's own weights add to the sum of the effects inside it, and outside."""
-    rows, outcome = scored.rows, scored.outcome
-    moves = (refitted.weights - rows.weights) * outcome.recorded * outcome.residual * (2.0 * rows.treated - 1)
-    sides = (measure, inside), (measure.plan.headline, ~inside)
-    return np.concatenate([_evidence(whose, rows, (moves * side)[None]) for whose, side in sides])
 
 
 def _last_seen(plan: ScorePlan, rows: WeightedRows, lived: Floats) -> Whole:
@@ -305,6 +336,8 @@ def _parts(
         if (name := f"left out {measure.name}") in sums:
             weights, outcomes = sums[name].reshape(2, 2) / ONE
             parts[name] = np.append(weights, total(outcomes - measure.what.mean * weights))
+    if (name := sealed.GIVEN_SUBGROUPS[f"means {plan.headline.name}"]) in sums:
+        parts[name] = ratio_part(sums[name], plan.headline.what.mean, plan.headline, limits)
     if plan.shares:
         parts["table"] = table.term_sums(encoding, sums["table"], odd)
         tails = table.term_sums(encoding, sums["tail terms"], odd)
