@@ -14,7 +14,17 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 
-WORLDS = "idle prognostic instrument confounder own_confounder rare_rest censoring short unrecorded".split()
+WORLDS = [
+    "idle",
+    "prognostic",
+    "instrument",
+    "confounder",
+    "own_confounder",
+    "rare_rest",
+    "censoring",
+    "short",
+    "unrecorded",
+]
 FIGURES = "headline", "subgroup", "contrast", "profile", "curve"
 
 

@@ -5,7 +5,8 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.study.memory import MemoryTable
-from tests.pooled.hospitals import Hospitals, errors, width
+from tests.estimation.pipeline.hidden import Hidden
+from tests.pooled.hospitals import BINARY, Hospitals, errors, hospitals, width
 
 STUDY = {"treatment": "treated", "outcome": "stay", "outcome_type": "continuous", "covariates": ["age"]}
 
@@ -78,6 +79,81 @@ def test_a_profile_that_gives_its_column_is_covered():
     finished = studied([6000] * 2, 1.5, modifiers=["age"])
     outside, inside = finished.predict(MemoryTable.of({"age": [0.0, 0.0], "icu": [0.0, 1.0]}))
     assert outside.low < 0 < outside.high and inside.low < -1 < inside.high
+
+
+def test_a_covariate_may_confound_only_inside_it_at_sites_too_small_to_see_that():
+    rng, sites = np.random.default_rng(5), {}
+    for at in range(25):
+        age, lab, frail = *rng.normal(size=(2, 400)), rng.random(400) < 0.3
+        treated = rng.random(400) < expit(np.where(frail, lab, age))
+        stay = age + frail * lab - treated + rng.normal(size=400)
+        sites[f"site_{at}"] = {"age": age, "lab": lab, "frail": frail, "treated": treated, "stay": stay}
+    study = STUDY | {"covariates": ["age", "lab"], "subgroups": {"weak": "frail = 1"}}
+    found = Hospitals(sites).run(study).estimate.subgroups["weak"]
+    assert errors(found, -1) < 3 and width(found) < 0.3
+
+
+@pytest.mark.parametrize("favoured", [0, 1.5])
+def test_the_headline_keeps_its_covariates_and_spans_the_effect_given_the_subgroup(favoured):
+    found, alone = (studied([3000] * 2, favoured, **each).estimate for each in ({}, {"subgroups": {}}))
+    assert abs(found.effect.estimate - alone.effect.estimate) < 1.5 * alone.standard_error
+    assert any("subgroups too" in each for each in found.warnings) == bool(favoured)
+    if favoured:
+        assert found.effect.low < -0.25 < alone.effect.low
+    else:
+        assert width(found.effect) < 1.2 * width(alone.effect)
+
+
+def test_its_follow_up_may_stop_short_of_a_late_harm():
+    rng = np.random.default_rng(6)
+    age, (recent, treated) = rng.normal(size=12_000), rng.random((2, 12_000)) < 0.4
+    day = np.where(recent & treated, 70, np.inf).clip(max=rng.exponential(400, 12_000))
+    lost = np.where(recent, rng.uniform(20, 50, 12_000), 200)
+    site = {
+        "age": age,
+        "recent": recent,
+        "treated": treated,
+        "stay": day < lost,
+        "days": np.minimum(day, lost),
+    }
+    study = STUDY | {"outcome_type": "survival", "follow_up": {"time": "days", "horizon": 90}}
+    estimate = Hospitals({"only": site}).run(study | {"subgroups": {"new": "recent = 1"}}).estimate
+    assert estimate.subgroups["new"].low < np.exp(-90 / 400) < estimate.subgroups["new"].high
+
+
+def test_its_column_may_confound_a_study_with_proxies():
+    world = Hidden(sizes=(4000,) * 2)
+    sites = world.draw(0)
+    for columns in sites.values():
+        columns["frail"] = 1.0 * (columns["x1"] > 0)
+        columns["y"] += 3 * columns["frail"]
+    study = world.study(covariates=["x0", "x2", "sex"], subgroups={"weak": "frail = 1"})
+    found = Hospitals(sites).run(study).estimate
+    assert errors(found.subgroups["weak"], 1) < 3 and errors(found.contrasts[0].difference, 0) < 3
+
+
+def test_a_subgroup_by_a_proxy_does_not_cost_the_study_its_sites():
+    world = Hidden(sizes=(2000,) * 2, flags=True)
+    found = Hospitals(world.draw(0)).run(world.study(subgroups={"marked": "z0 = 1"})).estimate
+    assert errors(found.effect, 1) < 3 and {each.status for each in found.sites} == {"included"}
+    assert found.subgroups["marked"].estimate is None
+
+
+def test_a_site_that_is_said_to_be_left_out_of_a_subgroup_is_not_in_it():
+    sites = hospitals(0, [1500] * 3)
+    sites.columns["site_00"]["creatinine"][:] = 1.1
+    found = sites.run(BINARY | {"subgroups": {"renal": "creatinine > 1"}}).estimate.subgroups["renal"]
+    assert found.omitted == ("site_00",) and found.rows < 1700
+
+
+@pytest.mark.parametrize("women", [1, 2])
+def test_a_hospital_for_women_is_in_the_subgroup_of_women(women):
+    sites, rng = hospitals(0, [1000] * 4), np.random.default_rng(0)
+    for at, columns in enumerate(sites.columns.values()):
+        columns["sex"] = rng.choice([1.0, 2.0] if at else [float(women)], 1000)
+    study = BINARY | {"covariates": ["age", "sex"], "subgroups": {"women": f"sex = {women}"}}
+    found = sites.run(study).estimate.subgroups["women"]
+    assert found.omitted == () and found.rows > 2300
 
 
 def test_its_column_may_predict_censoring():

@@ -276,8 +276,10 @@ class _Reading:
         if part not in self._noise:
             return 0.0
         noise: Floats = self._noise[part][entries]  # type: ignore[call-overload]
-        times_sent = 1 + (sealed.GIVEN_SUBGROUPS.get(part) in self._noise)
-        return times_sent * float(np.square(floats(move) / noise).max(initial=0.0))
+        again = (
+            self._told(sealed.GIVEN_SUBGROUPS[part], move, entries) if part in sealed.GIVEN_SUBGROUPS else 0.0
+        )
+        return float(np.square(floats(move) / noise).max(initial=0.0)) + again
 
 
 def _with_common_noise(costs: Iterable[float]) -> float:

@@ -180,6 +180,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         np.flatnonzero(arrays["odd"]).tolist(),
         concurrent=concurrent_events(question, cohort.table, cohort.workspace),
         unknown_traits=_unknown_traits(asked, cohort, arrays["lacks"].tolist()),
+        lacks_subgroup=arrays["lacks"][: len(question.subgroups)].tolist(),
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     basis = linear_basis(SharedModels.of(request).problem)
@@ -242,7 +243,8 @@ def _lacks(question: Question, cohort: WithOtherOutcomes) -> list[int]:
     lacks: list[int] = []
     for _, condition in sorted(question.subgroups.items()):
         columns = parse_condition(condition).columns()
-        lacks.append(any(encoded.filled[name] <= FEW or name in encoded.miscoded for name in columns))
+        blank = {name for name in columns if encoded.filled[name] <= FEW} - encoded.one_sided
+        lacks.append(bool(blank or encoded.miscoded.intersection(columns)))
     for other in other_outcomes(question):
         is_blank = any(cohort.table.kinds[name] == "blank" for name in columns_of(other))
         lacks.append(pooled.MISCODED if miscoded.intersection(columns_of(other)) else is_blank)

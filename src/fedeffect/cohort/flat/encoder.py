@@ -64,6 +64,8 @@ class Encoder:
     filled: dict[str, float]  # the share of patients with a value, for each column that a site may lack
     miscoded: frozenset[str]  # covariates on which no subgroup can be formed here
     rates: tuple[LevelRates, ...]  # for each crowded category
+    one_sided: frozenset[str] = frozenset()
+    """Covariates of which everyone here has the same of two codes. They still place patients in subgroups."""
 
     @classmethod
     def of(
@@ -110,6 +112,7 @@ class Encoder:
         workspace: Workspace,
     ) -> "Encoder":
         own: dict[int, Number | None] = {}
+        one_sided = set()
         odd, filled, leaks = set(), {}, Leaks(question, sample, limits)
         study = counted_by(question), question.derived or {}
         for index, column in enumerate(encoding.described):
@@ -124,6 +127,8 @@ class Encoder:
                 and _is_filler(column, values, limits, about)
                 and _is_filler(column, sample.table.read(column.name, 0, PATIENTS), limits, [about, "table"])
             ):
+                if isinstance(column, Number) and _is_one_of_two_codes(column, values):
+                    one_sided.add(column.name)
                 values, kind, own[index] = np.full(len(values), np.nan), "blank", None
             filled[column.name] = _filled(values, kind, limits, about)
             leaks.check(column.name, values, vetted.dictionary)
@@ -146,7 +151,8 @@ class Encoder:
         filled |= dict.fromkeys(sorted(vetted.unrecorded), FEW)
         crowded = (encoding.columns[index].name for index in encoding.crowded)
         rates = tuple(LevelRates.of(name, question, sample.table, limits, workspace) for name in crowded)
-        return cls(encoding, own, tuple(sorted(odd)), filled, vetted.miscoded | vetted.unrecorded, rates)
+        miscoded = vetted.miscoded | vetted.unrecorded
+        return cls(encoding, own, tuple(sorted(odd)), filled, miscoded, rates, frozenset(one_sided))
 
     @property
     def adjustments(self) -> tuple[object, ...]:
@@ -198,6 +204,11 @@ def _is_filler(column: Number | Category, values: Values, limits: Limits, about:
         return False
     others = int(np.count_nonzero(filled != np.partition(filled, len(filled) // 2)[len(filled) // 2]))
     return 20 * others < len(filled) and lowered(others, len(filled), limits, "others", about) <= 2
+
+
+def _is_one_of_two_codes(column: Number, values: Values) -> bool:
+    assert not isinstance(values, Labels)
+    return not column.continuous and len(column.knots) == 2 and np.nanmedian(values) in column.knots
 
 
 def _filled(values: Values, kind: Kind, limits: Limits, about: object) -> float:

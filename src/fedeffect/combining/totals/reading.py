@@ -12,7 +12,7 @@ from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
 from fedeffect.combining.totals.unlearned import weighting_move
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.score import sealed
@@ -74,6 +74,7 @@ class Reading:
         else:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
+            bias += 0.0 if measure.whom.has_indicator else self.by_subgroups
         allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
 
@@ -87,6 +88,21 @@ class Reading:
         if not self.totals.plan.has_subgroup_models:
             return self
         return replace(self, totals=self.totals.given_subgroups())
+
+    @cached_property
+    def by_subgroups(self) -> float:
+        """How far adjusting for the subgroups too would raise the headline, if that is beyond chance.
+
+        The data cannot tell whether their columns confound it, or follow from the treatment.
+        """
+        headline = self.totals.plan.headline
+        plain, given = self.totals.means(headline), self.given_subgroups.totals.means(headline)
+        if plain is None or given is None or plain is given:
+            return 0.0
+        control, treated = (given.values - plain.values).tolist()
+        chance = math.sqrt(total(np.square([plain.standard_error(), given.standard_error()])))
+        noise = math.sqrt(total(plain.noise + given.noise))
+        return (treated - control) * (abs(treated - control) > chance + _SURE * noise)
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""
@@ -268,7 +284,7 @@ class Reading:
         return np.where(is_barred, inside.values, 0.0).max(axis=0).clip(0.0, self.off_support)
 
     def with_bias_of(self, network: "Reading") -> "Reading":
-        return replace(self, model_bias=network.bias)
+        return replace(self, model_bias=network.bias + network.by_subgroups)
 
 
 def furthest_mean(measure: Measure) -> float:

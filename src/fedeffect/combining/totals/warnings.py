@@ -43,6 +43,7 @@ def warnings(
     yield from _trimmed(network)
     yield from _disagreement(network, sites)
     yield from _lacking(network)
+    yield from _by_subgroups(network)
     yield from (check.sentence for check in checks if check.verdict == "fail")
     yield from calibration(spanned)
     yield from failed_at_sites(sites, checks, lambda where: _holds_much(network, where))
@@ -71,6 +72,14 @@ def _trimmed(network: Network) -> Iterator[str]:
         yield (
             "Hazard ratios, secondary outcomes and negative controls rest on the weights alone. They leave "
             f"out up to {share:.0%} of the population, among patients who are very likely to be in one arm."
+        )
+
+
+def _by_subgroups(network: Network) -> Iterator[str]:
+    if move := network.everyone.by_subgroups * network.request.encoding.outcome.scale:
+        yield (
+            f"Adjusting for the subgroups too would move the effect by {move:+.2g}, and its interval "
+            "allows for that. If their columns are recorded before treatment, add them to `covariates`."
         )
 
 

@@ -135,9 +135,7 @@ def score_layout(plan: ScorePlan) -> Layout:
         parts.append(part("cut", np.full((continuous, CUT_COUNTS), _CHECK_NOISE)))
     parts += _checks(plan)
     if plan.has_subgroup_models:
-        parts += [
-            replace(each, name=GIVEN_SUBGROUPS[each.name]) for each in parts if each.name in GIVEN_SUBGROUPS
-        ]
+        parts += [_given_subgroups(each, plan) for each in parts if each.name in GIVEN_SUBGROUPS]
     parts += _tails(plan)
     parts += _shared(plan)
     parts += _profiles(plan)
@@ -148,6 +146,14 @@ def score_layout(plan: ScorePlan) -> Layout:
     if not plan.is_own:
         parts = [narrowed(each, plan) if each.name.partition(" ")[0] in _BULKY else each for each in parts]
     return Layout(tuple(parts), count_total(plan), *_count_noise(plan))
+
+
+def _given_subgroups(first: Part, plan: ScorePlan) -> Part:
+    """The means only serve a comparison, so a small study spends less privacy on them than on the first."""
+    headline = plan.headline
+    least = DETAIL * LEAST_NOISE * headline.usual_weight / headline.score_noise
+    factor = max(float(least.max()), 1.0) if first.name.startswith("means") else 1.0
+    return part(GIVEN_SUBGROUPS[first.name], factor * floats(first.noise), first.needs)
 
 
 def narrowed(wide: Part, plan: ScorePlan) -> Part:

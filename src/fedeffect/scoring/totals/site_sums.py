@@ -56,6 +56,7 @@ class Losses:
     cut: Floats | float = 0.0  # for each continuous outcome, as `distances.cut_counts` gives them
     odd_columns: Sequence[int] = ()  # in other units or codes than the network's
     unknown_traits: Sequence[Trait] = ()
+    lacks_subgroup: Sequence[int] = ()  # for each: whether the site says that it is left out
     concurrent: Floats | float = 0.0  # as `untimed.concurrent_events` gives them
 
 
@@ -109,13 +110,13 @@ def score_vectors(
     if censoring and covariates and any(each.outcome and each.has_model for each in plans[0].measures()):
         other_risks = OtherRisks.fit(plans[0], cohort, models, covariates, {(): censoring, **apart})
     given_subgroups = _subgroup_scorer(plans[0], for_subgroups) if for_subgroups else None
-    is_modelled = np.array(
-        [for_subgroups or not each.whom.has_indicator for each in plans[0].subgroups()], bool
-    )
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
-        block = replace(block, subgroups=block.subgroups & is_modelled[:, None])
+        if any(losses.lacks_subgroup):
+            block = replace(
+                block, subgroups=block.subgroups & ~np.array(losses.lacks_subgroup, bool)[:, None]
+            )
         read = cohort.read(start, stop)
         fitted = models.predict(read)
         needed = {end: apart[end].retention(block, fitted.means, leaving) for end, leaving in block.leaving}
