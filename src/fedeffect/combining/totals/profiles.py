@@ -1,8 +1,8 @@
 """The effect for patients with given traits, each modifier's curve, and whether the effect varies at all."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 from itertools import compress
 
@@ -45,11 +45,44 @@ class Profiles:
         """The mean effect among patients with these traits, whatever their others."""
         readings = []
         for sums in self.sums:
-            found = ProfileFit(sums, bins).intervals()
+            found = self.by_knowing_sites(sums, bins, lambda its: ProfileFit(its, bins).intervals())
             readings += [
                 [multiplied(each, by) for each in found] for by in self.network.multiples(sums.reading)
             ]
         return [self.network.possible(reduce(spanning, row)) for row in zip(*readings, strict=True)]
+
+    def by_knowing_sites(
+        self, sums: ProfileSums, bins: Mapping[Trait, Bins], fit: Callable[[ProfileSums], list[Interval]]
+    ) -> list[Interval]:
+        """The fit without the sites that know only some of these traits, which would pass for the others.
+
+        A profile with a blank is like those sites' patients, and so is fitted with them.
+        """
+        partial = self.knowing_some(bins).intersection(self.network.agreement.names)
+        totals = sums.reading.totals
+        batches = [each for each in totals.batches if partial.isdisjoint(each.sites)]
+        if len(batches) == len(totals.batches):
+            return fit(sums)
+        knowing = ProfileSums.of(
+            replace(sums.reading, totals=replace(totals, batches=batches)), self.features
+        )
+        is_filled = np.all([each > 0 for each in bins.values()], axis=0).tolist()
+        fits = zip(fit(sums), fit(knowing or sums), strict=True)
+        return [pair[filled] for pair, filled in zip(fits, is_filled, strict=True)]
+
+    def knowing_some(self, traits: Iterable[Trait]) -> set[str]:
+        """The sites that are blank in some of these traits, but not in all."""
+        blank = [self._blank_in(trait) for trait in traits]
+        return set.union(*blank) - set.intersection(*blank)
+
+    def _blank_in(self, trait: Trait) -> set[str]:
+        network = self.network
+        if trait.column is None:
+            return set(compress(network.sites, network.lacks[:, trait.source]))
+        gaps = gaps_of(
+            floats([shares_of(network.summaries[site].arrays["filled"]) for site in network.sites])
+        )
+        return {*compress(network.sites, (trait.source in gap for gap in gaps)), *self.off_scale(trait)}
 
     def curve(self, modifier: str) -> tuple[ModifierPoint, ...]:
         trait = next((each for each in self.features.traits if each.column and each.name == modifier), None)
@@ -89,12 +122,8 @@ class Profiles:
         ]
 
     def omissions(self) -> Iterator[Omission]:
-        sites = self.network.sites
-        gaps = gaps_of(floats([shares_of(self.network.summaries[site].arrays["filled"]) for site in sites]))
         for trait in self.features.traits:
-            lacking = (site for site, gap in zip(sites, gaps, strict=True) if trait.source in gap)
-            left_out = sorted({*lacking, *self.off_scale(trait)})
-            if trait.column and left_out:
+            if trait.column and (left_out := sorted(self._blank_in(trait))):
                 yield Omission(f"modifiers.{trait.name}", tuple(left_out))
 
     def _compared(self, subgroup: Trait) -> tuple[bool, bool]:

@@ -3,9 +3,11 @@
 import math
 from collections.abc import Mapping
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
+from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import Interval, Site
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.effect_function import EffectFunction, positive_part, symmetric
@@ -24,9 +26,17 @@ _CLEAR_OF_NOISE = 100.0  # times its variance, for a direction in which sites' o
 
 def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[Interval]:
     """The site's effect, moved from its own mix of patients by the network's shape and its own departure."""
+    moved = partial(_moved, profiles, bins, site)
+    if site.site not in profiles.knowing_some(bins):
+        return profiles.by_knowing_sites(profiles.sums[0], bins, moved)
+    # Its mix of patients is not known, so it may differ from the network by that alone.
+    return list(map(spanning, profiles.at(bins), moved(profiles.sums[0])))
+
+
+def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: ProfileSums) -> list[Interval]:
     network = profiles.network
     agreement = network.agreement
-    fit = ProfileFit(_within_sites(network, profiles.sums[0]), bins)
+    fit = ProfileFit(_within_sites(network, shape), bins)
     mix = fit.sums.scores.mix
     shift = untied = doubt = np.zeros(len(fit.values))
     if site.site in agreement.names:

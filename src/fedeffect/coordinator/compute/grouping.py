@@ -16,9 +16,9 @@ def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str
     header = header_of(request)
     if header.step == "score" and header.totals:
         agreement = Agreement.of(PooledScore.read(request), summaries)
-        subgroups = len(header.question.subgroups)
-        # A contrast needs the same sites on both sides. One with no effect of its own hardly matters.
-        lacking = {site for site in agreement.names if summaries[site].arrays["lacks"][:subgroups].any()}
+        # Contrasts and profiles leave out a site that lacks a trait. One with no effect of its own hardly
+        # matters.
+        lacking = agreement.gaps.shapeless.intersection(agreement.names)
         return {site: (group, site in lacking) for site, group in agreement.groups.items()}
     places = {site: place for place, group in enumerate(header.groups) for site in group}
     return {site: places.get(site, len(header.groups) - 1) for site in summaries}
