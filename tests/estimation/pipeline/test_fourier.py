@@ -23,7 +23,7 @@ def run():
     return study(ripple)
 
 
-def study(effect, draw=0):
+def tables(effect):
     random, sites = np.random.default_rng(0), {}
     for name, rows in {"large": 90_000, "middle": 40_000, "other": 30_000, "small": 400}.items():
         a, b, treated = random.normal(size=rows), random.normal(size=rows), random.integers(2, size=rows)
@@ -31,9 +31,13 @@ def study(effect, draw=0):
         sites[name] = MemoryTable.of(
             {"a": a, "b": b, "t": treated, "y": outcome, "f": random.random(rows) < 0.5}
         )
+    return sites
+
+
+def study(effect, draw=0):
     parts = {"covariates": ("a", "b"), "modifiers": ("a", "b"), "subgroups": {"f": "f = 1"}, "features": 8}
     question = Question(treatment="t", outcome="y", outcome_type="continuous", **parts)
-    return run_study(question, sites, **redrawn(draw))
+    return run_study(question, tables(effect), **redrawn(draw))
 
 
 def judged(run, site=None, **more):
@@ -90,15 +94,19 @@ def quick_sinusoid(draw):
 
 
 def test_a_results_curve_along_a_modifier_agrees_with_predict():
+    """A curve averages over the patients' own `b`, whose mean near a point is up to 0.036 by chance."""
     others = norm.ppf(np.arange(0.5, 100) / 100)
+    sites = tables(ripple).values()
+    own_a, own_b = (np.concatenate([each.read(name, 0, each.rows) for each in sites]) for name in "ab")
     gaps = []
     for draw in range(6):
         done, values, _, estimate, _ = quick_sinusoid(draw)
-        profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
+        b = np.concatenate([others + own_b[np.abs(own_a - value) < 0.04].mean() for value in values])
+        profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": b})
         found = np.array([each.estimate for each in done.predict(profiles)])
         a = profiles.read("a", 0, profiles.rows)
         gaps.append(estimate - [found[np.isclose(a, value)].mean() for value in values])
-    assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.045
+    assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.04
 
 
 def test_a_results_curve_along_a_modifier_follows_a_quick_sinusoid():

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import network
 from tests.estimation.pipeline.test_open_predictions import coverage
 from tests.estimation.pipeline.wards import run
@@ -19,6 +20,8 @@ def test_a_modifier_that_a_site_lacks(factor):
     sites["site_0"]["x"] *= factor
     finished = run(sites, covariates=["age", "x", "y"], modifiers=["x", "y"])
     profiles = dict(zip("xy", np.random.default_rng(0).uniform(-1, 1, (2, 200)), strict=True))
+    (apart,) = finished.predict(MemoryTable.of({"x": [0.5], "y": [-1.0]}))
+    assert apart.estimate == pytest.approx(0.5, abs=0.15)
     for site in (None, "site_0", "site_1"):
         assert coverage(finished, profiles, lambda columns: columns["x"], site) > 0.7
 

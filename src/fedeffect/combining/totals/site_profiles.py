@@ -9,7 +9,7 @@ import numpy as np
 
 from fedeffect.combining.estimate.intervals import spanning
 from fedeffect.combining.estimate.types import Interval, Site
-from fedeffect.combining.totals.batches import added
+from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.effect_function import EffectFunction, positive_part, symmetric
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.network import Network
@@ -18,6 +18,7 @@ from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.transfer.shapes import departure
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Z_95, Floats, floats, total
+from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import Bins, Trait
 from fedeffect.messages.sums import COUNT_NOISE
 
@@ -43,7 +44,7 @@ def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: Pr
         own = agreement.own[agreement.names.index(site.site)].totals
         sums = own.part("mix")
         assert sums is not None
-        mix = sums.values / max(float(sums.values[0]), COUNT_NOISE) * profiles.features.scales[0]
+        mix = _own_mix(profiles.features, sums, mix)
         lacks = network.summaries[site.site].arrays["lacks"]
         left_open = [each for each in profiles.features.traits if each not in bins]
         # A site that shows nobody in a subgroup may have the usual share of them, or truly none.
@@ -64,6 +65,19 @@ def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: Pr
     high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
     ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
     return list(map(network.possible, map(Interval, *ends.tolist())))
+
+
+def _own_mix(features: EffectFeatures, sums: Noisy, usual: Floats) -> Floats:
+    """A site's means of the features. At a small site those of the many finer ones are mostly noise, so
+    each kind is drawn towards the network's, by James and Stein's rule."""
+    unit = features.scales[0] / max(float(sums.values[0]), COUNT_NOISE)
+    gaps = sums.values * unit - usual
+    for kind in ("bend", "product", "finer product"):
+        places = [at for at, each in enumerate(features.features) if each.kind == kind]
+        by_noise = max(len(places) - 2, 0) * float(sums.variances[0]) * unit * unit
+        if by_noise:
+            gaps[places] *= 1 - by_noise / max(float(total(np.square(gaps[places]))), by_noise)
+    return usual + gaps
 
 
 def _by_own_shape(profiles: Profiles, site: str, places: list[int], gaps: Floats) -> tuple[Floats, Floats]:
