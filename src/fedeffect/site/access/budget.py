@@ -80,13 +80,16 @@ class Budget:
         self._reserved: list[_Entry] = []
         """Answers that are being computed."""
 
-    @contextmanager
     def reserving(
         self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool
-    ) -> Iterator[None]:
+    ) -> AbstractContextManager[None]:
         """Counts an answer that is being computed against any other task's check. Keep the turn from the end
         of this to `charge`."""
-        self._reserved.append(entry := _Entry(key, analyst, _expected(question, policy, dry_run)))
+        return self._counting(_Entry(key, analyst, _expected(question, policy, dry_run)))
+
+    @contextmanager
+    def _counting(self, entry: _Entry) -> Iterator[None]:
+        self._reserved.append(entry)
         try:
             yield
         finally:
@@ -215,11 +218,8 @@ class Budget:
         checkpoint: Callable[[], None],
         aside: Aside = nullcontext,
     ) -> bool:
-        self._reserved.append(entry := _Entry(key, analyst, _of_a_refusal(question, policy)))
-        try:
+        with self._counting(entry := _Entry(key, analyst, _of_a_refusal(question, policy))):
             return self._would_pass(entry, table, policy, checkpoint, aside)
-        finally:
-            self._reserved.remove(entry)
 
     def _would_pass(
         self,
