@@ -80,7 +80,7 @@ It cannot be 3 again, since two outcomes for three estimands are that campaign's
 - Each such site adds a variance of about one patient to the cohort's count.
 - By arithmetic, the variance of its part of the estimate rises by one over its patients, and by 6% at most.
 
-**What is left.**
+**What was left.** [A later decision](budget-and-the-crowd.md) takes these up.
 
 - The window is 30 days, so several such weeks can still reach the limit.
 - A study of one outcome has no decoys, since its models leave the patient out too. With such studies alone, 66 of the week's 241 were held at 20,000 people.

@@ -11,9 +11,20 @@ Each was a small change to `site/access/exposure.py`, and `paths/stricter_budget
 | K7 | Charge a sum that under 11 patients can move as if they all moved together | `hiv AND n < 10` rose from 0.4 to 91, of a budget of 4 | `stroke AND days <= 90`, at a site with eight strokes, rose from 0.7 to 23. So a first study of any rare, timed outcome is held |
 | K8 | Judge whether a sum varies among only those whom the column moves | Held after 4 studies, where 20 were answered | `died OR later` and `moved AND NOT died` were held after 4 too, where 30 were answered |
 | K20 | Charge a sealed sum however few of the site's patients are in it | Not run | A week of 200 flat studies held 133 for 84 at 60 rows, and 73 for 50 at 150 rows |
+| K20 | The same, but only against the analyst's own limit | One patient alone in an arm was held after 5 studies, where 20 were answered | So was any analyst's sixth study of a drug that one of the site's patients took, and her eleventh with the subgroup `age >= 90` |
+| K22 | Let the verdict read no patient's value | It no longer depended on hers: 20 answered either way, where it was 20 and 4 | Three campaigns that are padded with men went from 4 studies to all 20 |
 
 K8's padded sum and those composites have one form. They differ only in whether the reader knows the other column, which a site cannot tell.
 K20's small sums are read only by subtracting totals with and without the site. A site would need to know which totals were opened, and it is not told.
+
+K22's verdict reads values in order to see that padding hides nobody. Noise on its threshold would only move the amount of padding at which one patient decides it.
+
+K5 has been tried both ways. Charging a rare set again in each study [held 5 of a series of 20](bugs/two-rare-covariates-hold-series.md), and one threshold for the same patients
+[is an exact test](bugs/overlapping-sets-count-a-concept.md) of whether two sets differ. Its expected failure is in `tests/omop/test_budget_of_sets.py`.
+
+For K6, we left each of 15 patients out of the large-scale models' rounds, in a cohort of 325. For the median one, the count told 0.5, the tally 1.2, and each of ten steps 0.8 to 1: 12.4 in all, where the charge is 2.
+A coordinator sees all of those totals. An analyst sees the tally's shares, which tell 0.7, and the last coefficients, for which we have no reader. To charge 12 would, by arithmetic,
+hold an analyst's second or third outcome in a cohort where one patient has had one of them. Its expected failure is in `tests/omop/test_true_costs.py`.
 
 T12 and K11 [are fixed](bugs/sealed-study-told-more.md). Had they been given 9.5% more noise, the mean width over 30 draws would have gone from 0.2153 to 0.2175 at one site of 300 rows.
 
@@ -99,7 +110,6 @@ The last two have expected failures in `tests/site/test_open_machine.py`.
 | Id | Why it is open |
 |---|---|
 | K10, K21 | They need more noise, or a cut to each patient's contribution |
-| K22 | The budget's verdict itself reads values. With K8's padded sum, it held the fifth study if the patient had the value, and none of 20 if she did not |
 | K24 | Only the machine that sent it has any record of an answer that no round counted |
 
 ## Leads

@@ -7,3 +7,4 @@
 **Subtraction that seemed to show patients.** The script `one_patient_difference` began to fail, with 16 of 20 outcomes told against a limit of 15, after a new field in the request redrew its noise.
 It takes the best of ten measures on 20 patients. Over seven seeds this release's mean is 72% and 0.3.0's is 71%. With 200 patients and 800 studies, the ten measures told 48% to 57%.
 So the script still fails on its own seed, by chance.
+Release 0.5.0 fails it too: on one of seeds 1 to 14, with 85%. Its mean over the first seven is 71%, as is that of the code with decoys, which failed on two.

@@ -6,6 +6,6 @@
 
 **Fix.** The set moves an outcome only for a patient who has that outcome's record. So an earlier study counts for as many of its outcomes as any one of its patients has, and for at least one.
 
-**What is left.** The charge for the large-scale models is still worked out, and not measured.
+**What is left.** The charge for the large-scale models is 2, and [their totals tell 12](../open-privacy-holes.md).
 
 **Tests.** `test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies`, and `test_a_screen_whose_outcomes_all_count_during_a_stay_is_not_held` as its control.

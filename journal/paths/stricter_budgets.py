@@ -1,9 +1,9 @@
-"""Three stricter budgets, each of which held sound work. Call one, and then run the budget's tests.
+"""Other budgets, each of which held sound work or missed a campaign. Call one, and then run the tests.
 
 journal/open-privacy-holes.md has the figures.
 """
 
-from fedeffect.site.access import exposure
+from fedeffect.site.access import budget, exposure
 
 
 def _moved(block, group):
@@ -37,3 +37,19 @@ def padding_is_no_variety():
 def small_sums_are_charged():
     released = exposure._released
     exposure._released = lambda spent, blocks, min_cell: released(spent, blocks, 1)
+
+
+def small_sums_count_against_their_own_analyst():
+    released, measure = exposure._released, budget.exposure
+
+    def stricter(*arguments, extrapolates, **options):
+        least = 1 if extrapolates else arguments[3]
+        exposure._released = lambda spent, blocks, min_cell: released(spent, blocks, least)
+        return measure(*arguments, extrapolates=extrapolates, **options)
+
+    budget.exposure = stricter
+
+
+def the_verdict_reads_no_values():
+    exposure._uncovered = lambda *arguments: 0.0
+    exposure._Block._foregone = lambda block, sides: block._codes < 0

@@ -15,6 +15,7 @@ from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline import wards
 from tests.omop import hospitals
 from tests.omop import records as cdm
 from tests.omop.test_budget import DRUGS, answered, hospital, pair
@@ -60,6 +61,15 @@ def test_a_rare_covariate_may_be_in_any_number_of_studies(tmp_path):
     database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(15)]
     studies = [cdm.study(concepts={"rare": [cdm.AIDS]}, covariates=["rare"], seed=seed) for seed in range(40)]
     assert answered(database, studies, tmp_path) == 40
+
+
+@wards.known("K5: each design has new thresholds, and a set that is named again is not charged again")
+def test_a_rare_set_cannot_be_counted_by_naming_it_in_many_designs(tmp_path):
+    database = hospital(100, DRUGS[:2])
+    database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(15)]
+    sets = {f"rare_{at}": [cdm.AIDS] for at in range(20)}
+    studies = [cdm.study(concepts=sets, covariates=[*sets], follow_up={"horizon": 300 + k}) for k in range(4)]
+    assert answered(database, studies, tmp_path) < 4
 
 
 def test_so_may_two_of_which_one_includes_the_other(tmp_path):

@@ -43,7 +43,7 @@ class Arrival:
         return document | {"coverage": self.coverage} if self.coverage else document
 
 
-def week(studies: int, an_hour: float, seed: int) -> list[Arrival]:
+def week(studies: int, an_hour: float, seed: int, analysts: int = len(ANALYSTS)) -> list[Arrival]:
     """No question comes twice, so none can reuse another's answers."""
     draws = random.Random(seed)
     questions: dict[omop.Question, None] = {}
@@ -53,7 +53,7 @@ def week(studies: int, an_hour: float, seed: int) -> list[Arrival]:
     shares, rules = zip(*RULES, strict=True)
     for question in questions:
         at_s = draws.uniform(0, 3600 * studies / an_hour)
-        study = Arrival(at_s, zipf(draws, len(ANALYSTS)), "study", question, draws.choices(rules, shares)[0])
+        study = Arrival(at_s, zipf(draws, analysts), "study", question, draws.choices(rules, shares)[0])
         plan.append(study)
         if draws.random() < DRY_SHARE and at_s > THINKING_S:
             plan.append(replace(study, at_s=at_s - THINKING_S, kind="dry run", coverage=DRY_RULE))

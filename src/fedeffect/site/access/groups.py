@@ -6,8 +6,10 @@ from functools import partial
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import PLANNING, Cost
+from fedeffect.disclosure.crowd import Crowd
 from fedeffect.disclosure.decoys import Decoys
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.study.conditions import Condition, Not, conjuncts
@@ -45,13 +47,32 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def columns(self) -> dict[str, float]:
         """The columns that it reads, each with the most that it can expose of a patient's value."""
-        treated = condition_of(self.question, self.question.treatment)
-        arms, at = (treated, Not(treated)), len(self._cohort)
+        arms, at = self.arms, len(self._cohort)
 
         def outside(arm: Condition, costs: dict[Group, float]) -> float:
             return sum(cost for group, cost in costs.items() if group.within[at : at + 1] != (arm,))
 
         return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
+
+    @cached_property
+    def arms(self) -> tuple[Condition, Condition]:
+        treated = condition_of(self.question, self.question.treatment)
+        return treated, Not(treated)
+
+    @property
+    def crowd_size(self) -> float:
+        """The other hospitals' patients in its sealed sums, for each of this one's."""
+        return 0.0
+
+    @cached_property
+    def unsealed(self) -> "Asked":
+        """What it told apart from those sums."""
+        return self
+
+    @property
+    def has_common_washout(self) -> bool:
+        """Whether those whom it leaves out for a prior outcome had one that many people have."""
+        return False
 
     def groups(self, column: str, *, by_value: bool) -> Iterator[tuple["Group", float]]:
         """Those that sum the column, with their costs.
@@ -105,8 +126,28 @@ class Sums(Asked, frozen=True):
     """`modelled_cohort`, where the question no longer shows it."""
     may_have_decoys: bool = False
     """Dry runs have none, and nor had any summary up to release 0.5.0."""
+    by_traits: float = 0.0
+    """The part of the cost of membership that is told by a patient's own traits, which decoys lack."""
+    crowd: Crowd | None = None
     decoys: Decoys | None = None
-    """Known only beside its table."""
+    is_outcome_common: bool = False
+    """This and `decoys` are known only beside its table."""
+
+    @property
+    def crowd_size(self) -> float:
+        return self.crowd.size if self.crowd else 0.0
+
+    @cached_property
+    def unsealed(self) -> Asked:
+        return replace(self, cost=self.crowd.open, by_traits=0.0) if self.crowd else self
+
+    @cached_property
+    def alone(self) -> Asked:
+        return replace(self, crowd=None) if self.crowd else self
+
+    @property
+    def has_common_washout(self) -> bool:
+        return self.is_outcome_common
 
     @property
     def _decoys(self) -> Decoys | None:
@@ -134,9 +175,10 @@ class Sums(Asked, frozen=True):
                 yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True)
             yield from self._competing(arm, subgroups, modelled)
         planned = min(PLANNING.member, cost.member - cost.whole)
+        hidden = max(cost.member - cost.whole - planned - self.by_traits, 0.0)
         for among, member, has_decoys in (
-            (cohort, cost.member - cost.whole - planned, True),
-            (cohort, planned, False),
+            (cohort, hidden, True),
+            (cohort, cost.member - cost.whole - hidden, False),
             (modelled, cost.modelled + cost.whole, False),
         ):
             yield from (_Sum(each, (), member, True, has_decoys) for each in among)

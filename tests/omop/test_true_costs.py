@@ -1,0 +1,91 @@
+"""What real sums tell of a patient's being in an OMOP cohort, beside what the budget charges for them."""
+
+import numpy as np
+import pytest
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.cost import charged, noise_and_cost
+from fedeffect.exact.message import Message
+from fedeffect.local.inprocess import run_study
+from fedeffect.messages.learner.sparse.request import Request
+from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.score.sealed import score_layout
+from fedeffect.site import answers, pooled_answers
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.decoyed_sums import _Without
+from fedeffect.study.omop.columns import OBSERVED
+from fedeffect.study.parse import parse_study
+from fedeffect.synth import omop
+from tests.estimation.pipeline import wards
+from tests.omop import records as cdm
+from tests.omop.test_budget import DRUGS, answered, hospital, with_main
+
+DOCUMENT = omop.Question(secondary_outcomes=omop.OUTCOMES[1:2]).document()
+
+
+@pytest.fixture(scope="module")
+def study(tmp_path_factory):
+    """A synthetic hospital's cohort, the request of each round, and the cost of its summary."""
+    folder, network, requests = tmp_path_factory.mktemp("costs"), omop.make_network([1500], 7), []
+    omop.write(network, folder / "cdm")
+    table = cdm.compiled(folder / "cdm" / network.sites[0].name, folder, DOCUMENT)
+
+    def noting(ask, *sites):
+        requests.append(Message.decode(ask.args[0]))
+        return map(ask, *sites)
+
+    run = run_study(parse_study(DOCUMENT), {"site": table}, mapper=noting)
+    return table, requests, noise_and_cost(run.request, run.summaries["site"], seals=True)[1]
+
+
+def test_a_washout_campaign_is_held_once_it_shows_a_usual_patient_through_the_decoys(study, tmp_path):
+    table, (*_, request), cost = study
+    asked, workspace = PooledScore.read(request), Workspace(tmp_path / "work")
+    vetted = answers.vetted(request, "site", table, Limits(), workspace)
+
+    def in_deviations(left_out):
+        rest = _Without(table, asked.question.outcome, np.arange(table.rows) == left_out)
+        draft = pooled_answers.answer(request, "site", vetted, rest, Limits(), workspace)
+        noise = np.r_[asked.layout.noise_steps, score_layout(asked.own_plan(draft.summary)).noise_steps]
+        return np.r_[draft.sums, draft.summary.arrays["own"]] / noise
+
+    moves = in_deviations(-1) - np.array([*map(in_deviations, range(table.rows))])
+    axes, lengths, _ = np.linalg.svd(moves[moves.any(axis=1)], full_matrices=False)
+    alike = {key: DOCUMENT[key] for key in ("modifiers", "subgroups")}
+    campaign = [with_main("ulcer", **alike), with_main("nail", **alike)] * 9
+    studies = answered(hospital(300, DRUGS[:2]), campaign, tmp_path, cost=cost)
+    # Along each axis: the noise on the difference of two means, and decoys with one patient's variance.
+    squared_z = np.square(axes) @ (lengths**2 / (4 / studies + lengths**2 / table.rows))
+    assert np.median(squared_z) == pytest.approx(Policy().approval.budget, rel=0.2)
+
+
+class Unobserved:
+    """The table, as if one patient had been observed too briefly to be in the cohort."""
+
+    def __init__(self, table, row):
+        self._table, self._row = table, row
+
+    def read(self, column, start, stop):
+        values = self._table.read(column, start, stop)
+        return values * (np.arange(start, start + len(values)) != self._row) if column == OBSERVED else values
+
+    def flag(self, column, start, stop):
+        return None
+
+    def __getattr__(self, name):
+        return getattr(self._table, name)
+
+
+@wards.known("K6: the charge is for the tally of the histories and one step, and there are ten steps")
+def test_the_large_scale_models_are_charged_what_their_totals_tell(study, tmp_path):
+    table, requests, cost = study
+    rounds = [(each, Request.of(each)) for each in requests if Request.of(each)]
+
+    def in_deviations(row):
+        rest = "site", Unobserved(table, row), Limits(), Workspace(tmp_path / str(row))
+        return [answers.answer(each, *rest).sums / asked.layout.noise_steps for each, asked in rounds]
+
+    whole, *without = map(in_deviations, range(-1, 9))
+    told = [np.square(np.concatenate(whole) - np.concatenate(each)).sum() for each in without]
+    assert np.median(told) <= charged(parse_study(DOCUMENT).question(), cost).modelled
