@@ -6,6 +6,7 @@ from fedeffect.site import operator
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import place_of
 from tests.site.harness import Hospital, until
+from tests.site.test_faults import FULL_WHILE_TOLD, last_trouble
 from tests.site.test_final_word import HOLD
 from tests.site.test_node import PROFILE
 
@@ -32,3 +33,17 @@ async def test_no_study_is_approved_on_a_machine_whose_clone_has_taken_the_lease
         await until(lambda: '"standby"' in site.events)
         with pytest.raises(operator.NotFound, match="Another of this hospital's machines"):
             operator.approve(site.home.path, "s")
+
+
+@pytest.mark.xfail(strict=True, reason="bar_on_a_full_disk: nothing may be sent that cannot first be logged")
+async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start(FULL_WHILE_TOLD.format(place="log.ReleaseLog._write"))
+        await site.script.ask("s", PROFILE)
+        (site.home.path / "full").touch()
+        before = site.script.log.digest
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]')
+        await until(lambda: last_trouble(site) == "disk_full")
+        polls = len(site.script.sent("poll"))
+        await until(lambda: len(site.script.sent("poll")) > polls + 3)
+        assert site.script.log.digest != before
