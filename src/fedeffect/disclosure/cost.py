@@ -233,6 +233,7 @@ class _Reading:
         name, weight = measure.name, measure.usual_weight
         return (
             self._told(f"means {name}", weight * (1.0 if measure.outcome else self._step), sealed.NUMERATORS)
+            + self._told(f"effects {name}", weight * (1.0 if measure.outcome else self._step), 1)
             + self._told(f"rates {name}", weight, sealed.NUMERATORS)
             + self._told(f"leaving {name}", weight, sealed.NUMERATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EVENTS)
@@ -249,6 +250,7 @@ class _Reading:
         )
         return (
             means
+            + self._told(f"effects {name}", self._plan.rows_each, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"leaving {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF

@@ -19,12 +19,13 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import Header, core_of, header_of
-from fedeffect.messages.score.census import census_layout, swings
+from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import narrowed, score_layout
+from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.score.traits import traits_layout
 from fedeffect.messages.sealed import MOST_NOISE
 from fedeffect.messages.sums import LARGEST, Layout, Total
@@ -109,6 +110,8 @@ def sums_layout(request: Message) -> Layout:
     header = header_of(request)
     if header.step == "learn":
         return learner_request(request).layout
+    if header.step == "census" and header.totals:
+        return rehearsal_layout(header.totals)
     if header.step == "census":
         assert header.encoding is not None
         question = header.question
@@ -116,8 +119,6 @@ def sums_layout(request: Message) -> Layout:
         continuous = len(continuous_outcomes(question))
         is_timed = question.follow_up is not None
         counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
-        if header.swings_from is not None:
-            counts = Layout((*counts.parts, swings(len(question.subgroups))))
         return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
     return PooledScore.read(request).layout
 

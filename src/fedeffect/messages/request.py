@@ -46,12 +46,14 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
     reads_subgroups: bool = False
     """Whether the request's models are those of `learner/subgroup_models.py`."""
-    swings_from: float | None = None
-    """In a second Census, where some patients have many rows: the main outcome's mean."""
     totals: ScorePlan | None = None
-    """In Score: what fixes the totals' layout and their noise."""
+    """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
+
+    def __post_init__(self) -> None:
+        if self.totals and self.step != ("census" if self.totals.is_rehearsal else "score"):
+            raise ValueError("A plan of totals is for Score, once it has been rehearsed if it needs that.")
 
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()
@@ -103,7 +105,6 @@ def core_of(request: Message) -> Message:
             header,
             question=question,
             groups=(),
-            swings_from=None,
             totals=None,
             conventions=(),
             usual_outcomes={},

@@ -28,9 +28,9 @@ def row_counts(filled: Floats, patients: float, counted_each: float) -> RowCount
     mean_square = 1 + 3 * float(dot(filled, np.square(ROW_DOUBLINGS))) / patients
     # Patients who come back at random have a mean square of up to twice the squared mean.
     unevenness = max(mean_square / (rows_each * rows_each) - 1, 1.0)
-    return RowCounts(rows_each, unevenness, most_of(filled))
+    return RowCounts(rows_each, unevenness, _most_of(filled))
 
 
-def most_of(filled: Floats) -> float:
+def _most_of(filled: Floats) -> float:
     """The doubling after the last that surely has patients may have some too."""
     return float((4 * ROW_DOUBLINGS * np.logical_and.accumulate(filled > 0)).max(initial=1.0))

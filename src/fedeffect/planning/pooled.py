@@ -28,7 +28,8 @@ from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
-from fedeffect.planning.score_plan import score_plan
+from fedeffect.planning.rehearsed import rehearsed
+from fedeffect.planning.score_plan import Counted, score_plan
 from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_width
 from fedeffect.study.omop.design import design_of
@@ -38,6 +39,7 @@ from fedeffect.study.roles import unadjusted_subgroups
 _MEMO = "pooled"
 _MANY_SITES = 256  # journal/score-bytes.md
 _COUNTED_SHARE = 0.8  # of the rows
+_REHEARSED_SHARE = 0.98  # of the rows that the Census counted
 _SURELY_COUNTED = 2000
 """A subgroup or outcome with fewer rows there may be mostly at the other sites, so then all are counted."""
 
@@ -56,6 +58,7 @@ class _Memory:
     models: SharedModels | None = None
     subgroup_models: SharedModels | None = None
     subgroup_moments: Moments | None = None  # of the proxies, under those models
+    counted_rows: int = 0  # of the sites that answered the Census
 
     def groups(self, sites: Iterable[str]) -> tuple[tuple[str, ...], ...]:
         smaller_share = min(self.treated_share, 1 - self.treated_share)
@@ -108,14 +111,14 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     counted = sum(memory.sizes.get(site, 0) for total in step.totals if total.sums for site in total.sites)
     expected = sum(memory.sizes.values()) + memory.unheard_rows
     layout = pooled.sums_layout(step.request)
-    header, plan = score_plan(header, layout, step.totals, expected / max(counted, 1), memory.models)
+    if header.totals:
+        found = Counted(layout, [each for each in step.totals if each.sums])
+        plan = rehearsed(header.totals, found, is_whole=counted >= _REHEARSED_SHARE * memory.counted_rows)
+        return _scoring(with_header(step.request, replace(header, totals=plan)), memory)
+    header, plan = score_plan(header, layout, step.totals, expected / max(counted, 1), memory.models, counted)
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
         return Step("census", replace(header, groups=()).request(), memo=step.memo)
-    if plan.has_frequent_patients and header.swings_from is None:
-        again = with_header(step.request, replace(header_of(step.request), swings_from=plan.outcomes[0].mean))
-        return Step("census", again, step.asked, step.memo)
-    header = replace(header, swings_from=None)
     plan = replace(plan, has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
@@ -127,8 +130,18 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         models = subgroup_models.joined(
             models, moments_of_second.beside(second) if moments_of_second else second
         )
-    header = replace(header, step="score", totals=plan, features=memory.models.features, method=METHOD)
-    return Step("score", header.request(models), final=True)
+    header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
+    return _scoring(header.request(models), dataclasses.replace(memory, counted_rows=counted))
+
+
+def _scoring(request: Message, memory: _Memory) -> Step:
+    """The Score round, or its rehearsal if the plan needs one."""
+    header = header_of(request)
+    if header.totals and header.totals.is_rehearsal:
+        return Step(
+            "census", with_header(request, replace(header, groups=())), memo=to_message(memory, _MEMO)
+        )
+    return Step("score", with_header(request, replace(header, step="score")), final=True)
 
 
 def _counted_sites(header: Header, sizes: Mapping[str, int]) -> tuple[str, ...] | None:

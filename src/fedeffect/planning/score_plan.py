@@ -30,7 +30,7 @@ from fedeffect.messages.score.plan import (
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan, exposure_of, other_endings
-from fedeffect.planning.frequent_patients import most_of, row_counts
+from fedeffect.planning.frequent_patients import row_counts
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
@@ -48,22 +48,30 @@ _RESTATED: tuple[Estimand, ...] = ("att", "overlap")
 
 
 def score_plan(
-    header: Header, layout: Layout, totals: Sequence[Total], growth: float, models: SharedModels
+    header: Header,
+    layout: Layout,
+    totals: Sequence[Total],
+    growth: float,
+    models: SharedModels,
+    stated_rows: float = 0.0,
 ) -> tuple[Header, ScorePlan]:
     """The header with its final bounds, and the plan.
 
     `growth` is the rows that all the study's sites are thought to have, over those of the sites counted.
+    Those had `stated_rows` in Profile, which counts all of a patient's.
     """
     question = header.question
     counted = Counted(layout, [each for each in totals if each.sums])
     patients = np.maximum(counted.patients, _LEAST_ROWS)
     counted_each = 1 + float(counted.surely("further rows")[0] / total(patients))
-    rows_each, unevenness, most_rows = _tidy(
+    rows_each, unevenness, most_rows = tidy(
         row_counts(counted.surely("doublings"), float(total(patients)), counted_each)
     )
-    swings = UNSET if header.swings_from is None else tuple(map(most_of, counted.surely("swings")))
     rows = patients * counted_each
     everyone = float(total(rows))
+    repeats = Repeats(unevenness, most_rows) if rows_each > 1 else UNSET
+    if _has_uncounted_rows(counted, stated_rows):
+        repeats = Repeats(unevenness, most_rows, has_more=True)
     noise = float(counted.variances("beyond").max(initial=0.0))
     encoding, spreads = with_wider_bounds(header, counted.sums("beyond"), noise, everyone)
     growth = min(max(growth, 1.0), _MOST_GROWTH)
@@ -71,7 +79,7 @@ def score_plan(
     def population(
         arms: Floats, subgroup: int | None = None, estimand: Estimand = question.whom
     ) -> PopulationPlan:
-        control, treated = _tidy(np.maximum(arms, _LEAST_ROWS) * growth * rows_each / counted_each)
+        control, treated = tidy(np.maximum(arms, _LEAST_ROWS) * growth * rows_each / counted_each)
         return PopulationPlan((control, treated), estimand, subgroup)
 
     populations = [population(rows)]
@@ -91,12 +99,12 @@ def score_plan(
     outcomes = [_outcome(*each, everyone) for each in zip(kinds, spreads, reaches, sums, strict=True)]
 
     in_cluster = everyone / max(float(counted.sums("clusters")[0]), 2.0) if question.cluster else 0.0
-    (in_cluster,) = _tidy([in_cluster * rows_each / counted_each])
+    (in_cluster,) = tidy([in_cluster * rows_each / counted_each])
     plan = ScorePlan(
         tuple(populations),
         tuple(outcomes),
         rows_each=rows_each,
-        repeats=Repeats(unevenness, most_rows, swings) if rows_each > 1 else UNSET,
+        repeats=repeats,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
         unexplained=_unexplained(question, models, counted, spreads[0]),
@@ -115,6 +123,7 @@ class Counted:
     def __init__(self, layout: Layout, totals: Sequence[Total]) -> None:
         self._shapes = {part.name: part.shape for part in layout.parts}
         self._totals = totals
+        self.sites_in_batch = sum(len(each.sites) for each in totals) / max(len(totals), 1)
         self.patients = total([np.zeros(2), *(each.patients for each in totals)], 0)
 
     def sums(self, name: str) -> Floats:
@@ -133,16 +142,23 @@ class Counted:
         return np.where(sums > _SURE * np.sqrt(self.variances(name)), sums, 0.0)
 
 
+def _has_uncounted_rows(counted: Counted, stated_rows: float) -> bool:
+    """Whether those beyond each patient's `MOST_ROWS` could move a mean by a standard error."""
+    uncounted = stated_rows - total(counted.patients) - counted.sums("further rows")[0]
+    noise = counted.variances("further rows")[0] * (1 + counted.sites_in_batch)
+    return bool(counted.sites_in_batch and uncounted > 2 * math.sqrt(stated_rows) + _SURE * math.sqrt(noise))
+
+
 def _outcome(kind: OutcomeType, spread: float, reach: float, sums: Floats, rows: float) -> OutcomePlan:
     recorded = max(rows - float(sums[census.ABSENT]), _LEAST_ROWS)
     share = min(recorded / rows, 1.0)
     if kind == "continuous":
-        spread, reach, share = _tidy([spread, reach, share])
+        spread, reach, share = tidy([spread, reach, share])
         return OutcomePlan(kind, 0.0, spread, reach, share)
     events = min(max(float(sums[census.EVENTS]), 1.0), recorded - 1)
     risk = events / recorded
     rate = events / max(float(sums[census.LIVED]), _LEAST_ROWS) if kind == "survival" else 0.0
-    risk, spread, share, rate = _tidy([risk, math.sqrt(risk * (1 - risk)), share, rate])
+    risk, spread, share, rate = tidy([risk, math.sqrt(risk * (1 - risk)), share, rate])
     return OutcomePlan(kind, risk, spread, 1.0, share, rate)
 
 
@@ -153,7 +169,7 @@ def _unexplained(question: Question, models: SharedModels, counted: Counted, spr
     patients, squares = np.maximum(counted.sums("residuals"), 1.0).tolist()
     squares += math.sqrt(counted.variances("residuals")[1])
     share = max(math.sqrt(squares / patients + spread * spread - 1) / spread, LEAST_UNEXPLAINED)
-    return _tidy([share])[0] if share < census.WELL_EXPLAINED else 1.0
+    return tidy([share])[0] if share < census.WELL_EXPLAINED else 1.0
 
 
 def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
@@ -168,7 +184,7 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
         (events, variances), (expected, _) = (
             counted.row(part, outcome) for part in ("outcomes' events", "expected")
         )
-        return tuple(map(_tidy, patient_scales(events, expected, exposure, float(variances.max()))))
+        return tuple(map(tidy, patient_scales(events, expected, exposure, float(variances.max()))))
 
     outcomes = [replace(each, further_loss=loss) for each, loss in zip(plan.outcomes, further, strict=True)]
     for at, outcome in enumerate(outcomes):
@@ -178,9 +194,9 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
         plan,
         outcomes=tuple(outcomes),
         has_short_sites=has_short_sites,
-        time_scale=_tidy(course.time_scale),
+        time_scale=tidy(course.time_scale),
         patient_scale=scale_of(0),
-        uncensored=tuple(map(_tidy, course.uncensored)),
+        uncensored=tuple(map(tidy, course.uncensored)),
     )
     others = other_endings(counted.sums("competing"), counted.sums("censoring"), noise)
     cuts = tuple(_cuts(measure, counted, others) for measure in plan.measures())
@@ -205,16 +221,16 @@ def _further_losses(outcomes: Sequence[OutcomePlan]) -> tuple[float, ...]:
     lived = floats([each.mean / each.rate if each.rate else 1.0 for each in outcomes])
     leaving = bisect(lambda hazard: lived - (1 - exp(-hazard)) / hazard, np.zeros(len(lived)), MOST_LOSS, 10)
     losses = np.maximum(leaving - [each.rate for each in outcomes], 0.0)
-    return _tidy(np.floor(2 * np.maximum(losses - losses[0], 0.0)) / 2)
+    return tidy(np.floor(2 * np.maximum(losses - losses[0], 0.0)) / 2)
 
 
 def _shares(encoding: Encoding, terms: Floats) -> tuple[float, ...]:
     shares = np.clip(terms / max(float(terms[-1]), 1.0), 0.0, 0.999)
     shares[number_terms(encoding)] = 1.0
     shares[-1] = 0.0
-    return _tidy(shares) if encoding.columns else ()
+    return tidy(shares) if encoding.columns else ()
 
 
-def _tidy(values: Floats | Sequence[float]) -> tuple[float, ...]:
+def tidy(values: Floats | Sequence[float]) -> tuple[float, ...]:
     """To four digits, which keeps a request short."""
     return tuple(float(f"{value:.4g}") for value in floats(values).tolist())

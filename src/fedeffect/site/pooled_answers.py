@@ -40,7 +40,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import core_of, header_of, with_header
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
-from fedeffect.scoring.totals.census import census_sums, squared_residuals, swing_sums
+from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.recording import WithRecording, linear_basis
@@ -100,7 +100,7 @@ def answer(
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
-        if header.step == "score":
+        if header.totals:
             return _score(request, site, cohort, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
         course = None
@@ -114,8 +114,6 @@ def answer(
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
         kind = header.question.outcome_type
-        if header.swings_from is not None:
-            further["swings"] = swing_sums(cohort, kind, header.swings_from)
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums)
 
@@ -169,7 +167,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["lacks"][:] = _lacks(question, cohort)
     for_subgroups = _subgroup_models(given_subgroups, cohort) if given_subgroups else None
     arrays["lacks"][unadjusted_subgroups(question)] |= for_subgroups is None
-    own_plan = asked.own_plan(Message({}, arrays))
+    own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
@@ -200,6 +198,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         basis,
         for_subgroups,
     )
+    if asked.plan.is_rehearsal:
+        return Draft(Message(), sums=vectors[0])
     if own_plan:
         arrays["own"] = vectors[1]
     arrays["traits"] = traits_vector(

@@ -51,7 +51,6 @@ def test_a_long_tail_of_stays_costs_little_width():
     assert width(estimated(sites).effect) < 1.25 * width(estimated(sites, Limits(mu=math.inf)).effect)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P39: weights need room for a patient's rows")
 def test_nor_does_it_widen_a_secondary_outcome():
     random = np.random.default_rng(0)
     site = admissions(random, random.zipf(2.5, 90_000).clip(max=150), random.normal(65, 12, 90_000))
@@ -99,7 +98,6 @@ def test_a_practices_own_covariates_do_not_destroy_overlap():
     assert width(adjusted.effect) < 2 * width(estimated(sites, cluster="practice").effect)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="P39: a subgroup's sums are centred on the cohort's mean")
 def test_nor_a_subgroup_whose_mean_is_far_from_the_cohorts():
     random = np.random.default_rng(0)
     site = admissions(random, random.zipf(2.5, 30_000).clip(max=150), random.normal(65, 12, 30_000))

@@ -46,6 +46,8 @@ class Regression:
     score_variance: float
     spread: float
     """The outcome's standard deviation."""
+    centre: float = 0.0
+    """So many times the first row of `gram` is in `pull`, with its noise."""
 
     def of(self, places: Sequence[int]) -> "Regression":
         """The same, on some of the features. The first must be the intercept."""
@@ -84,6 +86,7 @@ class Regression:
         return linalg.solve(self.positive + (self.gram_noise + self.ridge) * np.eye(len(self.pull)), pulls)
 
     def pull_covariance(self, coefficients: Floats) -> Floats:
+        coefficients = np.append(coefficients[0] - self.centre, coefficients[1:])
         from_gram = self.gram_noise * self.gram_noise * float(linalg.dot(coefficients, coefficients))
         noise = self.pull_noise * self.pull_noise + from_gram + self.score_variance * self.ridge
         return self.score_variance * self.positive + noise * np.eye(len(self.pull))

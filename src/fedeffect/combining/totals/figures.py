@@ -11,7 +11,7 @@ from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
-from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms
+from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms, with_effects
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure, ScorePlan
@@ -96,7 +96,10 @@ class Pooled:
         if measure.outcome == 0:
             known = replace(known, inflation=self.repeats * self._inflation())
             known = replace(known, shares_denominator=self.plan.has_frequent_patients)
-        return two_arms(part, known)
+        arms = two_arms(part, known)
+        if arms and (effects := self.part(f"effects {measure.name}")):
+            arms = with_effects(arms, effects, measure.usual_effect, known)
+        return arms
 
     def given_subgroups(self) -> "Pooled":
         """With the whole cohort's sums under the subgroups' models in place of the headline's."""

@@ -54,16 +54,18 @@ class ProfileSums:
             return None
         sampling = headline.arms.sampling
         variance = (sampling[0, 0] + sampling[1, 1] - 2 * sampling[0, 1]) * headline.arms.denominators[0]
+        centre = reading.totals.plan.headline.usual_effect / float(features.scales[0])
         scores = Regression(
             features.features,
             features.scales,
             gram,
             positive_part(gram),
-            pull.values,
+            pull.values + centre * gram[0],
             gram_noise,
             math.sqrt(pull.variances[0]),
             float(variance),
             reading.totals.plan.outcomes[0].spread,
+            centre,
         )
         is_seen = counts.values >= least_shown(float(counts.variances[0]), counts.min_cell)
         seen = frozenset(each for each, has in zip(features.counted, is_seen, strict=True) if has)

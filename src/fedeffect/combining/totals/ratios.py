@@ -1,7 +1,7 @@
 """Each arm's mean or rate, with its variance, from a ratio part."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -119,6 +119,42 @@ def two_arms(part: Noisy, known: Expectations) -> TwoArms | None:
     scales = denominators[:, None] * denominators
     return TwoArms(
         values, denominators, sampling / scales, noise / np.diag(scales), float(degrees[2]), degrees[:2]
+    )
+
+
+def with_effects(arms: TwoArms, part: Noisy, centre: float, known: Expectations) -> TwoArms:
+    """The arms at the same level, but as far apart as the part "effects" says, since it has less noise."""
+    rows, effects = part.values[:2].tolist()
+    if rows <= 2 * math.sqrt(part.variances[0]):
+        return arms
+    gap = effects / rows
+    squaring = floats([0.0, 0.0, gap * gap, -2 * gap, 1.0]) * known.inflation / (rows * rows)
+    free = math.inf
+    if known.clusters is not None:
+        free = float(known.clusters.free.min())
+        squaring *= (known.clusters.effective / known.clusters.free).max()
+    doubt = float(dot(squaring * squaring, part.variances))
+    sampling = max(float(dot(squaring, part.values)), math.sqrt(doubt))
+    noise = float(part.variances[1] + gap * gap * part.variances[0]) / (rows * rows)
+    variance = sampling + noise
+    if not variance:
+        return arms
+
+    # The arm with more noise moves further.
+    before = matvec(arms.covariance, DIFFERENCE)
+    shares = arms.noise / total(arms.noise) * DIFFERENCE
+    to_level = np.abs(shares[::-1])
+    of_level = float(dot(to_level, matvec(arms.covariance, to_level)))
+    most = _MOST_CORRELATION * math.sqrt(of_level * sampling)
+    across = min(max(float(dot(to_level, before)), -most), most)
+    covariance = of_level + across * (shares[:, None] + shares) + sampling * shares[:, None] * shares
+    inverse_degrees = doubt / (2 * variance * variance) + 1 / free
+    return replace(
+        arms,
+        values=dot(to_level, arms.values) + shares * (centre + gap),
+        sampling=covariance,
+        noise=noise * np.abs(shares),
+        degrees=1 / min(max(inverse_degrees, 1 / _MOST_DEGREES), 1 / _LEAST_DEGREES),
     )
 
 

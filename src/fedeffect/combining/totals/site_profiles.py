@@ -154,6 +154,7 @@ def _by_own_subgroups(
         gram=gram,
         positive=positive_part(gram),
         pull=linalg.matvec(gram, gained),
+        centre=0.0,
         gram_noise=noise,
         pull_noise=noise * math.sqrt(linalg.dot(gained, gained)),
         score_variance=max(variance, plain.score_variance / plain.rows),

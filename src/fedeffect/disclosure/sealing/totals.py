@@ -52,7 +52,8 @@ def totals_of(request: Message, summaries: Mapping[str, Message], opening: Messa
     if layout is None:
         return []
     found = totals(layout, summaries, opening, partial(shapes.unsealed_layout, request))
-    plan = header_of(request).totals
+    header = header_of(request)
+    plan = header.totals if header.step == "score" else None
     return [with_whole_subgroups(plan, total) for total in found] if plan else found
 
 

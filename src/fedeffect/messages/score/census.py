@@ -47,13 +47,6 @@ def is_well_predicted(question: Question, models: SharedModels) -> bool:
     return math.sqrt(models.dispersions[OUTCOME]) < WELL_EXPLAINED
 
 
-def swings(subgroups: int) -> Part:
-    """As "doublings", in the cohort and each subgroup, for a patient's *swing*: how far her main outcomes add
-    up to from their mean, in each arm, added."""
-    noise = NOISE / 2 * np.append(1.0, np.full(subgroups, math.sqrt(subgroups)))
-    return part("swings", noise[:, None] * np.ones(len(ROW_DOUBLINGS)))
-
-
 def _timed_parts(outcomes: int, subgroups: int, in_subgroup: float) -> list[Part]:
     fine = len(FINE_EDGES) - 1
     by_arm = np.full((2, fine), NOISE)

@@ -30,6 +30,14 @@ _HEADROOM = 1.2
 _USUAL_REACH = 5.0  # of a normal outcome's default bounds
 _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
+SWINGS = 7
+WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(SWINGS)
+"""The kinds of sum that have limits of their own, where some patients have many rows. Each arm has its
+weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
+are of both arms: rows, their centred effects, and the same in the regression on the traits."""
+_UNLIMITED = 1024.0  # times the least limit, in a rehearsal
+_WORTH_SENDING = 1.3
+
 LEAST_UNEXPLAINED = 0.05
 MOST_LOSS = 8.0
 MOST_WEIGHT = 20.0
@@ -63,8 +71,12 @@ class Repeats(Struct, frozen=True):
     """If a few patients have many of the rows: the variance of that number, over its squared mean."""
     most_rows: Annotated[float, Meta(ge=1)] = 1.0
     """Next to no patient has more."""
-    most_swings: tuple[Annotated[float, Meta(ge=1)], ...] | UnsetType = UNSET
-    """Nor a larger swing, as `census.swings` has it, in the cohort and in each subgroup."""
+    has_more: bool | UnsetType = UNSET
+    """Whether many rows are of a handful who do."""
+    effects: tuple[float, ...] | UnsetType = UNSET
+    """For each measure, the effect on which a row's own is centred."""
+    swings: tuple[tuple[Annotated[float, Meta(ge=1)], ...], ...] | UnsetType = UNSET
+    """For each measure, `Measure.swings` as multiples of the least. A rehearsal finds them."""
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -137,14 +149,19 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """How many secondary outcomes take the main outcome's time."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
+    has_own_effects: bool | UnsetType = UNSET
+    """If so: whether the network's headline `has_effects`."""
 
     def __post_init__(self) -> None:
-        swings = self.repeats and self.repeats.most_swings
-        if swings and any(each.subgroup not in (None, *range(len(swings) - 1)) for each in self.populations):
-            raise ValueError("Every subgroup must have its swing.")
+        measures = len(self.populations) + len(self.outcomes) - 1
+        repeats = self.repeats or Repeats()
+        if repeats.swings and [*map(len, repeats.swings)] != [2 * SWINGS] * measures:
+            raise ValueError("Every measure must have its swings.")
+        if repeats.effects and len(repeats.effects) != measures:
+            raise ValueError("Every measure must have its effect.")
         if self.cuts is UNSET:
             return
-        if len(self.cuts) != len(self.populations) + len(self.outcomes) - 1:
+        if len(self.cuts) != measures:
             raise ValueError("Every measure must have its cuts.")
         for cuts in set(self.cuts):
             if len(cuts) != len(USUAL_CUTS) or list(cuts) != sorted({*cuts} & {*FINE_EDGES[1:-1]}):
@@ -154,8 +171,24 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         """The plan of a site's own effect, given its noisy rows in each arm."""
         population = PopulationPlan(rows, self.populations[0].estimand)
         cuts = self.cuts[:1] if self.cuts else UNSET
-        alone = replace(self, populations=(population,), outcomes=self.outcomes[:1], cuts=cuts)
-        return replace(alone, evidence=0, shares=(), is_own=True)
+        repeats = self.repeats and replace(self.repeats, effects=UNSET, swings=UNSET)
+        alone = replace(
+            self, populations=(population,), outcomes=self.outcomes[:1], cuts=cuts, repeats=repeats
+        )
+        alone = replace(alone, evidence=0, shares=(), is_own=True)
+        return self._with_swings_of_part(alone) if self.has_frequent_patients else alone
+
+    def _with_swings_of_part(self, alone: "ScorePlan") -> "ScorePlan":
+        """A limit grows as the fourth root of the number of patients who are near it."""
+        whole, part = self.headline, alone.headline
+        share = min(math.fsum(part.whom.rows) / math.fsum(whole.whom.rows), 1.0)
+        heavier = np.tile(part.usual_weight / whole.usual_weight, (SWINGS, 1))
+        heavier[[EFFECTS, PULL]] = part.usual_weight.max() / whole.usual_weight.max()
+        heavier[ROWS] = 1.0
+        swings = whole.swings * heavier * math.sqrt(math.sqrt(share)) / part.least_swings
+        its = tuple(swings.clip(1.0, part.room_for_rows).ravel().tolist())
+        repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), swings=(its,))
+        return replace(alone, repeats=repeats, has_own_effects=whole.has_effects)
 
     @property
     def headline(self) -> "Measure":
@@ -176,7 +209,13 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
 
     @property
     def has_frequent_patients(self) -> bool:
-        return self.rows_hidden > self.rows_each or self.unevenness > 1
+        repeats = self.repeats or Repeats()
+        return self.rows_hidden > self.rows_each or repeats.unevenness > 1 or repeats.has_more is True
+
+    @property
+    def is_rehearsal(self) -> bool:
+        """Whether its patients' swings are still to be measured."""
+        return self.has_frequent_patients and not (self.repeats and self.repeats.swings)
 
     @property
     def is_survival(self) -> bool:
@@ -207,6 +246,8 @@ class Heaviest(NamedTuple):
 
     row: tuple[float, ...]
     patient: tuple[float, ...]
+    has_room: bool = False
+    """Whether next to no patient needs more, so that only a heavy row makes the other arm's lighter."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -319,13 +360,16 @@ class Measure:
 
     @cached_property
     def noise(self) -> Floats:
-        """The standard deviation of the noise on each arm's weighted sum of the outcome."""
+        """The standard deviation of the noise on each arm's weighted sums, but for those of `noise_on`."""
+        if self.has_swings:
+            return self.noise_on(WEIGHTS)
         return self._noise_for(self.what.reach, self.unexplained)
 
     @cached_property
     def rows_noise(self) -> Floats:
         """That on a sum of rows, which far bounds give no reason to raise."""
-        return self._noise_for(1.0, 1 / max(self.what.spread, 1.0))
+        noise = self._noise_for(1.0, 1 / max(self.what.spread, 1.0))
+        return np.maximum(noise, self.noise) if self.has_swings else noise
 
     @cached_property
     def uncensored(self) -> Floats:
@@ -334,32 +378,68 @@ class Measure:
         return np.clip(floats(self.plan.uncensored) * exp(-self.what.further_loss * times), 1e-9, 1.0)
 
     @cached_property
-    def score_noise(self) -> Floats:
-        """A patient's scores partly cancel, so the main outcome's need room for her swing, not her rows."""
-        repeats = self.plan.repeats or Repeats()
-        if self.outcome or not repeats.most_swings:
-            return self._noise_for_rows
-        usual = replace(self.plan, repeats=UNSET).measures()[self.population].score_noise
-        followed = min((arm[-1] for arm in self.plan.uncensored), default=1.0)
-        own = 0 if self.whom.subgroup is None else 1 + self.whom.subgroup
-        swing = min(repeats.most_swings[own], repeats.most_swings[0])
-        swing *= math.sqrt(self._alike) / max(followed, 1 / MOST_WEIGHT)
-        room = 2 * swing * self.usual_weight / self.plan.rows_each
-        return np.minimum(np.maximum(usual, room / FURTHEST), self._noise_for_rows)
+    def if_even(self) -> "Measure":
+        """The same measure, were no patients frequent. It has the limits for one row."""
+        return replace(self.plan, repeats=UNSET).measures()[self._place] if self.has_swings else self
+
+    @property
+    def has_swings(self) -> bool:
+        return self.plan.has_frequent_patients
+
+    @cached_property
+    def least_swings(self) -> Floats:
+        scores, weights = self.if_even.score_furthest, self.if_even.furthest
+        of_effects = np.full(2, math.sqrt(total(scores * scores)))
+        rows = np.full(2, self.if_even.most_members)
+        pull = np.full(2, FURTHEST * LEAST_NOISE * self.usual_weight.max())
+        return floats([weights, scores, weights, weights, rows, of_effects, pull])
+
+    @cached_property
+    def swings(self) -> Floats:
+        """(kinds, arms): the most that a patient may add to each sum, where some are frequent."""
+        found = self.plan.repeats and self.plan.repeats.swings
+        return self.least_swings * (floats(found[self._place]).reshape(-1, 2) if found else _UNLIMITED)
+
+    @property
+    def room_for_rows(self) -> float:
+        """The multiple of the least limits that frequent patients would need if nothing cancelled."""
+        return float((self._noise_for(self.what.reach, self.unexplained) / self.if_even.noise).max())
+
+    @property
+    def usual_effect(self) -> float:
+        effects = self.plan.repeats and self.plan.repeats.effects
+        return effects[self._place] if effects else 0.0
+
+    @cached_property
+    def has_effects(self) -> bool:
+        """Whether the arms' difference has sums of its own, since much of a swing is the same in both."""
+        if not (self.has_swings and self.has_model):
+            return False
+        if self.plan.is_own:
+            return self.plan.has_own_effects is True
+        apart = math.sqrt(total(np.square(self.swings[MEANS])))
+        return bool(apart > _WORTH_SENDING * self.swings[EFFECTS].max())
+
+    @property
+    def evidence_noise(self) -> float:
+        """That on a gap between two estimates of the effect."""
+        if not self.has_swings:
+            return float(self.noise.max()) / 2
+        return float(self.swings[[MEANS, EFFECTS]].max(axis=1).min()) / FURTHEST / 2
+
+    def noise_on(self, kind: int) -> Floats:
+        return floats(self.swings[kind] / FURTHEST) if self.has_swings else self.noise
 
     @property
     def most_predicted(self) -> float:
         """The most that a patient's predictions may add up to from the mean, in the outcome's `reach`."""
-        return self.most_rows / 2 * float((self.score_noise / self._noise_for_rows).min())
+        return self.most_rows / 2
 
     @cached_property
-    def row_furthest(self) -> Floats:
-        """The most that a patient's scores could add if none cancelled."""
-        return FURTHEST * self._noise_for_rows
-
-    @cached_property
-    def _noise_for_rows(self) -> Floats:
+    def score_noise(self) -> Floats:
         """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
+        if self.has_swings:
+            return self.noise_on(MEANS)
         if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
             return self.noise
         scale = floats(self.what.patient_scale or self.plan.time_scale)
@@ -412,11 +492,13 @@ class Measure:
     @property
     def most_members(self) -> float:
         """A patient with more rows than this counts for only so many in the population."""
-        return max(self.most_rows, self.plan.most_rows)
+        return float(self.swings[ROWS, 0]) if self.has_swings else max(self.most_rows, self.plan.most_rows)
 
     @cached_property
     def heaviest(self) -> Heaviest:
         """It leaves room under `furthest` for balancing."""
+        if self.has_swings:
+            return Heaviest(self.if_even.heaviest.row, tuple(self.furthest.tolist()), has_room=True)
         rows_each = self.plan.rows_each
         usual = self.plan.headline.usual_weight * self.plan.headline.what.recorded / rows_each
         of_patient = self.most_weight / usual / _HEADROOM
@@ -424,7 +506,12 @@ class Measure:
         relative = floats([of_row, of_patient])
         if self.outcome:  # few distinct limits let the other outcomes share their sums
             relative = np.sqrt(np.ldexp(0.5, np.frexp(relative * relative)[1]))
-        return Heaviest(*map(tuple, (usual * relative).tolist()))
+        row, patient = (usual * relative).tolist()
+        return Heaviest(tuple(row), tuple(patient))
+
+    @property
+    def _place(self) -> int:
+        return len(self.plan.populations) + self.outcome - 1 if self.outcome else self.population
 
     @cached_property
     def _alike(self) -> int:

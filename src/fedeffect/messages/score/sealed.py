@@ -18,7 +18,20 @@ from numpy.typing import ArrayLike
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.distances import CUT_COUNTS
-from fedeffect.messages.score.plan import CURVE_POINTS, FURTHEST, LEAST_NOISE, Measure, ScorePlan
+from fedeffect.messages.score.plan import (
+    CURVE_POINTS,
+    EFFECTS,
+    ENDINGS,
+    FURTHEST,
+    LEAST_NOISE,
+    MEANS,
+    PULL,
+    RATES,
+    ROWS,
+    WEIGHTS,
+    Measure,
+    ScorePlan,
+)
 from fedeffect.messages.score.table_terms import SQUARE_UNIT
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, LARGEST_NARROW, Layout, Part
 
@@ -33,6 +46,8 @@ DIFFERENCE = PRODUCTS.stop
 """The square of the numerators' difference, which has less noise if it is sent as such."""
 SQUARED_WEIGHTS = slice(DIFFERENCE + 1, DIFFERENCE + 3)
 RATIO_SIZE = SQUARED_WEIGHTS.stop
+OF_ONE_RATIO = [1, 3, *(PRODUCTS.start + PAIRS.index(pair) for pair in ((1, 1), (1, 3), (3, 3)))]
+"""The treated arm's two sums and their products. The part "effects" has just these, for the rows' effects."""
 
 EVENTS, COMPETING, EXPOSED = range(3)
 """The rows of an interval part. A patient who is censored is exposed for her share of that interval, and one
@@ -54,7 +69,7 @@ UNLIKELY, AGAINST_ODDS = range(2)
 them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
 GIVEN_SUBGROUPS = {
-    name: f"{name} given subgroups" for name in ("means 0.0", "evidence", "tails", "unrecorded")
+    name: f"{name} given subgroups" for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded")
 }
 """The whole cohort's parts that are sent again under the subgroups' models, and their names then."""
 
@@ -72,7 +87,7 @@ _TABLE_SHARE, _MOST_TABLE_SHARE = 0.2, 0.3
 DETAIL = 1.5
 """A sum that only refines a figure, such as the events of one interval, has so many times its noise."""
 _FOR_VARIANCE_ALONE = np.where(np.arange(RATIO_SIZE) < PRODUCTS.start, 3.0, 1.0)
-_COMMON = math.sqrt(0.5)
+COMMON = math.sqrt(0.5)
 """Of the least noise on a sum that a patient moves as she does many others, this much is one draw for all."""
 _STEPS_IN_NOISE, _FEWEST_STEPS_IN_NOISE = 10, 4  # bits
 _BULKY = {
@@ -127,8 +142,7 @@ def count_total(plan: ScorePlan) -> int:
 def score_layout(plan: ScorePlan) -> Layout:
     measures = plan.measures()
     parts = [_with_common_noise(each, measure) for measure in measures for each in _parts(measure)]
-    headline = float(measures[0].noise.max())
-    parts.append(part("evidence", np.full(plan.evidence, headline / 2)))
+    parts.append(part("evidence", np.full(plan.evidence, plan.headline.evidence_noise)))
     parts.append(part("freedom", [COUNT_NOISE]))
     continuous = sum(outcome.kind == "continuous" for outcome in plan.outcomes)
     if continuous and not plan.is_own:
@@ -173,14 +187,14 @@ def _count_noise(plan: ScorePlan) -> tuple[Floats, Floats]:
     noise = np.full(count_total(plan), _OWN_COUNT_NOISE if plan.is_own else COUNT_NOISE)
     noise[len(ARMS) : end] *= math.sqrt(max(subgroups / 2, 1.0))
     common = np.zeros(len(noise))
-    common[end : tail_counts(plan).start] = _COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
-    common[list(ARMS)] = _COMMON * COUNT_NOISE * (not plan.is_own)
+    common[end : tail_counts(plan).start] = COMMON * COUNT_NOISE * (len(plan.outcomes) > 2)
+    common[list(ARMS)] = COMMON * COUNT_NOISE * (not plan.is_own)
     return noise, common
 
 
 def _with_arms_noise(plain: Part, plan: ScorePlan) -> Part:
     """Several sums count an arm's patients again, and their mean must not count them more exactly."""
-    common = _COMMON * COUNT_NOISE * plan.rows_hidden
+    common = COMMON * COUNT_NOISE * plan.rows_hidden
     if plain.name in (f"rows {plan.headline.name}", "time at risk"):
         return replace(plain, common=common, arms=ARMS)
     if plain.name != "table":
@@ -193,7 +207,11 @@ def _with_arms_noise(plain: Part, plan: ScorePlan) -> Part:
 def _with_common_noise(plain: Part, measure: Measure) -> Part:
     """A patient adds the same weight and time at risk to every other outcome that she does not have."""
     kind = plain.name.split()[0]
-    if measure.outcome == 0 or len(measure.plan.outcomes) <= 2 or kind in ("events", "unseen", "lateness"):
+    if (
+        measure.outcome == 0
+        or len(measure.plan.outcomes) <= 2
+        or kind in ("events", "effects", "unseen", "lateness")
+    ):
         return plain
     least = float((LEAST_NOISE * measure.usual_weight / measure.noise).min())
     shares = np.zeros(plain.shape)
@@ -209,7 +227,7 @@ def _with_common_noise(plain: Part, measure: Measure) -> Part:
         shares[DENOMINATORS] = least
         shares[PRODUCTS] = [least * least * (max(pair) < DENOMINATORS.stop) for pair in PAIRS]
         shares[SQUARED_WEIGHTS] = least * least
-    return replace(plain, family=kind, common=_COMMON * shares * floats(plain.noise))
+    return replace(plain, family=kind, common=COMMON * shares * floats(plain.noise))
 
 
 def _parts(measure: Measure) -> Iterator[Part]:
@@ -217,9 +235,11 @@ def _parts(measure: Measure) -> Iterator[Part]:
     subgroup = measure.whom.subgroup
     needs = outcome_counts(plan, measure.outcome) if subgroup is None else subgroup_counts(subgroup)
     if measure.has_means:
-        yield part(f"means {measure.name}", _ratio_noise(measure, has_model=measure.has_model), needs)
+        yield part(f"means {measure.name}", _ratio_noise(measure, MEANS), needs)
+    if measure.has_effects:
+        yield part(f"effects {measure.name}", _ratio_noise(measure, EFFECTS)[OF_ONE_RATIO], needs)
     if measure.has_hazards:
-        yield part(f"rates {measure.name}", _ratio_noise(measure), needs)
+        yield part(f"rates {measure.name}", _ratio_noise(measure, RATES), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
     if measure.outcome:  # what each arm's weights lack of the population, and the centred outcomes in that
         yield part(f"left out {measure.name}", floats([DETAIL, DETAIL, 1.0]) * measure.noise.min(), needs)
@@ -227,11 +247,11 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"late {measure.name}", measure.furthest * measure.noise, needs)
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
-        yield part(f"competing {measure.name}", measure.noise, needs)  # in all, with less noise
+        yield part(f"competing {measure.name}", measure.noise_on(ENDINGS), needs)  # in all, with less noise
     if measure.has_shared_endings:  # the rate of either kind of event
-        yield part(f"leaving {measure.name}", _ratio_noise(measure) * _FOR_VARIANCE_ALONE, needs)
+        yield part(f"leaving {measure.name}", _ratio_noise(measure, WEIGHTS) * _FOR_VARIANCE_ALONE, needs)
     if measure.is_restated:
-        yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.noise.max() / 2))
+        yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.evidence_noise))
         return
     if plan.is_own:  # whose rows the site has stated already
         return
@@ -326,8 +346,9 @@ def profile_noise(plan: ScorePlan) -> float:
     one arm's late events, so it grows towards the headline's to leave room for those too.
     """
     headline = plan.headline
+    if headline.has_swings:
+        return max(profile_noise(headline.if_even.plan), float(headline.noise_on(PULL)[0]))
     least = headline.usual_weight * max(LEAST_NOISE, headline.what.reach / FURTHEST)
-    least *= plan.rows_hidden / plan.rows_each
     followed = min((arm[-1] for arm in plan.uncensored), default=1.0)
     share = min(_PROFILE_SHARE * (1 + _FOR_CENSORING * (1 - min(followed, 1.0))), 1 / DETAIL)
     share = max(share, _OWN_PROFILE_SHARE * plan.is_own)
@@ -369,14 +390,20 @@ def table_reach(plan: ScorePlan) -> float:
     return math.sqrt(SQUARE_UNIT * FURTHEST * of_numbers.min()) if of_numbers.size else 0.0
 
 
-def _ratio_noise(measure: Measure, *, has_model: bool = False) -> Floats:
+def _ratio_noise(measure: Measure, kind: int) -> Floats:
     """One patient moves each entry by at most `FURTHEST` times its noise."""
     denominators = DETAIL * measure.noise
-    numerators = measure.noise
+    numerators = measure.noise_on(kind)
+    has_model = measure.has_model and kind in (MEANS, EFFECTS)
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
         denominators = np.minimum(denominators, DETAIL * measure.rows_noise)
         denominators = np.maximum(denominators, measure.most_members / FURTHEST)
-        numerators = np.maximum(measure.score_noise, measure.most_predicted / FURTHEST)
+        if measure.has_swings:
+            denominators = np.maximum(
+                _ratio_noise(measure.if_even, MEANS)[DENOMINATORS], measure.noise_on(ROWS)
+            )
+        else:
+            numerators = np.maximum(measure.score_noise, measure.most_predicted / FURTHEST)
     deviations = np.concatenate([denominators, numerators])
     furthest = FURTHEST * deviations
     if has_model:  # a denominator then counts rows, with no weights
@@ -395,4 +422,5 @@ def _interval_noise(measure: Measure) -> Floats:
     """An event falls in one interval, but takes a patient out of the exposure of all that follow."""
     intervals = len(measure.edges) - 1
     by_row = DETAIL * floats([1.0, 1.0, math.sqrt(intervals)])
-    return np.broadcast_to(by_row[:, None, None] * measure.noise[:, None], (3, 2, intervals))
+    noise = floats([measure.noise_on(ENDINGS), measure.noise_on(ENDINGS), measure.noise])
+    return np.broadcast_to(by_row[:, None, None] * noise[..., None], (3, 2, intervals))

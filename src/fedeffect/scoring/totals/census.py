@@ -85,18 +85,6 @@ def _block_sums(block: Block, kind: OutcomeType) -> Named:
     return {name: np.array(each, np.int64).ravel() for name, each in sums.items()}
 
 
-def swing_sums(cohort: Cohort, kind: OutcomeType, mean: float) -> Floats:
-    def of_block(start: int, stop: int) -> Floats:
-        block = cohort.block(start, stop, ())
-        values = block.ending == np.uint8(Ending.EVENT) if kind == "survival" else block.outcome
-        by_arm = rounded(np.where(block.known, values - mean, 0.0)) * [~block.treated, block.treated]
-        starts = np.flatnonzero(block.first)
-        by_patient = (np.add.reduceat(by_arm * inside, starts, 1) for inside in (True, *block.subgroups))
-        return floats([_doublings(total(np.abs(each), 0) / ONE) for each in by_patient])
-
-    return total(list(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace)), 0) / ONE
-
-
 def _doublings(sizes: Floats) -> Floats:
     return total(rounded(np.clip(sizes[sizes > 1] / census.ROW_DOUBLINGS[:, None] - 1, 0.0, 1.0)))
 

@@ -1,19 +1,34 @@
 """What some rows add to the parts of one measure."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded
+from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan
+from fedeffect.messages.score.plan import (
+    EFFECTS,
+    ENDINGS,
+    FINE_EDGES,
+    FURTHEST,
+    LATE,
+    MEANS,
+    PULL,
+    RATES,
+    ROWS,
+    WEIGHTS,
+    Measure,
+    ScorePlan,
+)
+from fedeffect.messages.score.swings import effect_limits
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
 from fedeffect.scoring.totals.hazards import cells_of
 from fedeffect.scoring.totals.intervals import intervals_of
 from fedeffect.scoring.totals.ratios import ratio_sums
+from fedeffect.scoring.totals.swings import Swings
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 from fedeffect.study.conditions import Mask
 
@@ -42,26 +57,65 @@ class Modelled:
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     members = rows.members
     weights = rows.weights * outcome.recorded
-    if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
-        away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
-        share = np.minimum(
-            rows.share_within(measure.most_members), rows.room(away, np.full(2, measure.most_predicted))
-        )
-        members = members * share
-        weights *= share
-    sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
-    weights = rows.held(weights, sizes, measure.row_furthest)
-    if (measure.score_furthest < measure.row_furthest).any():
-        by_row = rows.of_own_arm(measure.score_furthest) / np.maximum(np.abs(outcome.residual), 1.0)
-        weights = np.minimum(weights, by_row)
-        weights *= np.minimum(rows.room(weights * outcome.residual, measure.score_furthest), 1.0)
+    if measure.has_swings:
+        members, weights, sums = _within_swings(measure, rows, outcome, weights)
+    else:
+        if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
+            away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
+            room = rows.room(away, np.full(2, measure.most_predicted))
+            share = np.minimum(rows.share_within(measure.most_members), room)
+            members = members * share
+            weights *= share
+        sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
+        weights = rows.held(weights, sizes, measure.score_furthest)
+        sums = {}
     described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
-    return {"means": ratio_sums(rows, own, (members, outcome.means))}
+    return sums | {"means": ratio_sums(rows, own, (members, outcome.means))}
 
 
-def weighted_means(rows: WeightedRows, values: Floats) -> Whole:
-    return ratio_sums(rows, (rows.weights, rows.weights * values, rows.weights))
+def _within_swings(
+    measure: Measure, rows: WeightedRows, outcome: Modelled, weights: Floats
+) -> tuple[Floats, Floats, Named]:
+    """The members and weights that may count in the arms' sums, and the sums of the arms' difference."""
+    swings = Swings(measure, rows)
+    share = swings.kept(ROWS, rows.members[None])
+    members = rows.members * share
+    sizes = np.maximum(np.abs(outcome.residual), measure.unexplained)
+    weights = np.minimum(weights, rows.of_own_arm(measure.if_even.score_furthest) / sizes) * share
+    scores = members * (outcome.means - measure.what.mean) + rows.arms * (weights * outcome.residual)
+    effects = scores[1] - scores[0]
+
+    centred = (effects - members * measure.usual_effect)[None]
+    if measure.is_headline and any(measure.plan.features):
+        swings.kept(PULL, centred)
+    kept = swings.kept(EFFECTS, centred)
+    sums: Named = {}
+    if measure.has_effects:
+        as_one_arm = replace(rows, treated=np.ones_like(rows.treated))
+        sums["effects"] = ratio_sums(as_one_arm, (members * kept, effects * kept, members * kept))
+    if measure.plan.is_rehearsal:
+        most = rounded(effect_limits(measure))[:, None]
+        sums["effect"] = summed(
+            rows.by_patient(
+                rounded(floats([members, effects]) * rows.share_within(measure.if_even.most_members))
+            ).clip(-most, most)
+        )
+    kept = swings.kept(MEANS, scores)
+    if not measure.has_hazards:  # whose sums measure the weights
+        swings.kept_in_own_arm(WEIGHTS, rows.evened(measure.heaviest).weights)
+    return members * kept, weights * kept, sums | swings.sums
+
+
+def weighted_means(measure: Measure, rows: WeightedRows, values: Floats) -> Named:
+    weights = rows.weights
+    swings = Swings(measure, rows)
+    if measure.has_swings:
+        centred = weights * (values - measure.what.mean)
+        weights = weights * np.minimum(
+            swings.kept_in_own_arm(WEIGHTS, weights), swings.kept_in_own_arm(MEANS, centred)
+        )
+    return {"means": ratio_sums(rows, (weights, weights * values, weights)), **swings.sums}
 
 
 def last_interval(lived: Floats) -> Places:
@@ -71,6 +125,21 @@ def last_interval(lived: Floats) -> Places:
 
 def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
     """Weighted events and time at risk: in all for their variance, and by interval for their course."""
+    sums, (time_at_risk, events, endings) = _hazard_sums(measure, rows, follow_up)
+    if not measure.has_swings:
+        return sums
+    swings = Swings(measure, rows)
+    terms = {WEIGHTS: rows.weights, RATES: events - measure.usual_rate * time_at_risk, ENDINGS: endings}
+    kept = floats([swings.kept_in_own_arm(*each) for each in terms.items()]).min(axis=0)
+    if kept.min(initial=1.0) < 1:
+        sums, _ = _hazard_sums(measure, replace(rows, weights=rows.weights * kept), follow_up)
+    return sums | swings.sums
+
+
+def _hazard_sums(
+    measure: Measure, rows: WeightedRows, follow_up: FollowUp
+) -> tuple[Named, tuple[Floats, ...]]:
+    """The sums, and each row's weighted time at risk, event, and event of either kind."""
     retention = rows.retention
     assert retention is not None
     clock = retention.uncensored.clock
@@ -101,7 +170,8 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
         np.bincount(cells, rounded(each), 4 * len(spans)) for each in (final, onward * unspent, final * late)
     ]
 
-    events = np.zeros(len(time_at_risk))
+    events, either = np.zeros((2, len(time_at_risk)))
+    either[ended] = final
     events[ended] = final * (endings == np.uint8(Ending.EVENT))
     sums = {
         "rates": ratio_sums(rows, (time_at_risk, events, rows.weights)),
@@ -110,13 +180,12 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
         "events": crude_sum(measure.plan, rows, follow_up.ending == np.uint8(Ending.EVENT)),
     }
     if measure.has_shared_endings:
-        events[ended] = final
-        sums["leaving"] = ratio_sums(rows, (time_at_risk, events, rows.weights))
+        sums["leaving"] = ratio_sums(rows, (time_at_risk, either, rows.weights))
     if measure.has_late_weights:
         further = retention.table[_EDGES.searchsorted(LATE) - 1].take(retention.columns)
         weights = rows.weights * np.minimum(further, retention.most)
         sums["late"] = masked_sums(rows.arms & (follow_up.lived > LATE), weights * weights)
-    return sums
+    return sums, (time_at_risk, events, either)
 
 
 def weighted_events(sums: Named) -> Whole:

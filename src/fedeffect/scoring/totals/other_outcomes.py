@@ -2,6 +2,7 @@
 
 The block is summed once as if nobody had any outcome. For each outcome, the few patients who differ from that
 are taken out and put back as they are. Terms are whole numbers, so this equals summing every row again.
+Where each outcome has its own limits on swings, there is no such short cut.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -87,7 +88,7 @@ def _with_one_weighting(
 
     for measure, outcome in pairs:
         listed = [outcome.rows, outcome.missing, outcome.excluded]
-        if sum(map(len, listed)) > _MOST_LISTED * len(patient):
+        if measure.has_swings or sum(map(len, listed)) > _MOST_LISTED * len(patient):
             yield measure, _as_they_are(measure, rows, every_row, outcome, at_risk)
             continue
         differs = np.zeros(len(starts) - 1, bool)
@@ -131,7 +132,8 @@ def _as_they_are(
         followed = FollowUp(followed.lived.copy(), followed.ending.copy())
         followed.lived[listed] = outcome.follow_up.lived
         followed.ending[listed] = outcome.follow_up.ending
-    sums = _sums(measure, rows.only(kept).limited(measure.furthest, values), values, followed)
+    limited = rows.only(kept).limited(measure.furthest, 0.0 if measure.has_swings else values)
+    sums = _sums(measure, limited, values, followed)
     return sums | {"absent": crude_sum(measure.plan, rows, ~kept)}
 
 
@@ -141,7 +143,7 @@ def _sums(measure: Measure, rows: WeightedRows, values: Floats, followed: Follow
         assert followed is not None
         sums |= hazard_sums(measure, rows, followed)
         return sums
-    sums["means"] = weighted_means(rows, values)
+    sums |= weighted_means(measure, rows, values)
     if measure.is_risk:
         sums["events"] = crude_sum(measure.plan, rows, values != 0)
     return sums

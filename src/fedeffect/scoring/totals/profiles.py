@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Block
 from fedeffect.exact import whole
 from fedeffect.exact.features import take
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, masked_sums, rounded
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.interface import Fitted
@@ -72,11 +72,18 @@ def profile_sums(
 
         for each in plans:
             furthest = FURTHEST * sealed.profile_noise(each)
-            errors = its_rows.held(unlimited, sizes, np.full(2, furthest))
+            if each.has_frequent_patients:
+                of_row = FURTHEST * sealed.profile_noise(each.headline.if_even.plan)
+                errors = unlimited * of_row / np.maximum(sizes, of_row)
+            else:
+                errors = its_rows.held(unlimited, sizes, np.full(2, furthest))
             scores = errors + its_members * effects[chunk]
+            scores -= its_members * (fitted.expected[chunk] if each.is_own else each.headline.usual_effect)
+            if each.has_frequent_patients:
+                kept = _kept(its_rows, values, scores / furthest)
+                scores, errors = scores * kept, errors * _kept(its_rows, plain, errors / furthest)
             if each.is_own:
-                departures = scores - its_members * fitted.expected[chunk]
-                yield {"own pull": _times(values[: features.own], floats([departures / furthest]))}
+                yield {"own pull": _times(values[: features.own], floats([scores / furthest]))}
                 continue
             leverages = its_rows.by_patient(_scaled(plain, errors / _leverage_unit(plan)))
             yield {
@@ -113,6 +120,12 @@ def profile_parts(plan: ScorePlan, sums: Named) -> dict[str, Floats]:
         "bins": sums["bins"] / ONE,
         "unlikely": sums["unlikely"].reshape(-1, 2, every) / (UNIT * ONE),
     }
+
+
+def _kept(rows: WeightedRows, values: Shorts, terms: Floats) -> Floats:
+    """The share of each row that may count, if no patient's features times terms are to be longer than 1."""
+    lengths = np.sqrt(total(np.square(rows.by_patient(values * rounded(terms))), 0)) / (UNIT * ONE)
+    return 1 / np.maximum(lengths, 1.0)[rows.patient]
 
 
 def _unlikely(plan: ScorePlan, fitted: Fitted) -> Mask:

@@ -28,7 +28,7 @@ class Weighting:
     @classmethod
     def of(cls, measure: Measure, censoring: Censoring, end: Alike = ()) -> "Weighting":
         evening = np.ones((2, len(WIDTHS))) if measure.plan.is_own else censoring.evening(measure)
-        room = measure.furthest[:, None] / measure.plan.rows_each / evening
+        room = measure.if_even.furthest[:, None] / measure.plan.rows_each / evening
         by_arm = floats([loss.balanced(each) for loss, each in zip(censoring.arms, room, strict=True)])
         steepness, scale = by_arm.transpose(1, 2, 0)
         return cls(end, steepness, scale * evening.T, censoring.uncensored(evening))

@@ -118,7 +118,7 @@ class RiskScore:
 
     @classmethod
     def fit(cls, measure: Measure, losses: tuple[Loss, ...], sample: Timed) -> "RiskScore":
-        room = measure.score_furthest / measure.plan.rows_each
+        room = measure.if_even.score_furthest / measure.plan.rows_each
         lateness = map(_lateness, (each.scale for each in sample.prospects), measure.uncensored)
         carrying = (
             _Carrying.fit(sample, arm, losses[arm], room[arm], its) for arm, its in enumerate(lateness)

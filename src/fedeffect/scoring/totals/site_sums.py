@@ -19,6 +19,7 @@ from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import Trait
 from fedeffect.messages.score.plan import CURVE_POINTS, FURTHEST, Measure, ScorePlan
+from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.scoring.totals import table
@@ -128,9 +129,9 @@ def score_vectors(
             its = _retained(scored, censoring, weighting[plan], needed) if censoring else scored
             sums.append(added(_block_sums(plan, encoding, its, given or its)))
         for measure, by_kind in other_risks.sums(block, read, fitted, scored.whole) if other_risks else ():
-            sums[0] |= _named(measure, by_kind)
+            sums[0] = added([sums[0], _named(measure, by_kind)])
         of_profiles: Named = {}
-        if features:
+        if features and not plans[0].is_rehearsal:
             bins = bins_of(features, block, losses.unknown_traits)
             its = given or scored
             # Sites are compared by what the headline's models expect of them.
@@ -142,6 +143,8 @@ def score_vectors(
     for terms in blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace):
         sums = [added(pair) for pair in zip(sums, terms, strict=True)]
 
+    if plans[0].is_rehearsal:
+        return [_rehearsal_vector(plans[0], sums[0])]
     vectors = []
     for plan, summed_up in zip(plans, sums[:-1], strict=True):
         parts = _parts(plan, encoding, summed_up, losses.odd_columns, limits)
@@ -158,6 +161,12 @@ def score_vectors(
         }
         vectors.append(sealed.score_layout(plan).pack(_patients(plan, summed_up), parts))
     return vectors
+
+
+def _rehearsal_vector(plan: ScorePlan, sums: Named) -> Vector:
+    layout = rehearsal_layout(plan)
+    parts = {each.name: (sums[each.name] / ONE).reshape(each.shape) for each in layout.parts}
+    return layout.pack(sums[f"patients {plan.headline.name}"] / ONE, parts)
 
 
 def _scored(
@@ -251,7 +260,7 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Sc
     if plan.has_subgroup_models:
         again = _model_checks(plan, given)
         again |= _named(plan.headline, modelled_means(plan.headline, given.rows, given.outcome))
-        yield {renamed: again[name] for name, renamed in sealed.GIVEN_SUBGROUPS.items()}
+        yield {renamed: again[name] for name, renamed in sealed.GIVEN_SUBGROUPS.items() if name in again}
     if plan.is_own:
         members = rows.members * rows.share_within(plan.headline.most_rows)
         yield {"expected": masked_sums(rows.inside[None], members * fitted.expected)}
@@ -307,7 +316,8 @@ def _main_sums(measure: Measure, scored: _Scored) -> Named:
     sums["rows"] = crude_sum(plan, rows, rows.inside)
     if measure.has_hazards:
         follow_up = FollowUp(np.where(known, block.outcome[places], -1.0), block.ending[places])
-        sums |= hazard_sums(measure, rows.evened(measure.heaviest).limited(measure.furthest), follow_up)
+        limited = rows.evened(measure.heaviest).limited(measure.furthest)
+        sums = added([sums, hazard_sums(measure, limited, follow_up)])
     elif measure.counts_events:
         sums["events"] = crude_sum(plan, rows, block.outcome[places] != 0)
     return sums
@@ -320,7 +330,7 @@ def _last_seen(plan: ScorePlan, rows: WeightedRows, lived: Floats) -> Whole:
 
 
 def _evidence(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
-    furthest = float(rounded(measure.furthest.max() / 2))
+    furthest = float(rounded(floats(FURTHEST * measure.evidence_noise)))
     return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
 
 
@@ -330,15 +340,15 @@ def _parts(
     parts = shared_parts(plan, sums["shared"]) if "shared" in sums else {}
     for measure in plan.measures():
         rate = measure.usual_rate
-        for kind, centre in (("means", measure.what.mean), ("rates", rate), ("leaving", rate)):
-            name = f"{kind} {measure.name}"
-            if name in sums:
-                parts[name] = ratio_part(sums[name], centre, measure, limits)
+        centres = {"means": measure.what.mean, "effects": measure.usual_effect, "rates": rate, "leaving": rate}
+        for kind, centre in centres.items():
+            first = f"{kind} {measure.name}"
+            for name in sums.keys() & {first, sealed.GIVEN_SUBGROUPS.get(first, first)}:
+                entries = ratio_part(sums[name], centre, measure, limits)
+                parts[name] = entries[sealed.OF_ONE_RATIO] if kind == "effects" else entries
         if (name := f"left out {measure.name}") in sums:
             weights, outcomes = sums[name].reshape(2, 2) / ONE
             parts[name] = np.append(weights, total(outcomes - measure.what.mean * weights))
-    if (name := sealed.GIVEN_SUBGROUPS[f"means {plan.headline.name}"]) in sums:
-        parts[name] = ratio_part(sums[name], plan.headline.what.mean, plan.headline, limits)
     if plan.shares:
         parts["table"] = table.term_sums(encoding, sums["table"], odd)
         tails = table.term_sums(encoding, sums["tail terms"], odd)

@@ -17,6 +17,8 @@ from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 
+_MOST_CROSSING = 10.0
+
 Named = dict[str, Whole]
 """Flat arrays of sums, by name."""
 
@@ -170,6 +172,11 @@ class WeightedRows:
         """With weights by which the rows that have an outcome recorded stand for those that do not."""
         return replace(self, weights=self.weights / self._own(chances), recording=chances)
 
+    @cached_property
+    def crossing(self) -> Floats:
+        """The weight that each row would have in the other arm, over that in its own."""
+        return np.minimum(self._own(self._unlimited[::-1]) / self._own(self._unlimited), _MOST_CROSSING)
+
     def represented(self, heaviest: Heaviest) -> Floats:
         """The share of patients like each row that both arms can stand for, with weights up to these."""
         return np.minimum(self._affordable(heaviest).min(axis=0), 1.0)
@@ -230,8 +237,9 @@ class WeightedRows:
 
     def _affordable(self, heaviest: Heaviest) -> Floats:
         """(2, rows): the most weight that each row could have in either arm, over what it would need."""
-        of_row, of_patient = floats(heaviest)[..., None]
-        return np.minimum(of_row, of_patient * (self.shares if self.has_repeats else 1.0)) / self._unlimited
+        of_row, of_patient = floats([heaviest.row, heaviest.patient])[..., None]
+        shares = self.shares if self.has_repeats and not heaviest.has_room else 1.0
+        return np.minimum(of_row, of_patient * shares) / self._unlimited
 
     def _is_cut(self, heaviest: Heaviest) -> Mask:
         """Whether a row is so heavy that the learner may have limited its weight."""

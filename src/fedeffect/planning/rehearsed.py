@@ -1,0 +1,75 @@
+"""From a rehearsal's totals to the limits on patients' swings."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.score.plan import EFFECTS, MEANS, ROWS, Measure, ScorePlan
+from fedeffect.messages.score.swings import RUNGS
+from fedeffect.planning.score_plan import Counted, tidy
+
+_FEW = 4.0
+"""A limit is set where the patients count for so many. It then cuts fewer, and its noise is under a fifth of
+the sampling error that they bring."""
+_MARGIN, _MODELLED_MARGIN = 1.5, 2.5
+"""Outcomes that need more than the least limit show that frequent patients differ, so to cut them biases."""
+_SURE = 3.0  # standard deviations of the noise
+
+
+def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan:
+    """The plan with its limits, or else with effects to centre another rehearsal on.
+
+    Unless the rehearsal `is_whole`, the sites that missed it get room for all of a patient's rows.
+    """
+    assert plan.repeats
+    measures = plan.measures()
+    limits = [_limits(each, counted) for each in measures]
+    repeats = replace(plan.repeats, most_rows=_most_rows(plan.headline, float(limits[0][ROWS, 0])))
+    if not repeats.effects:
+        repeats = replace(repeats, effects=tidy([_effect(each, counted) for each in measures]))
+        if is_whole and any(map(_is_large, measures, repeats.effects or (), limits)):
+            return replace(plan, repeats=repeats)
+    if not is_whole:
+        limits = [its.clip(each.room_for_rows) for each, its in zip(measures, limits, strict=True)]
+    swings = tuple(tidy(each.ravel()) for each in limits)
+    return replace(plan, repeats=replace(repeats, swings=swings))
+
+
+def _limits(measure: Measure, counted: Counted) -> Floats:
+    """As multiples of the least. A count falls at most as fast as the limit's fourth power rises."""
+    counts = counted.sums(f"swings {measure.name}")
+    sure = max(_SURE * math.sqrt(counted.variances(f"swings {measure.name}").max()), _FEW)
+    is_reached = np.ones(counts.shape, bool)
+    is_reached[..., 1:] = np.logical_and.accumulate(counts >= sure, axis=-1)[..., :-1]
+    limits: Floats = (RUNGS * np.sqrt(np.sqrt(counts.clip(0.0) * is_reached / _FEW))).max(axis=-1)
+    limits[ROWS:] = limits[ROWS:, :1]
+    limits = limits.clip(1.0)
+    outcomes = [MEANS, ROWS, EFFECTS]
+    limits[outcomes] *= np.minimum(limits[outcomes], _MODELLED_MARGIN if measure.has_model else _MARGIN)
+    return limits
+
+
+def _most_rows(headline: Measure, limit: float) -> float:
+    """The Census sees only what a dozen patients share, so counts may need more room than it gave."""
+    needed = limit / _MODELLED_MARGIN
+    return tidy([max(headline.plan.most_rows, headline.least_swings[ROWS, 0] * needed * (needed > 1))])[0]
+
+
+def _effect(measure: Measure, counted: Counted) -> float:
+    """That in usual patients. A population has the headline's, unless its own surely differs."""
+    if not measure.has_model:
+        return 0.0
+    usual = _effect(measure.plan.headline, counted) if measure.population else 0.0
+    rows, effects = counted.sums(f"effect {measure.name}").tolist()
+    of_rows, of_effects = counted.variances(f"effect {measure.name}").tolist()
+    noise = math.sqrt(of_effects + usual * usual * of_rows)
+    differs = rows > _SURE * math.sqrt(of_rows) and abs(effects - usual * rows) > _SURE * noise
+    return float(effects / rows) if differs else usual
+
+
+def _is_large(measure: Measure, effect: float, limits: Floats) -> bool:
+    """Whether to centre on it changes much of a frequent patient's swing."""
+    most = limits * measure.least_swings
+    return bool(abs(effect) * most[ROWS, 0] > most[EFFECTS, 0] / 2)

@@ -1,0 +1,56 @@
+"""Holds each patient's swing within its limit, where some have many rows. A rehearsal measures it too."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
+from fedeffect.messages.score.plan import SWINGS, Measure
+from fedeffect.messages.score.swings import RUNGS, standing
+from fedeffect.scoring.totals.weighted import Named, WeightedRows
+
+_SLIGHT = 1 / 16  # of the least limit
+
+
+@dataclass(frozen=True)
+class Swings:
+    measure: Measure
+    rows: WeightedRows
+    _counts: Whole = field(default_factory=lambda: np.zeros((SWINGS, 2, len(RUNGS)), np.int64))
+
+    def kept(self, kind: int, terms: Floats) -> Floats:
+        """The share of each row that may count, if it would add these `terms` to each of one or two sums."""
+        swings = self._of(terms)
+        if len(terms) == 2:  # the square of their difference is sent too
+            wider = np.argmax(self.measure.least_swings[kind])
+            swings[wider] = np.maximum(swings[wider], self._of(terms[1] - terms[0]))
+        self._count(kind, swings)
+        return self._within(kind, swings)
+
+    def kept_in_own_arm(self, kind: int, terms: Floats) -> Floats:
+        """The same, for a sum with no model. To cut frequent patients in just the arm that has few of them
+        would confound it, so one who is never in an arm is measured as if she were."""
+        rows = self.rows
+        swings = self._of(terms * rows.arms)
+        if self.measure.plan.is_rehearsal:
+            is_ever_in = rows.by_patient(rows.arms * 1) > 0
+            self._count(kind, np.where(is_ever_in, swings, self._of(terms * rows.crossing * ~rows.arms)))
+        return self._within(kind, swings)
+
+    @property
+    def sums(self) -> Named:
+        return {"swings": self._counts.ravel()} if self.measure.plan.is_rehearsal else {}
+
+    def _of(self, terms: Floats) -> Floats:
+        return np.abs(self.rows.by_patient(rounded(terms)), dtype=np.float64) / ONE
+
+    def _count(self, kind: int, swings: Floats) -> None:
+        if self.measure.plan.is_rehearsal:
+            for arm, relative in enumerate(swings / self.measure.least_swings[kind, : len(swings), None]):
+                self._counts[kind, arm] = summed(rounded(standing(relative[relative > _SLIGHT])))
+
+    def _within(self, kind: int, swings: Floats) -> Floats:
+        limits = self.measure.swings[kind, :, None]
+        shares: Floats = (limits / np.maximum(swings, limits)).min(axis=0)
+        return shares[self.rows.patient]

@@ -1,0 +1,116 @@
+"""Where patients' visits have a long tail, each sum's noise suits what they really add to it."""
+
+import math
+from functools import cache
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.summaries import sealed_layout
+from fedeffect.site import pooled_answers
+from fedeffect.study.memory import MemoryTable
+from fedeffect.study.parse import parse_study
+from tests.pooled import test_frequent_patients as frequent
+from tests.pooled.hospitals import Hospitals, errors, width
+from tests.scoring.test_sensitivity import beyond_the_limit, exact_sums
+
+STUDY = {"treatment": "drug", "covariates": ["age", "burden"], "features": 4}
+STUDY |= {"subgroups": {"old": "age >= 75"}, "modifiers": ["age"]}
+KINDS = {
+    "binary": {"outcome": "bleed", "secondary_outcomes": ["fall"]},
+    "continuous": {"outcome": "pressure"},
+    "survival": {"outcome": "bleed", "follow_up": {"time": "to_bleed", "horizon": 90}},
+}
+
+
+def visits(*, are_sicker, patients=24_000):
+    random = np.random.default_rng(0)
+    counts = random.zipf(2.3, patients).clip(max=300)
+    patient = np.arange(patients).repeat(counts)
+    age, burden = random.normal(65, 12, patients).round()[patient], np.log(counts)[patient]
+    drug = random.random(len(age)) < expit(0.5 * burden * are_sicker - 1.5)
+    risk = 0.15 + 0.07 * burden * are_sicker - 0.05 * drug
+    day = random.exponential(90 / -np.log(1 - risk))
+    columns = {"patient_id": patient, "age": age, "burden": burden, "drug": drug}
+    columns |= {"bleed": day <= 90, "to_bleed": np.minimum(day, 90), "fall": random.random(len(age)) < risk}
+    return columns | {"pressure": age + 3 * burden * are_sicker - 12 * drug + random.normal(0, 6, len(age))}
+
+
+@cache
+def studied(kind, are_sicker, mu=1.0, draw=0):
+    question = parse_study(STUDY | KINDS[kind] | {"outcome_type": kind})
+    return run_study(
+        question,
+        {"site_00": MemoryTable.of(visits(are_sicker=are_sicker))},
+        limits=Limits(mu=mu, secret=str(draw)),
+    )
+
+
+def figures(estimate):
+    curve = estimate.modifiers["age"]
+    found = {
+        "headline": estimate.effect,
+        "old": estimate.subgroups["old"],
+        "curve": curve[len(curve) // 2].effect,
+    }
+    return found | {name: each.effect for name, each in (estimate.secondary_outcomes or {}).items()}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_noise_widens_no_difference_by_much_where_frequent_patients_are_sicker(kind):
+    exact = figures(studied(kind, True, math.inf).estimate)
+    draws = [figures(studied(kind, True, 1.0, draw).estimate) for draw in range(3)]
+    for name in exact:
+        assert np.median([width(each[name]) for each in draws]) < 1.5 * width(exact[name]), name
+        assert max(errors(each[name], -12 if kind == "continuous" else -0.05) for each in draws) < 3, name
+
+
+@pytest.mark.parametrize("kind", ["binary", "survival"])
+def test_an_arms_risk_still_has_all_of_their_rows(kind):
+    untreated = 0.15 + 0.07 * visits(are_sicker=True)["burden"].mean()
+    assert studied(kind, True, 1.0, 0).estimate.arms.control.outcome.estimate == pytest.approx(
+        untreated, abs=0.012
+    )
+
+
+def test_nor_does_noise_widen_a_hazard_ratio_by_much():
+    noisy = [
+        width(studied("survival", False, 1.0, draw).estimate.estimands.hazard_ratio) for draw in range(3)
+    ]
+    assert np.median(noisy) < 1.3 * width(
+        studied("survival", False, math.inf).estimate.estimands.hazard_ratio
+    )
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_patient_with_thousands_of_like_rows_moves_no_sum_too_far(kind, tmp_path, monkeypatch):
+    request, columns = studied(kind, True, 1.0, 0).request, visits(are_sicker=True, patients=2000)
+    fits, fit = [], pooled_answers.fit_site
+    monkeypatch.setattr(pooled_answers, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
+    without, with_her = exact_sums(request, columns, tmp_path / "without"), []
+    for drug, is_ill in ((False, True), (True, True), (True, False)):
+        hers = {"patient_id": 10**6, "age": 95, "burden": 5.0, "drug": drug, "bleed": is_ill, "fall": is_ill}
+        hers |= {"to_bleed": 45 if is_ill else 90, "pressure": 130 if is_ill else 20}
+        longer = {name: np.append(values, [hers[name]] * 2000) for name, values in columns.items()}
+        with_her.append(exact_sums(request, longer, tmp_path / str(len(with_her))))
+    assert beyond_the_limit(sealed_layout(request), without, with_her) == {}
+
+
+def test_eight_patients_with_very_many_rows_count_in_full():
+    """W62."""
+    gaps = []
+    for random in map(np.random.default_rng, range(5)):
+        site = frequent.admissions(random, 20_000, 0.0, 1)
+        theirs = np.arange(8).repeat(200)
+        few = {"patient_id": 10**6 + theirs, "age": 60.0 + theirs, "dialysis": theirs < 0}
+        few["treated"] = random.random(len(theirs)) < 0.5
+        site = {name: np.append(values, few[name]) for name, values in site.items()}
+        effects = np.where(site["patient_id"] >= 10**6, 0.25, -0.05)
+        site["bleed"] = random.random(len(effects)) < 0.13 + effects * site["treated"]
+        found = Hospitals({"only": site}).run(frequent.STUDY | {"covariates": ["age"]}).estimate
+        gaps.append((found.effect.estimate - effects.mean(), found.rows - len(effects)))
+    bias, lost = np.median(gaps, axis=0)
+    assert abs(bias) < 0.007 and abs(lost) < 250
