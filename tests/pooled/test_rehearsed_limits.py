@@ -5,11 +5,16 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec import UNSET, structs
 from scipy.special import expit
 
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.summaries import sealed_layout
+from fedeffect.planning.rehearsed import rehearsed
+from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -114,3 +119,10 @@ def test_eight_patients_with_very_many_rows_count_in_full():
         gaps.append((found.effect.estimate - effects.mean(), found.rows - len(effects)))
     bias, lost = np.median(gaps, axis=0)
     assert abs(bias) < 0.007 and abs(lost) < 250
+
+
+def test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients():
+    plan = header_of(studied("binary", True, 1.0, 0).request).totals
+    plan = structs.replace(plan, repeats=structs.replace(plan.repeats, swings=UNSET))
+    headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
+    assert headline.most_members > 300 and headline.score_furthest.min() > 300

@@ -51,10 +51,6 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
 
-    def __post_init__(self) -> None:
-        if self.totals and self.step != ("census" if self.totals.is_rehearsal else "score"):
-            raise ValueError("A plan of totals is for Score, once it has been rehearsed if it needs that.")
-
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()
         return Message({**models.meta, **msgspec.to_builtins(self)}, models.arrays)

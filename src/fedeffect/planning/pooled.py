@@ -25,7 +25,7 @@ from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
-from fedeffect.messages.score.census import is_well_predicted
+from fedeffect.messages.score.census import are_many_rows, is_well_predicted
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
 from fedeffect.planning.rehearsed import rehearsed
@@ -39,7 +39,6 @@ from fedeffect.study.roles import unadjusted_subgroups
 _MEMO = "pooled"
 _MANY_SITES = 256  # journal/score-bytes.md
 _COUNTED_SHARE = 0.8  # of the rows
-_REHEARSED_SHARE = 0.98  # of the rows that the Census counted
 _SURELY_COUNTED = 2000
 """A subgroup or outcome with fewer rows there may be mostly at the other sites, so then all are counted."""
 
@@ -113,7 +112,11 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     layout = pooled.sums_layout(step.request)
     if header.totals:
         found = Counted(layout, [each for each in step.totals if each.sums])
-        plan = rehearsed(header.totals, found, is_whole=counted >= _REHEARSED_SHARE * memory.counted_rows)
+        plan = rehearsed(
+            header.totals,
+            found,
+            is_whole=not are_many_rows(memory.counted_rows - counted, memory.counted_rows, 0.0),
+        )
         return _scoring(with_header(step.request, replace(header, totals=plan)), memory)
     header, plan = score_plan(header, layout, step.totals, expected / max(counted, 1), memory.models, counted)
     rows = [sum(each.rows) for each in plan.populations]

@@ -53,7 +53,7 @@ def score_plan(
     totals: Sequence[Total],
     growth: float,
     models: SharedModels,
-    stated_rows: float = 0.0,
+    stated_rows: float,
 ) -> tuple[Header, ScorePlan]:
     """The header with its final bounds, and the plan.
 
@@ -143,10 +143,10 @@ class Counted:
 
 
 def _has_uncounted_rows(counted: Counted, stated_rows: float) -> bool:
-    """Whether those beyond each patient's `MOST_ROWS` could move a mean by a standard error."""
-    uncounted = stated_rows - total(counted.patients) - counted.sums("further rows")[0]
-    noise = counted.variances("further rows")[0] * (1 + counted.sites_in_batch)
-    return bool(counted.sites_in_batch and uncounted > 2 * math.sqrt(stated_rows) + _SURE * math.sqrt(noise))
+    """Whether many are beyond their patient's `MOST_ROWS`."""
+    uncounted = float(stated_rows - total(counted.patients) - counted.sums("further rows")[0])
+    noise = float(counted.variances("further rows")[0]) * (1 + counted.sites_in_batch)
+    return census.are_many_rows(uncounted, stated_rows, noise)
 
 
 def _outcome(kind: OutcomeType, spread: float, reach: float, sums: Floats, rows: float) -> OutcomePlan:

@@ -100,7 +100,7 @@ def answer(
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
-        if header.totals:
+        if header.step == "score" or (header.totals and header.totals.is_rehearsal):
             return _score(request, site, cohort, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
         course = None

@@ -14,10 +14,12 @@ SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time"
 EVERYTHING = {"subgroups": {"old": "age >= 85"}, "secondary_outcomes": ["bleed"]}
 
 
-def site(seed, rows=3000, *, reluctance=0.0, age=65.0, bleeds=0.02, long_stays=0.0, days=730):
+def site(seed, rows=3000, *, reluctance=0.0, age=65.0, bleeds=0.02, long_stays=0.0, days=730, stays=1):
     columns, random = ward(rows, seed, age), np.random.default_rng([*seed, 1])
     risk = columns["risk"]
     event, lost = random.exponential(700 * np.exp(-risk / 2)), random.exponential(900, rows).clip(max=days)
+    if stays > 1:
+        columns["patient_id"] = np.arange(rows) // stays
     return columns | {
         "treated": 1.0 * (random.random(rows) < expit(0.8 * risk - reluctance)),
         "bleed": 1.0 * (random.random(rows) < bleeds),
@@ -42,6 +44,7 @@ UNLIKE = [
     ("arms", {"estimand": "att"}, {"reluctance": 4}, {}),
     ("subgroups", EVERYTHING, {}, {"age": 78}),
     ("events", BINARY | EVERYTHING, {}, {"bleeds": 0.1}),
+    ("rows", BINARY, {}, {"stays": 28}),
     ("bounds", {"cohort": "age >= 65"}, {}, {"long_stays": 0.15}),
     ("follow_up", SURVIVAL, {"days": 120}, {}),
     ("follow_up", SURVIVAL, {}, {"days": 120}),

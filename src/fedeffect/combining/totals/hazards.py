@@ -309,7 +309,7 @@ class Course:
         by_chance = np.maximum(np.diag(end.sampling - by_horizon.sampling), 0.0)
         gain = covariance / (end.noise + by_horizon.noise + by_chance)
         values = found.values + gain * (np.clip(by_horizon.values, 0.0, 1.0) - end.values)
-        return replace(found, values=values, noise=found.noise - gain * covariance)
+        return replace(found, values=values, noise=np.maximum(found.noise - gain * covariance, 0.0))
 
     def integral(self, of_event: Floats, of_competing: Floats | float) -> TwoArms:
         """The mean of a function that is worth so much for each kind of ending in each interval."""

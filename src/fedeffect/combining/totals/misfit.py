@@ -28,6 +28,7 @@ _MATERIAL = 0.05
 _MOST_GROWTH = 1.25
 """Of a count's share of the rows, over the share that was planned for."""
 _SURE = 3.5  # standard deviations of chance and noise
+_OF_STATED = 4.0  # the variance of the noise on a site's stated rows, at most, over that on a count
 _LOST_FOR_EACH = 4  # who is followed to the horizon, at a site that the Census calls short
 _OF_THE_MODELS = ("balance", "history_balance", "model_bias", "model_fit")
 
@@ -70,6 +71,8 @@ class _Scored:
             expected = total(planned) * measure.what.recorded * measure.what.mean
             if events and self._exceeds(total(events.values), expected, total(events.variances)):
                 yield "events"
+        if self._cuts_frequent_patients():
+            yield "rows"
         cut = self.everyone.part("cut")
         if cut and self._cuts_a_tail(cut.values[:, 0], float(cut.variances.max())):
             yield "bounds"
@@ -99,6 +102,17 @@ class _Scored:
         of_census = np.square(growth * census.NOISE) * max(len(plan.subgroups()), 1)
         variances = np.maximum(found, 0.0) * plan.rows_each * (growth - 1) + noise + of_census
         return bool((found > np.maximum(_MOST_GROWTH * planned, planned + _SURE * np.sqrt(variances))).any())
+
+    def _cuts_frequent_patients(self) -> bool:
+        """Whether the limits left many rows uncounted, or were rehearsed without many that may need more."""
+        late = math.fsum(map(cohort_rows, self.late.values()))
+        stated = late / self.late_share
+        if self.asked.plan.has_frequent_patients:
+            return census.are_many_rows(late, stated, 0.0)
+        counted = self.everyone.part("rows 0.0")
+        assert counted is not None
+        noise = float(total(counted.variances)) / len(self.everyone.batches) * _OF_STATED * len(counted.sites)
+        return census.are_many_rows(min(stated - float(total(self._rows)), late), stated, noise)
 
     def _cuts_a_tail(self, cut: Floats, noise: float) -> bool:
         """Whether default bounds cut so many patients that the Census would have widened them."""

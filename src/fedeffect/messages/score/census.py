@@ -47,6 +47,11 @@ def is_well_predicted(question: Question, models: SharedModels) -> bool:
     return math.sqrt(models.dispersions[OUTCOME]) < WELL_EXPLAINED
 
 
+def are_many_rows(rows: float, among: float, noise: float) -> bool:
+    """Whether so many could move a mean by two standard errors. `noise` is the count's variance."""
+    return rows > 2 * math.sqrt(among) + 3 * math.sqrt(noise)
+
+
 def _timed_parts(outcomes: int, subgroups: int, in_subgroup: float) -> list[Part]:
     fine = len(FINE_EDGES) - 1
     by_arm = np.full((2, fine), NOISE)

@@ -69,7 +69,8 @@ UNLIKELY, AGAINST_ODDS = range(2)
 them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
 GIVEN_SUBGROUPS = {
-    name: f"{name} given subgroups" for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded")
+    name: f"{name} given subgroups"
+    for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded")
 }
 """The whole cohort's parts that are sent again under the subgroups' models, and their names then."""
 

@@ -340,7 +340,12 @@ def _parts(
     parts = shared_parts(plan, sums["shared"]) if "shared" in sums else {}
     for measure in plan.measures():
         rate = measure.usual_rate
-        centres = {"means": measure.what.mean, "effects": measure.usual_effect, "rates": rate, "leaving": rate}
+        centres = {
+            "means": measure.what.mean,
+            "effects": measure.usual_effect,
+            "rates": rate,
+            "leaving": rate,
+        }
         for kind, centre in centres.items():
             first = f"{kind} {measure.name}"
             for name in sums.keys() & {first, sealed.GIVEN_SUBGROUPS.get(first, first)}:

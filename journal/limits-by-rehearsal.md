@@ -1,0 +1,32 @@
+# Limits by rehearsal
+
+## The problem
+
+[Making room for frequent patients' rows](frequent-patients.md) cured a bias, and made intervals two to twenty times as wide (P39). Each sum's noise was set by a formula for what such a patient *could* add. A first repair measured her outcomes' distance from the cohort's mean, which is not what any sum adds up either.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A limit that grows as the root of her rows | Not built. It is right only where frequent patients are like the rest, and otherwise cuts them as 0.5.0 did |
+| Send what the limit cut, and put it in the interval | Not built. It is a sum over one to three patients |
+| Centre each subgroup on its own mean | Not built. It leaves the level that a patient has in both arms |
+| **Score the cohort once for nothing, and count how many patients add how much to each sum** | Chosen |
+
+The rehearsal runs the very code of Score, so it cannot measure the wrong thing. It has seven kinds of sum for each outcome and population, and ten limits that double from the usual one. A patient who reaches a limit counts as 1, and any other as the fourth power of her share of it. The limit is set where the count is 4. By arithmetic, its noise is then under a fifth of the sampling error that those patients bring.
+
+Four more things were needed.
+
+| Without it | With it |
+|---|---|
+| A patient's level is in both arms' sums, whose noise does not cancel | The difference has sums of its own, if those need under 0.77 of the noise |
+| The noise on the count of rows multiplied a large effect. A subgroup was 2.6 times as wide as with no noise | Effects are centred on the rehearsal's rough one, and a large one is rehearsed again: 1.2 times |
+| Curves were two to four times as wide | Their sums have a measured limit too: 1.0 to 1.2 times |
+| With no outcome model, an arm with three frequent patients would cut them while the other kept thirty | A patient who is never in an arm is measured as if she were |
+
+A wrong turn: at first a timed outcome's counts for its hazards overwrote those for its risks, and an arm's risk covered 2 times in 8.
+
+## What it costs
+
+- One more pass over the cohort, or two, where the old second Census needed no models. Each further outcome is summed over all rows. Studies with no frequent patients keep their bytes.
+- The counts have noise of 1.5 patients. They tell next to nothing of a patient who is well within the usual limit. Of one who is beyond it they tell up to 0.44 for each limit and kind of sum, to a coordinator who knows all else. The request shows about how much the fourth most frequent patient adds.
