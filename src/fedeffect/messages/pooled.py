@@ -77,10 +77,13 @@ class PooledScore:
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""
         control, treated = summary.arrays["arms"].tolist()
-        return self.plan_for_site((control, treated)) if control and treated else None
+        is_single = "single" in summary.arrays and bool(summary.arrays["single"][0])
+        return self.plan_for_site((control, treated), is_single=is_single) if control and treated else None
 
-    def plan_for_site(self, rows: tuple[float, float]) -> ScorePlan:
+    def plan_for_site(self, rows: tuple[float, float], *, is_single: bool = False) -> ScorePlan:
         plan = self.plan.for_site(rows)
+        if is_single:
+            plan = plan.for_single_rows()
         return (
             structs.replace(plan, features=(self.features.own, *plan.features[1:])) if self.features else plan
         )
@@ -130,13 +133,19 @@ def open_shapes(request: Message, site: str) -> layout.Shapes:
         if isinstance(asked, sparse.Request) or site not in asked.speakers:
             return {}
         return {**asked.open_shapes, "spoke": ("uint8", (1,))}
-    if header.step == "census":
-        return {}
-    question = header.question
+    return {} if header.step == "census" else score_shapes(request)
+
+
+def score_shapes(request: Message) -> layout.Shapes:
+    asked = PooledScore.read(request)
+    question = asked.question
+    # Whether next to none of the site's own patients have a second row.
+    single: layout.Shapes = {"single": ("uint8", (1,))} if asked.plan.has_frequent_patients else {}
     return {
+        **single,
         "rows": ("int64", (1,)),
         "arms": ("int64", (2,)),
-        "own": ("int64", (score_layout(PooledScore.read(request).plan_for_site((1.0, 1.0))).size,)),
+        "own": ("int64", (score_layout(asked.plan_for_site((1.0, 1.0))).size,)),
         "traits": ("int64", (traits_layout(1).size,)),
         "own_protection": ("float64", (2,)),
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it

@@ -46,14 +46,15 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
     limits: Floats = (RUNGS * np.sqrt(np.sqrt(counts.clip(0.0) * is_reached / _FEW))).max(axis=-1)
     limits[ROWS:] = limits[ROWS:, :1]
     limits = limits.clip(1.0)
-    outcomes = [MEANS, ROWS, EFFECTS]
+    limits[ROWS] *= np.minimum(limits[ROWS], _MARGIN)
+    outcomes = [MEANS, EFFECTS]
     limits[outcomes] *= np.minimum(limits[outcomes], _MODELLED_MARGIN if measure.has_model else _MARGIN)
     return limits
 
 
 def _most_rows(headline: Measure, limit: float) -> float:
     """The Census sees only what a dozen patients share, so counts may need more room than it gave."""
-    needed = limit / _MODELLED_MARGIN
+    needed = limit / _MARGIN
     return tidy([max(headline.plan.most_rows, headline.least_swings[ROWS, 0] * needed * (needed > 1))])[0]
 
 

@@ -160,7 +160,10 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     if question.trim:
         rows, patients = map(tuple, left_after(question.trim, cohort, models).tolist())
         census = replace(census, rows=rows, patients=patients, about=f"{census.about} {question.trim}")
-    arrays = layout.zeros(pooled.open_shapes(request, site))
+    arrays = layout.zeros(pooled.score_shapes(asked.message))
+    if "single" in arrays:
+        further_rows = sum(encoded.census.rows) - encoded.census.eligible_patients
+        arrays["single"][:] = not is_enough(further_rows, limits, "further rows", encoded.census.about)
     arrays["rows"][:], arrays["arms"][:] = stated_rows(census.rows, census.patients, census.about, limits)
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1

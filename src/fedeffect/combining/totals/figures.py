@@ -152,6 +152,7 @@ class Pooled:
             spread=None if measure.is_risk else measure.what.spread,
             clusters=self._clusters(measure),
             inflation=self.repeats,
+            most_weight=2.0 if measure.has_swings and not self.plan.rows_in_cluster else np.inf,
         )
 
     def _clusters(self, measure: Measure) -> Clusters | None:

@@ -79,6 +79,8 @@ class Expectations:
     clusters: Clusters | None = None
     inflation: float = 1.0
     """Of the sums of squares, for what models took from them by being fitted on the same rows."""
+    most_weight: float = math.inf
+    """In usual weights. A frequent patient's rows partly cancel, so the guessed variance gives her less."""
     shares_denominator: bool = False
     """Whether to average the two, which count the same rows. Their noise then cancels in a difference."""
 
@@ -133,8 +135,12 @@ def with_effects(arms: TwoArms, part: Noisy, centre: float, known: Expectations)
     if known.clusters is not None:
         free = float(known.clusters.free.min())
         squaring *= (known.clusters.effective / known.clusters.free).max()
-    doubt = float(dot(squaring * squaring, part.variances))
-    sampling = max(float(dot(squaring, part.values)), math.sqrt(doubt))
+    # The arms' own sums tell of the same variance, and more surely in a small study.
+    seen, doubt = float(dot(squaring, part.values)), float(dot(squaring * squaring, part.variances))
+    guess = float(dot(DIFFERENCE, matvec(arms.sampling, DIFFERENCE)))
+    trust = doubt / (doubt + 2 * np.square(guess + total(arms.noise)) / arms.degrees)
+    doubt *= 1 - trust
+    sampling = max(seen + trust * (guess - seen), math.sqrt(doubt) / 2)
     noise = float(part.variances[1] + gap * gap * part.variances[0]) / (rows * rows)
     variance = sampling + noise
     if not variance:
@@ -209,6 +215,7 @@ def _guess(part: Noisy, values: Floats, known: Expectations) -> Floats:
     """Each arm's sum of squares if the outcome had nothing to do with the weights."""
     denominators = part.values[sealed.DENOMINATORS]
     squared_weights = np.maximum(part.values[sealed.SQUARED_WEIGHTS], denominators * known.usual_weight / 2)
+    squared_weights = np.minimum(squared_weights, denominators * known.usual_weight * known.most_weight)
     if known.spread is not None:  # costs and stays vary more among patients whose mean is far from the usual
         return squared_weights * (known.spread * known.spread + np.square(values - known.centre))
     least = known.usual_weight / denominators

@@ -178,6 +178,13 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         alone = replace(alone, evidence=0, shares=(), is_own=True)
         return self._with_swings_of_part(alone) if self.has_frequent_patients else alone
 
+    def for_single_rows(self) -> "ScorePlan":
+        """A site's own plan, with the same sums but the least limits, if its patients have one row each."""
+        repeats = replace(self.repeats or Repeats(), has_more=True, swings=((1.0,) * 2 * SWINGS,))
+        return replace(
+            self, rows_each=1.0, repeats=replace(repeats, most_rows=FURTHEST * COUNT_NOISE * self.rows_hidden)
+        )
+
     def _with_swings_of_part(self, alone: "ScorePlan") -> "ScorePlan":
         """A limit grows as the fourth root of the number of patients who are near it."""
         whole, part = self.headline, alone.headline
@@ -465,6 +472,14 @@ class Measure:
     def count_noise(self) -> Floats:
         """That on each arm's unweighted counts."""
         return np.full(2, COUNT_NOISE * self.plan.rows_hidden * math.sqrt(self._alike))
+
+    @property
+    def lateness_noise(self) -> Floats:
+        """The same, on a sum that grows with a patient's events and not with her rows."""
+        if not self.has_swings:
+            return self.count_noise
+        events = float((self.swings[MEANS] / self.usual_weight).max()) / (FURTHEST * LEAST_NOISE)
+        return np.minimum(self.count_noise, events * self.if_even.count_noise)
 
     @property
     def event_noise(self) -> Floats:

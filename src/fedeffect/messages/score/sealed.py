@@ -267,7 +267,7 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"events {measure.name}", measure.event_noise, needs)
     if measure.borrows_course:
         yield part(f"unseen {measure.name}", DETAIL * measure.score_noise, needs)
-        yield part(f"lateness {measure.name}", floats([2 * count, 3 * count]), needs)
+        yield part(f"lateness {measure.name}", floats([[2], [3]]) * measure.lateness_noise, needs)
     if measure.is_headline and plan.is_survival:
         yield part("time at risk", count, needs)
         yield part("last seen", np.tile(count, (CURVE_POINTS + 1, 1)), needs)
@@ -411,7 +411,8 @@ def _ratio_noise(measure: Measure, kind: int) -> Floats:
         furthest[DENOMINATORS] = measure.most_members
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
     in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
-    sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * measure.what.spread]))
+    spread = measure.what.spread * (measure.unexplained if kind == EFFECTS else 1.0)
+    sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * spread]))
     products = [max(furthest[i] * sizes[j], furthest[j] * sizes[i]) / FURTHEST for i, j in PAIRS]
     difference = (deviations * sizes)[NUMERATORS].max()
     weights = measure.rows_noise if has_model else measure.noise

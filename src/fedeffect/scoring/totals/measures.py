@@ -211,7 +211,7 @@ def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     """How far a risk rests on the plan's course of the hazard, and how far off that is."""
     assert outcome.tilt is not None
     slopes = outcome.tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * rows.weights * outcome.recorded
-    most = np.full(2, FURTHEST * COUNT_NOISE * measure.plan.rows_hidden)
+    most = FURTHEST * measure.lateness_noise
     lateness = (
         rows.held(each, np.abs(each), 2 * most) for each in outcome.tilt[sealed.SCORE :] * rows.inside
     )
