@@ -156,6 +156,16 @@ def test_a_hospital_for_women_is_in_the_subgroup_of_women(women):
     assert found.omitted == () and found.rows > 2300
 
 
+@pytest.mark.parametrize("others", [{}, {"women": "female = 1"}])
+def test_a_subgroup_of_treated_patients_alone_does_not_spoil_the_other_figures(others):
+    sites, rng = hospitals(1, [2000] * 3), np.random.default_rng(0)
+    for columns in sites.columns.values():
+        columns |= {"female": rng.random(2000) < 0.5, "high": columns["treated"] & (rng.random(2000) < 0.4)}
+    found = sites.run(BINARY | {"modifiers": ["age"], "subgroups": {"dose": "high = 1"} | others}).estimate
+    assert found.subgroups["dose"].estimate is None
+    assert max(map(width, [found.modifiers["age"][4].effect, *map(found.subgroups.get, others)])) < 0.1
+
+
 def test_its_column_may_predict_censoring():
     rng = np.random.default_rng(3)
     age, (frail, treated) = rng.normal(size=40_000), rng.random((2, 40_000)) < 0.4

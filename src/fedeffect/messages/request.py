@@ -44,8 +44,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Likewise: the domains in which sites find many records of each concept set's descendants."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
-    reads_subgroups: bool = False
-    """Whether the request's models are those of `learner/subgroup_models.py`."""
+    indicators: tuple[int, ...] = ()
+    """The places of the subgroups that the request's models read: see `learner/subgroup_models.py`."""
     totals: ScorePlan | None = None
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1
@@ -90,7 +90,7 @@ def core_of(request: Message) -> Message:
     Conventions can turn an answer into a refusal, so a site vets the whole request before it uses the core.
     """
     header = header_of(request)
-    subgroups = header.question.subgroups if header.reads_subgroups else {}
+    subgroups = header.question.subgroups if header.indicators else {}
     question = replace(header.question, subgroups=subgroups, modifiers=(), sites=msgspec.UNSET)
     if not header.dry_run:
         question = replace(question, noise=msgspec.UNSET)

@@ -26,6 +26,7 @@ from fedeffect.messages.methods import METHOD
 from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import are_many_rows, is_well_predicted
+from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
 from fedeffect.planning.rehearsed import rehearsed
@@ -51,6 +52,7 @@ class _Memory:
     unheard_rows: float  # that the sites which missed Profile are thought to have in the cohort
     treated_share: float
     concept_names: tuple[ConceptName, ...]  # until the sparse model has taken what it needs
+    indicators: tuple[int, ...]  # the subgroups that need models of their own
     sparse_model: SparseModel | None = None
     screening: sparse.State | None = None
     learning: pipeline.State | None = None
@@ -77,7 +79,9 @@ def begin(
 ) -> Step:
     assert header.encoding is not None
     check_width(_problem(header), header.encoding)
-    memory = _Memory(dict(sizes), unheard_rows, treated_share, concept_names)
+    memory = _Memory(
+        dict(sizes), unheard_rows, treated_share, concept_names, tuple(unadjusted_subgroups(header.question))
+    )
     if not header.question.is_omop:
         return _first_learning(header, memory)
     windows = len(design_of(header.question).index.covariate_days)
@@ -102,7 +106,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         following = pipeline.advance(memory.learning, step.totals, spoken)
         return _step(header, memory, following)
 
-    if header.reads_subgroups:
+    if header.indicators:
         moments = network_moments(step.request, step.totals)
         return _first_learning(header, dataclasses.replace(memory, subgroup_moments=moments))
 
@@ -110,15 +114,20 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     counted = sum(memory.sizes.get(site, 0) for total in step.totals if total.sums for site in total.sites)
     expected = sum(memory.sizes.values()) + memory.unheard_rows
     layout = pooled.sums_layout(step.request)
+    census = Counted(layout, [each for each in step.totals if each.sums])
     if header.totals:
-        found = Counted(layout, [each for each in step.totals if each.sums])
         plan = rehearsed(
             header.totals,
-            found,
+            census,
             is_whole=not are_many_rows(memory.counted_rows - counted, memory.counted_rows, 0.0),
         )
         return _scoring(with_header(step.request, replace(header, totals=plan)), memory)
-    header, plan = score_plan(header, layout, step.totals, expected / max(counted, 1), memory.models, counted)
+    if memory.subgroup_models and (found := barred(memory.indicators, memory.subgroup_models, census)):
+        others = tuple(at for at in memory.indicators if at not in found)
+        return _first_learning(header, dataclasses.replace(memory, indicators=others, subgroup_models=None))
+    header, plan = score_plan(
+        header, layout, step.totals, expected / max(counted, 1), memory.models, counted, memory.indicators
+    )
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
         return Step("census", replace(header, groups=()).request(), memo=step.memo)
@@ -131,7 +140,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     if memory.subgroup_models:
         second, moments_of_second = memory.subgroup_models.message(), memory.subgroup_moments
         models = subgroup_models.joined(
-            models, moments_of_second.beside(second) if moments_of_second else second
+            models, moments_of_second.beside(second) if moments_of_second else second, memory.indicators
         )
     header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
     return _scoring(header.request(models), dataclasses.replace(memory, counted_rows=counted))
@@ -171,18 +180,20 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
 
 
 def _first_learning(header: Header, memory: _Memory) -> Step:
-    """The first round of the subgroups' models, if they are still to be learned, or else of the study's."""
-    indicators = 0 if memory.subgroup_models else len(unadjusted_subgroups(header.question))
-    problem = subgroup_models.with_indicators(_problem(header), indicators)
+    """The first round of the subgroups' models, or of the study's, or else Census: whichever is still due."""
+    indicators = () if memory.subgroup_models else memory.indicators
+    header = replace(header, indicators=indicators)
+    if memory.models and not indicators:
+        return _step(header, memory, memory.models)
+    problem = subgroup_models.with_indicators(_problem(header), len(indicators))
     if memory.sparse_model:
         problem = with_scores(problem, memory.sparse_model)
-    header = replace(header, reads_subgroups=indicators > 0)
     return _step(header, memory, pipeline.begin(problem, memory.sizes, memory.treated_share))
 
 
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
-        if header.reads_subgroups:
+        if header.indicators:
             memory = dataclasses.replace(memory, learning=None, subgroup_models=state)
             if not header.question.proxies:  # whose bridges need a Census under each set of models
                 return _first_learning(header, memory)

@@ -54,6 +54,7 @@ def score_plan(
     growth: float,
     models: SharedModels,
     stated_rows: float,
+    indicators: Sequence[int] = (),
 ) -> tuple[Header, ScorePlan]:
     """The header with its final bounds, and the plan.
 
@@ -88,7 +89,10 @@ def score_plan(
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
     for at in unadjusted_subgroups(question):
         place = at - len(question.subgroups)
-        populations[place] = replace(populations[place], has_indicator=True)
+        its = populations[place]
+        populations[place] = (
+            replace(its, has_indicator=True) if at in indicators else replace(its, is_barred=True)
+        )
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]

@@ -51,7 +51,6 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
-from fedeffect.study.roles import unadjusted_subgroups
 from fedeffect.study.table import Table
 
 
@@ -61,13 +60,13 @@ class _Rows(WithOtherOutcomes):
 
     source: CohortHistory | None
     learned_from: Cohort
-    reads_subgroups: bool
+    indicators: tuple[int, ...]
 
     def read(self, start: int, stop: int) -> ModelRows:
         rows = self.learned_from.read(start, stop)
-        if not self.reads_subgroups:
+        if not self.indicators:
             return rows
-        inside = self.encoded.block(start, stop, ()).subgroups[unadjusted_subgroups(self.question)]
+        inside = self.encoded.block(start, stop, ()).subgroups[list(self.indicators)]
         return dataclasses.replace(rows, codes=np.vstack([inside, rows.codes]))
 
 
@@ -95,7 +94,7 @@ def answer(
             table,
             source,
             learned_from,
-            header.reads_subgroups,
+            header.indicators,
             compiled=compiled,
         )
         if header.step == "learn":
@@ -169,7 +168,8 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
     arrays["lacks"][:] = _lacks(question, cohort)
     for_subgroups = _subgroup_models(given_subgroups, cohort) if given_subgroups else None
-    arrays["lacks"][unadjusted_subgroups(question)] |= for_subgroups is None
+    if given_subgroups and not for_subgroups:
+        arrays["lacks"][list(header_of(given_subgroups).indicators)] = 1
     own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
@@ -217,7 +217,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
 
 def _subgroup_models(request: Message, cohort: _Rows) -> SubgroupModels | None:
     """None if the proxies are too weak once the subgroups are known, as where one of them is a proxy."""
-    cohort = dataclasses.replace(cohort, reads_subgroups=True)
+    cohort = dataclasses.replace(cohort, indicators=header_of(request).indicators)
     models = _site_models(request, cohort)
     try:
         bridges = SiteBridges.fit(request, cohort, models) if cohort.question.proxies else None

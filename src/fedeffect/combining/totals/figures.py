@@ -90,7 +90,7 @@ class Pooled:
 
     def _scored(self, measure: Measure) -> TwoArms | None:
         part = self.part(f"means {measure.name}")
-        if part is None:
+        if part is None or measure.whom.is_barred:
             return None
         known = self._expectations(measure)
         if measure.outcome == 0:

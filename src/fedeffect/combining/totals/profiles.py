@@ -133,6 +133,8 @@ class Profiles:
         measure = next(each for each in plan.measures() if each.whom.subgroup == subgroup.source)
         if self.sums[0].reading.contrast(measure) is not None:
             return True, True
+        if measure.whom.is_barred:
+            return False, False
         is_most = 2 * sum(measure.whom.rows) > sum(plan.populations[0].rows)
         return not is_most, is_most
 

@@ -18,9 +18,11 @@ def with_indicators(problem: Problem, count: int) -> Problem:
     return replace(problem, covariates=(Covariate(levels=2),) * count + problem.covariates)
 
 
-def joined(models: Message, given_subgroups: Message) -> Message:
+def joined(models: Message, given_subgroups: Message, indicators: tuple[int, ...]) -> Message:
     arrays = {f"{_KEY}.{name}": array for name, array in given_subgroups.arrays.items()}
-    return Message({**models.meta, _KEY: given_subgroups.meta}, {**models.arrays, **arrays})
+    return Message(
+        {**models.meta, _KEY: {**given_subgroups.meta, "indicators": indicators}}, {**models.arrays, **arrays}
+    )
 
 
 def separated(request: Message) -> tuple[Message, Message | None]:
@@ -30,5 +32,4 @@ def separated(request: Message) -> tuple[Message, Message | None]:
     meta = {key: value for key, value in request.meta.items() if key != _KEY}
     arrays = {name: array for name, array in request.arrays.items() if not name.startswith(_KEY)}
     second = {name.removeprefix(f"{_KEY}."): request.arrays[name] for name in request.arrays.keys() - arrays}
-    second_meta = {**meta, **request.meta[_KEY], "reads_subgroups": True}
-    return Message(meta, arrays), Message(second_meta, arrays | second)
+    return Message(meta, arrays), Message(meta | request.meta[_KEY], arrays | second)

@@ -87,6 +87,8 @@ class PopulationPlan(Struct, frozen=True):
     subgroup: int | None = None
     has_indicator: bool | UnsetType = UNSET
     """Whether it is a subgroup that the covariates do not decide, which the second set of models scores."""
+    is_barred: bool | UnsetType = UNSET
+    """Whether those models leave it out since it decides the treatment. It then has no effect."""
 
 
 class OutcomePlan(Struct, frozen=True):
