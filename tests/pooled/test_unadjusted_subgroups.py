@@ -66,13 +66,14 @@ def test_a_covariate_may_confound_only_inside_it():
 
 def test_its_contrast_with_a_seldom_treated_rest_is_covered():
     found = []
-    for rng in map(np.random.default_rng, range(12)):
+    for rng in map(np.random.default_rng, range(36)):
         age, ckd = rng.normal(size=6000), rng.random(6000) < 0.1
         treated = rng.random(6000) < expit(age / 2 - 3 * ckd)
         site = {"age": age, "ckd": ckd, "treated": treated, "stay": age + 3 * ckd + rng.normal(size=6000)}
         estimate = Hospitals({"only": site}).run(STUDY | {"subgroups": {"sound": "ckd = 0"}}).estimate
-        found += [errors(each.difference, 0) for each in estimate.contrasts]  # none, if too few are treated
-    assert len(found) >= 8 and sorted(found)[-2] < 1.96
+        found += [each.difference for each in estimate.contrasts]  # none, if too few are treated
+    assert len(found) >= 24 and np.mean([errors(each, 0) < 1.96 for each in found]) >= 7 / 8
+    assert abs(np.mean([each.estimate for each in found])) < 0.12
 
 
 def test_a_profile_that_gives_its_column_is_covered():
