@@ -1,7 +1,7 @@
 """All that the scores may know of the learner."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from fedeffect.cohort.model_rows import ModelRows
@@ -35,6 +35,8 @@ class Fitted:
     """
     calibrated: Floats | None = None
     """(n,): the propensity with its overfitting taken out, if it was overfitted on purpose."""
+    shared_gaps: Mapping[str, Floats] = field(default_factory=dict)
+    """As `expected`, for each model by arm that is no hazard."""
 
     @property
     def described(self) -> Floats:

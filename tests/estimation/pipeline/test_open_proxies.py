@@ -49,12 +49,16 @@ def test_a_corrupt_site_does_not_spoil_small_sites_bridges():
     assert len(spoiled) == len(sound) and after < 1.5 * before
 
 
-@on_some_draws("W53: with proxies, sites are compared without allowing for their patients")
-def test_a_site_whose_patients_alone_differ_is_not_said_to_differ_for_like_patients():
+@pytest.mark.parametrize("changes", ["the effect", "the confounding"])
+def test_a_site_whose_patients_alone_differ_is_not_said_to_differ_for_like_patients(changes):
     world, rng = Hidden(sizes=(4000,) * 8), np.random.default_rng(0)
     sites = world.draw(0)
     for name, columns in sites.items():
         columns["frail"] = 1.0 * (rng.random(4000) < (0.9 if name == "site_00" else 0.1))
-        columns["y"] += 3 * columns["frail"] * columns["a"]
+        if changes == "the effect":
+            columns["y"] += 3 * columns["frail"] * columns["a"]
+        else:
+            treated = np.where(columns["frail"], rng.random(4000) < 0.5, columns["a"])
+            columns |= {"y": columns["y"] + treated - columns["a"], "a": treated}
     study = world.study(covariates=["x0", "x1", "x2", "sex", "frail"], modifiers=["frail"])
     assert not [each for each in run(study, sites).estimate.warnings if "for like patients" in each]

@@ -60,10 +60,13 @@ class SiteModels:
             means["censored"] = np.array([means.pop(name) for name in CENSORED])
         residuals = (sample.labels[OUTCOME] - fine.observed(fine.means[:, OUTCOME])) * sample.worth[OUTCOME]
         balanced = (2 * fine.treated - 1) * (weights - fine.weights) * residuals / self.known_share
-        control, treated = mean_of(fine.shared[:, OUTCOME], models.links[OUTCOME])
-        expected = treated - control
+        gaps = {
+            model.name: np.diff(mean_of(fine.shared[:, m], model.link), axis=0)[0]
+            for m, model in enumerate(models.problem.models)
+            if model.by_arm and model.link != "log"
+        }
         evidence = np.array([removed_bias(coarse, fine), balanced])
-        return Fitted(fine.propensity, weights, means, expected, evidence, fine.calibrated)
+        return Fitted(fine.propensity, weights, means, gaps["outcome"], evidence, fine.calibrated, gaps)
 
 
 def fit_site(models: SharedModels, cohort: Cohort) -> SiteModels:

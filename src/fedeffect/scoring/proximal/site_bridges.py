@@ -22,6 +22,7 @@ from fedeffect.messages.proximal.findings import Findings
 from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
 from fedeffect.messages.proximal.terms import Sides
 from fedeffect.messages.score.plan import LEAST_NOISE, OutcomePlan
+from fedeffect.scoring.proximal.confounding import Confounding
 from fedeffect.scoring.proximal.expansion import BridgeRows, Expansion, in_own_arm
 from fedeffect.scoring.proximal.moment_sums import FOLDS, MomentSums, folds_of
 from fedeffect.scoring.totals.measures import Modelled
@@ -54,6 +55,7 @@ class SiteBridges:
     """The share of the way to its own bridges that the site's step did not go."""
     further: float
     """`Findings.further` for the moments that it started from, in the outcome's standardised units."""
+    confounding: Confounding
 
     @classmethod
     def fit(cls, request: Message, cohort: Cohort, models: SiteFit) -> "SiteBridges":
@@ -74,7 +76,7 @@ class SiteBridges:
         further = Findings.of(moments, expansion.plan).further * float(expansion.scales[0])
         faint = bridges.two_stage_influence(start, moments, linear, expansion.plan)
         coarse = bridges.coarser(moments, terms, expansion.usable)
-        return cls(expansion, coarse, start, by_fold, faint, borrowed, further)
+        return cls(expansion, coarse, start, by_fold, faint, borrowed, further, Confounding.of(request))
 
     def scores(
         self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled
@@ -83,8 +85,7 @@ class SiteBridges:
 
         The site's step is a last refinement, so what it moved is evidence of bias. So is `further`, scaled
         so that the rule for bias gives it back, and what the last doubling of the terms moved, which is about
-        what all further ones would. The effect that the shared models expect is confounded, and so cannot
-        allow for a site's mix of patients.
+        what all further ones would.
         """
         rows = self.expansion(block, fitted)
         coarse, before, after = (
@@ -101,7 +102,9 @@ class SiteBridges:
         evidence[-1] += self.borrowed * move_from(before)
         by_finer_terms = move_from(coarse) - move_from(before)
         evidence[-1] += (self.further + by_finer_terms) / further_move(np.ones(1), np.zeros(1))
-        return replace(fitted, evidence=evidence, expected=np.zeros_like(fitted.expected)), after
+        return replace(
+            fitted, evidence=evidence, expected=fitted.expected - self.confounding(fitted, rows)
+        ), after
 
     def _scores(
         self, chosen: Bridges, outcome: OutcomePlan, block: Block, rows: BridgeRows, plain: Modelled
