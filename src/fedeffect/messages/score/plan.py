@@ -363,6 +363,17 @@ class Measure:
         return stands_for[self.whom.estimand] / rows * self.plan.rows_each / self.what.recorded
 
     @cached_property
+    def cluster_weight(self) -> Floats:
+        """That of a usual cluster's patients in this population. A site blurs a far heavier cluster."""
+        plan = self.plan
+        share = (
+            min(sum(self.whom.rows) / max(sum(plan.populations[0].rows), 1.0), 1.0)
+            if self.population
+            else 1.0
+        )
+        return share * plan.rows_in_cluster / plan.rows_each * self.usual_weight
+
+    @cached_property
     def patients(self) -> Floats:
         """About how many have a recorded outcome."""
         return floats(self.whom.rows) / self.plan.rows_each * self.what.recorded

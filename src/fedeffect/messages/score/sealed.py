@@ -410,7 +410,7 @@ def _ratio_noise(measure: Measure, kind: int) -> Floats:
     if has_model:  # a denominator then counts rows, with no weights
         furthest[DENOMINATORS] = measure.most_members
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
-    in_cluster = measure.plan.rows_in_cluster / measure.plan.rows_each * measure.usual_weight
+    in_cluster = measure.cluster_weight
     spread = measure.what.spread * (measure.unexplained if kind == EFFECTS else 1.0)
     sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * spread]))
     products = [max(furthest[i] * sizes[j], furthest[j] * sizes[i]) / FURTHEST for i, j in PAIRS]
